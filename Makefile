@@ -1,0 +1,32 @@
+# PRESET is one of release, debug, asan and tsan.
+PRESET ?= release
+JOBS ?= $(shell nproc)
+RUN := scripts/with-toolchain
+BUILD := build/$(PRESET)
+
+.PHONY: build test unit-test demo lint format package clean
+
+build:
+	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
+	$(RUN) cmake --build $(BUILD) --parallel $(JOBS)
+
+unit-test: build
+	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
+
+test: unit-test
+	NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+
+demo: build
+	$(RUN) $(BUILD)/bin/nyala demo
+
+lint: build
+	$(RUN) scripts/lint $(BUILD)
+
+format:
+	$(RUN) scripts/lint --fix
+
+package: build
+	$(RUN) scripts/package $(BUILD)
+
+clean:
+	rm -rf build dist

@@ -1,0 +1,17 @@
+// The input limits that docs/limits.md states. Larger input is refused with kLimitExceeded.
+#pragma once
+
+#include <cstddef>
+
+namespace nyala {
+
+inline constexpr size_t kMaxColumnCount = 1000;
+inline constexpr size_t kMaxKeyColumnCount = 32;
+inline constexpr size_t kMaxKeyBytes = 16 << 10;
+inline constexpr size_t kMaxCellBytes = 16 << 20;
+inline constexpr size_t kMaxRowBytes = 32 << 20;
+inline constexpr size_t kMaxMessageBytes = 256 << 20;
+inline constexpr size_t kMaxExpressionDepth = 200;
+inline constexpr size_t kMaxTabletsPerTable = 30000;
+
+}  // namespace nyala

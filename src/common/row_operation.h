@@ -1,0 +1,137 @@
+// Write operations: their description, their outcomes and their encoding in requests and the log.
+//
+// Encoded operations are a sequence of runs. A run is a WriteSpec, a row count and the rows; a row
+// is its encoded key and one value per assignment. Runs concatenate, and apply in order.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/column_batch.h"
+#include "common/ids.h"
+#include "common/schema.h"
+
+namespace nyala {
+
+enum class OperationKind : uint8_t {
+  kInsert = 1,  ///< kDuplicateKey if the row exists.
+  kUpsert,      ///< Inserts, or applies the update actions if the row exists.
+  kUpdate,      ///< kNotFound if the row is absent.
+  kDelete,      ///< kNotFound if the row is absent.
+};
+
+/// What an assignment does to an existing row.
+enum class UpdateAction : uint8_t {
+  kKeep,
+  kSet,
+  kIncrement,  ///< Integer, decimal and floating-point columns. NULL on either side gives NULL.
+};
+
+/// A comparison of the assignment's value (left) with the stored value (right) that an existing
+/// row must satisfy. As in SQL, it fails if either is NULL.
+enum class VersionGuard : uint8_t { kNone, kGreater, kGreaterOrEqual };
+
+/// The use of one value per row. A non-key column may have several assignments, of which at most
+/// one sets it on insert and at most one changes it on update.
+struct Assignment {
+  ColumnId column;
+  UpdateAction update_action = UpdateAction::kSet;
+  bool sets_on_insert = true;
+  VersionGuard guard = VersionGuard::kNone;
+
+  friend bool operator==(const Assignment&, const Assignment&) = default;
+};
+
+struct WriteSpec {
+  OperationKind kind = OperationKind::kUpsert;
+  std::vector<Assignment> assignments;
+  /// If set, an existing row that was last written after this timestamp gives kConflict.
+  Timestamp unchanged_since;
+
+  friend bool operator==(const WriteSpec&, const WriteSpec&) = default;
+};
+
+/// Rows that share one WriteSpec.
+struct WriteBatch {
+  WriteSpec spec;
+  /// The key columns in key order, then one column per assignment.
+  ColumnBatch rows;
+};
+
+/// Only the first three change the row. The values are part of the formats: append only.
+enum class RowOutcome : uint8_t {
+  kInserted = 1,
+  kUpdated,
+  kDeleted,
+  kSkipped,  ///< A guard failed, or an upsert of an existing row had only kKeep actions.
+  kDuplicateKey,
+  kNotFound,
+  kConflict,
+  kNullViolation,  ///< A NOT NULL column would be NULL.
+  kOverflow,       ///< An increment left the column's range.
+  kNotApplied,     ///< Set by the client: the write failed and certainly had no effect.
+  kUnknown,        ///< Set by the client: the write failed after an ambiguous attempt.
+};
+
+constexpr bool is_applied(RowOutcome outcome) { return outcome <= RowOutcome::kDeleted; }
+std::string_view format_as(RowOutcome outcome);
+
+/// Checks the spec, column types, every value and the size limits. Errors name row and column.
+Result<void> validate_write_batch(const Schema& schema, const WriteBatch& batch);
+
+/// Appends the encoded key of `row`, from the first `key_column_count` columns of `rows`.
+void append_row_key(std::string& key, const ColumnBatch& rows, size_t key_column_count, size_t row);
+
+/// Encodes the rows of one validated batch, which must outlive the encoder. Construct it once and
+/// use it for every tablet.
+class OperationEncoder {
+ public:
+  explicit OperationEncoder(const WriteBatch& batch);
+
+  /// Appends one run with the rows at `row_indexes`, in that order.
+  void append_run(std::string& output, std::span<const uint32_t> row_indexes) const;
+  /// Returns the encoded key of `row`.
+  std::string_view get_key(size_t row) const { return keys_.get_bytes(row); }
+
+ private:
+  std::span<const Column> value_columns_;
+  std::string encoded_spec_;
+  Column keys_;
+};
+
+/// Decodes operations without allocating per row. Reuse one reader for many inputs.
+///
+///   reader.reset_input(encoded);
+///   while (reader.advance_run())
+///     while (reader.advance_row()) apply(reader.get_spec(), reader.get_key(), reader.get_values());
+class OperationReader {
+ public:
+  /// `encoded` must outlive the keys and values that are read from it.
+  void reset_input(std::string_view encoded);
+  /// Requires that the rows of the previous run were read. False at the end or on failure.
+  bool advance_run();
+  bool advance_row();
+  bool has_failed() const { return reader_.has_failed(); }
+
+  const WriteSpec& get_spec() const { return spec_; }
+  size_t get_remaining_row_count() const { return remaining_row_count_; }
+  std::string_view get_key() const { return key_; }
+  /// One value per assignment, overwritten by the next row.
+  std::span<const ValueView> get_values() const { return values_; }
+
+ private:
+  ByteReader reader_{{}};
+  WriteSpec spec_;
+  size_t remaining_row_count_ = 0;
+  std::string_view key_;
+  std::vector<ValueView> values_;
+};
+
+/// Checks untrusted operations as validate_write_batch does, and returns the row count. A leader
+/// calls it before it appends, so apply may trust the log.
+Result<size_t> validate_operations(const Schema& schema, std::string_view encoded);
+
+}  // namespace nyala

@@ -1,0 +1,94 @@
+// What a scan computes. Semantics are PostgreSQL's, with text ordered by bytes: three-valued logic,
+// NaN equal to itself and greatest, and an error on overflow or division by zero.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/schema.h"
+#include "common/types.h"
+
+namespace nyala {
+
+/// Operands of comparisons and arithmetic have the same physical type and decimal scale, except
+/// where noted; the author of the plan inserts kCast. The values are part of the wire format.
+enum class ExpressionKind : uint8_t {
+  kColumn = 1,  ///< `column`.
+  kConstant,    ///< values[0].
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+  kAnd,  ///< Any number of arguments. A later one raises no error for a row already decided.
+  kOr,
+  kNot,
+  kIsNull,
+  kIn,    ///< arguments[0] IN (values). `values` may contain NULL.
+  kLike,  ///< arguments[0] LIKE values[0], with backslash as the escape character.
+  kAdd,   ///< Also timestamp + interval and date + integer; the range checked is that of `type`.
+  kSubtract,  ///< Also timestamp - timestamp, timestamp - interval, date - date, date - integer.
+  kMultiply,  ///< For decimals, the scale of `type` is the sum of the operands' scales.
+  kDivide,    ///< Integers (truncating) and floating point.
+  kModulo,
+  kNegate,
+  kCast,      ///< arguments[0] to `type`, between numeric types and between date and timestamp.
+  kCase,      ///< Arguments: condition, result, ..., default. Evaluated lazily.
+  kCoalesce,  ///< Evaluated lazily.
+  kDateBin,   ///< Floors a timestamp to values[1] + N * values[0], both in microseconds.
+  /// A join with a small table. Finds arguments[0] among the distinct, non-NULL values[0, N) and
+  /// returns the matching element of values[N, 2N), or NULL.
+  kLookup,
+};
+
+struct Expression {
+  ExpressionKind kind = ExpressionKind::kConstant;
+  Type type;  ///< The result type.
+  ColumnId column;
+  std::vector<Value> values;
+  std::vector<Expression> arguments;
+
+  friend bool operator==(const Expression&, const Expression&) = default;
+};
+
+/// An average is a kSum and a kCount, divided by the caller.
+enum class AggregateKind : uint8_t {
+  kCount = 1,      ///< Rows, or non-NULL arguments. Returns kInt64.
+  kSum,            ///< Exact types return numeric(38, scale); floating point returns kFloat64.
+  kMin,
+  kMax,
+  kCountDistinct,  ///< Exact. Returns kInt64.
+};
+
+struct Aggregate {
+  AggregateKind kind = AggregateKind::kCount;
+  std::optional<Expression> argument;
+  std::optional<Expression> filter;
+};
+
+struct SortKey {
+  uint32_t output_index = 0;
+  bool is_descending = false;
+  bool has_nulls_first = false;
+};
+
+/// Evaluation order: filter, projection or aggregation, sort, limit. The client merges the partial
+/// results of the servers, so its caller receives final rows.
+struct ScanPlan {
+  /// If set, only the rows with these encoded primary keys are read. Sorted and distinct.
+  std::optional<std::vector<std::string>> keys;
+  std::optional<Expression> filter;
+  /// The leading output columns. They are the group keys if is_aggregation is set.
+  std::vector<Expression> projections;
+  /// The remaining output columns. Without group keys the result has exactly one row.
+  std::vector<Aggregate> aggregates;
+  bool is_aggregation = false;
+  /// Requires `limit`.
+  std::vector<SortKey> sort_keys;
+  std::optional<uint64_t> limit;
+};
+
+}  // namespace nyala

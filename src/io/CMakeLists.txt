@@ -1,0 +1,1 @@
+nyala_add_component(io DEPENDS nyala_common OpenSSL::SSL)

@@ -1,0 +1,88 @@
+// Calls and one-way messages over Network. Everything here belongs to the event loop's thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "io/environment.h"
+
+namespace nyala {
+
+/// Each service defines constants in its own range: replication 1-99, tablet server 100-199,
+/// master 200-299.
+using RpcMethod = TaggedInteger<struct RpcMethodTag, uint16_t>;
+
+/// Runs exactly once, never inside send_call, unless the RpcClient is destroyed first. Errors: the
+/// handler's, kUnavailable and kPermissionDenied (no effect), kConnectionLost and kTimedOut.
+using RpcCallback = std::move_only_function<void(Result<SharedBytes>)>;
+
+/// Keeps one connection per address, opened on demand. Use a second RpcClient for bulk traffic.
+class RpcClient {
+ public:
+  explicit RpcClient(Environment& environment);
+  ~RpcClient();
+
+  void send_call(const Address& address, RpcMethod method, std::string_view request,
+                 Duration timeout, RpcCallback on_response);
+  /// Messages arrive in order, but any may be lost when a connection fails.
+  void send_message(const Address& address, RpcMethod method, std::string_view message);
+  /// Returns the bytes that `address` has not yet accepted, for flow control.
+  size_t get_queued_bytes(const Address& address) const;
+  /// Fails the pending calls with kConnectionLost. The next send reconnects.
+  void close_connection(const Address& address);
+  /// `on_disconnect` runs when a connection is reset or cannot be established.
+  void set_disconnect_callback(std::function<void(const Address&, const Error&)> on_disconnect);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+class RpcSession;
+
+/// Completes one call. It may be moved through other threads, and may outlive its connection.
+/// For a one-way message, or once the connection has closed, responses are discarded.
+class RpcResponder {
+ public:
+  RpcResponder() = default;
+  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id)
+      : session_(std::move(session)), call_id_(call_id) {}
+
+  void send_response(std::string_view response) const;
+  void send_error(const Error& error) const;
+  /// False once the caller has disconnected, so that its work can be abandoned.
+  bool is_connected() const { return !session_.expired(); }
+
+ private:
+  std::weak_ptr<RpcSession> session_;
+  uint64_t call_id_ = 0;
+};
+
+using RpcHandler = std::function<void(SharedBytes request, RpcResponder responder)>;
+
+/// A method without a handler fails with kUnavailable, so a starting server can register late.
+class RpcServer {
+ public:
+  explicit RpcServer(Environment& environment);
+  ~RpcServer();
+
+  /// Callers below `required_role` get kPermissionDenied. Replaces an earlier handler.
+  void register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler);
+  Result<void> start_listening(const Address& address);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+/// Parses a protobuf message from untrusted bytes.
+template <class Message>
+Result<Message> parse_message(std::string_view bytes) {
+  Message message;
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return message;
+  return make_error(ErrorCode::kCorruption, "parse_message: malformed {}: size={}",
+                    std::string(message.GetTypeName()), bytes.size());
+}
+
+}  // namespace nyala

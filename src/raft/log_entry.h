@@ -1,0 +1,27 @@
+// The unit of replication.
+#pragma once
+
+#include <cstdint>
+
+#include "common/bytes.h"
+#include "common/ids.h"
+
+namespace nyala {
+
+enum class EntryKind : uint8_t {
+  kNoOp = 1,       ///< Appended by a new leader.
+  kConfiguration,  ///< A membership change.
+  kCommand,        ///< Opaque to Raft; interpreted by the group's state machine.
+};
+
+/// Invariant: along one log, index increases by one, term never decreases and timestamp increases
+/// strictly. The timestamp is the commit timestamp of everything in the entry.
+struct LogEntry {
+  Term term;
+  LogIndex index;
+  Timestamp timestamp;
+  EntryKind kind = EntryKind::kNoOp;
+  SharedBytes payload;
+};
+
+}  // namespace nyala

@@ -1,0 +1,94 @@
+// Deterministic implementations of src/io: many machines on one thread, in virtual time.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/environment.h"
+
+namespace nyala {
+
+struct SimulationOptions {
+  uint64_t seed = 1;
+  /// Each delay is drawn from [maximum / 10, maximum].
+  Duration max_network_delay = std::chrono::microseconds(500);
+  Duration max_disk_delay = std::chrono::milliseconds(2);
+  Duration max_executor_delay = std::chrono::microseconds(200);
+  size_t executor_thread_count = 2;
+  /// If true, each should_inject_fault site is enabled with probability 1/4, and an enabled site
+  /// triggers with probability 1/4.
+  bool injects_faults = false;
+};
+
+/// The contents of a disk, as after a power loss.
+struct DiskImage;
+
+/// A host with one disk and at most one process. Its addresses are "<host name>:<any port>".
+class SimulatedMachine {
+ public:
+  virtual ~SimulatedMachine() = default;
+
+  /// Requires that no process runs. The environment is valid until the process crashes.
+  /// `destroy_components` runs at the crash, after the process has lost all effect, and must destroy
+  /// every object that uses the environment.
+  virtual Environment& start_process(Task destroy_components) = 0;
+  virtual bool is_running() const = 0;
+  /// Like kill -9: connections are reset and unsynced writes survive. Not from the process's tasks.
+  virtual void kill_process() = 0;
+  /// Unsynced writes are lost or torn, and peers notice nothing until the next start_process.
+  virtual void cut_power() = 0;
+  /// Cuts the power at the `operation_count`-th next mutating file operation, even within a task.
+  virtual void cut_power_after(size_t operation_count) = 0;
+  /// A paused process runs no task; its timers and input are delayed.
+  virtual void set_paused(bool is_paused) = 0;
+  virtual void set_wall_clock_offset(Duration offset) = 0;
+
+  /// While hung, write_durably does not complete.
+  virtual void set_disk_hung(bool is_hung) = 0;
+  /// While full, a write that extends a file fails with kDiskFull.
+  virtual void set_disk_full(bool is_full) = 0;
+  /// Flips one bit in a random non-empty file whose path contains `path_part`. False if none does.
+  virtual bool corrupt_file(std::string_view path_part) = 0;
+  virtual std::shared_ptr<const DiskImage> save_disk() = 0;
+  /// Requires that no process runs. A null image is an empty disk.
+  virtual void restore_disk(std::shared_ptr<const DiskImage> image) = 0;
+};
+
+/// Identical options and calls give identical executions, provided that the simulated code uses no
+/// other source of time or randomness and does not depend on hash table iteration order.
+class Simulation {
+ public:
+  /// Destroying the simulation kills the running processes.
+  static std::unique_ptr<Simulation> create_simulation(const SimulationOptions& options);
+  virtual ~Simulation() = default;
+
+  /// Returns the machine named `host_name`, creating it if necessary.
+  virtual SimulatedMachine& get_machine(const std::string& host_name) = 0;
+
+  /// Runs events until `is_done` or `timeout` of virtual time, and returns is_done().
+  virtual bool run_until(const std::function<bool()>& is_done, Duration timeout) = 0;
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+  /// Runs `task` outside every process.
+  virtual void schedule_task(Duration delay, Task task) = 0;
+  virtual MonotonicTime get_time() const = 0;
+  virtual Random& get_random() = 0;
+
+  /// Holds back everything that `source` sends to `target` until the link is unblocked, as TCP does.
+  virtual void set_link_blocked(const std::string& source, const std::string& target,
+                                bool is_blocked) = 0;
+  virtual void unblock_links() = 0;
+  /// Resets the connections of `host_name`, which loses the frames in flight.
+  virtual void reset_connections(const std::string& host_name) = 0;
+  virtual void set_fault_injection(bool is_enabled) = 0;
+
+  /// A hash of the time of every event and the contents of every frame so far.
+  virtual uint64_t get_trace_hash() const = 0;
+  /// The number of triggers per should_inject_fault site.
+  virtual const std::map<std::string, uint64_t, std::less<>>& get_fault_counts() const = 0;
+};
+
+}  // namespace nyala
