@@ -1,0 +1,1 @@
+nyala_add_component(exec DEPENDS nyala_common hwy)

@@ -1,0 +1,57 @@
+// The type rules of scan plans, and facts derived from a plan.
+//
+// "Integer" is kInt16, kInt32 or kInt64; "exact" is an integer or a decimal; "timestamp" is
+// kTimestamp or kTimestampTz. Two types are "compatible" if both are integers, both floating point,
+// both timestamps, both text or varchar, both decimals with the same physical type and scale, or
+// else have the same kind.
+//
+//   Comparisons        compatible operands; kIn values are NULL or have the operand's physical type
+//   kAnd, kOr, kNot    boolean operands
+//   kLike              a text or varchar operand and a non-NULL pattern without a trailing escape
+//   kAdd, kSubtract    integers; floating point; decimals of the scale of `type` (any physical
+//                      types); interval with interval; the date and timestamp forms of scan_plan.h
+//                      (kAdd in either order)
+//   kMultiply          integers; floating point; exact operands (any physical types) to a decimal
+//   kDivide            integers; floating point
+//   kModulo            integers; decimals of the scale of `type`
+//   kNegate            exact, floating point, interval
+//   kCast              between exact and floating point types; between date and timestamps (as in
+//                      UTC); between boolean and integers; between compatible types
+//   kCase, kCoalesce   results compatible with `type`, whose range includes theirs
+//   kDateBin           a timestamp operand, a positive stride and a finite origin
+//   kLookup            keys of the operand's physical type; results valid for `type`
+//
+// A decimal result with more digits than its type's precision is a kNumericOverflow error.
+#pragma once
+
+#include <vector>
+
+#include "common/result.h"
+#include "common/schema.h"
+#include "exec/scan_plan.h"
+
+namespace nyala {
+
+/// Checks an untrusted plan's structure and types, without its column references.
+Result<void> validate_scan_plan(const ScanPlan& plan);
+
+/// Also checks that the keys are well formed, and returns kSchemaMismatch if a column is absent
+/// from `schema` or has another physical type, kind or scale.
+Result<void> validate_scan_plan(const ScanPlan& plan, const Schema& schema);
+
+/// Checks the type rules alone, so that a planner can ask whether an expression is supported.
+Result<void> validate_expression(const Expression& expression);
+
+/// The functions below require a valid plan.
+Type get_aggregate_type(const Aggregate& aggregate);
+/// The projections' types, then the aggregates'.
+std::vector<Type> get_output_types(const ScanPlan& plan);
+/// Sorted and distinct.
+std::vector<ColumnId> get_referenced_columns(const ScanPlan& plan);
+
+/// True without aggregation and sort keys: each partial result then holds final rows.
+inline bool is_streaming_plan(const ScanPlan& plan) {
+  return !plan.is_aggregation && plan.sort_keys.empty();
+}
+
+}  // namespace nyala

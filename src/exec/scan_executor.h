@@ -1,0 +1,77 @@
+// The server's side of a scan: evaluates a plan over blocks and produces a partial result.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+
+#include "common/column_batch.h"
+#include "common/result.h"
+#include "common/schema.h"
+#include "exec/block_cursor.h"
+#include "exec/scan_plan.h"
+
+namespace nyala {
+
+/// Immutable, and shared by the executors of one request.
+struct CompiledPlan;
+
+/// Validates an untrusted plan against `schema` and compiles it. The result also serves tablets
+/// with another schema version, provided that they have the referenced columns.
+Result<std::shared_ptr<const CompiledPlan>> compile_scan_plan(ScanPlan plan, const Schema& schema);
+
+const ScanPlan& get_scan_plan(const CompiledPlan& compiled_plan);
+
+enum class ScanProgress : uint8_t {
+  kPaused,        ///< max_block_count was reached. Call again with the same cursor.
+  kCursorEnded,   ///< Continue with the next cursor.
+  kLimitReached,  ///< No further row of any cursor can change the result.
+};
+
+struct ScanCounters {
+  uint64_t scanned_block_count = 0;
+  uint64_t pruned_block_count = 0;
+  uint64_t scanned_row_count = 0;  ///< In blocks that were not pruned.
+  uint64_t matched_row_count = 0;
+};
+
+/// Accumulates the result of any number of cursors. One thread uses it at a time, and that thread
+/// may change between calls. It keeps no reference to a cursor, a block or a dictionary.
+///
+/// After an error the state includes an unknown part of the cursor's rows: discard the executor.
+/// Errors are the cursor's, kNumericOverflow, kDivisionByZero, kDatetimeOverflow, and
+/// kLimitExceeded if the state outgrows memory_limit_bytes.
+class ScanExecutor {
+ public:
+  static constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
+
+  explicit ScanExecutor(std::shared_ptr<const CompiledPlan> plan,
+                        size_t memory_limit_bytes = kUnlimited);
+  ScanExecutor(ScanExecutor&&) noexcept;
+  ScanExecutor& operator=(ScanExecutor&&) noexcept;
+  ~ScanExecutor();
+
+  /// Advances `cursor` by at most max_block_count blocks. A pruned block counts as 1/16.
+  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count = kUnlimited);
+
+  /// Adds the state and the counters of `other`, which must have the same compiled plan.
+  Result<void> merge_executor(ScanExecutor other);
+
+  /// Returns the input of ScanMerger::add_partial_result, for a plan of any kind, and empties the
+  /// state. Rows already returned still count toward the limit of a streaming plan.
+  std::string take_partial_result();
+
+  /// The same as decoded rows. Requires is_streaming_plan.
+  ColumnBatch take_rows();
+
+  /// The memory that the state occupies. For a streaming plan, about the size of the result.
+  size_t get_size_bytes() const;
+  const ScanCounters& get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace nyala
