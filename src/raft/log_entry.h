@@ -24,4 +24,17 @@ struct LogEntry {
   SharedBytes payload;
 };
 
+/// Identifies an entry. Ordered as Raft compares the ends of logs: by term, then by index.
+struct LogPosition {
+  Term term;
+  LogIndex index;
+  Timestamp timestamp;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
+};
+
+inline LogPosition get_position(const LogEntry& entry) {
+  return {entry.term, entry.index, entry.timestamp};
+}
+
 }  // namespace nyala

@@ -1,0 +1,1 @@
+nyala_add_component(raft DEPENDS nyala_common)

@@ -1,0 +1,1 @@
+nyala_add_component(replication DEPENDS nyala_io nyala_raft)

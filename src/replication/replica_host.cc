@@ -1,0 +1,1 @@
+#include "replication/replica_host.h"

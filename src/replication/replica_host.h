@@ -1,0 +1,238 @@
+// The multi-Raft driver: all replicas of one server, on one WAL and one connection per peer.
+// docs/replication.md describes the protocols.
+//
+// Thread ownership: everything here belongs to the event loop. A callback runs exactly once, unless
+// the host is destroyed first, and never inside the call that it was passed to.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "io/rpc.h"
+#include "raft/configuration.h"
+#include "replication/state_machine.h"
+
+namespace nyala {
+
+/// The number of writes made to a server's WAL since its directory was initialized. It never
+/// decreases, unless the disk is replaced by an older image.
+using WalPosition = TaggedInteger<struct WalPositionTag>;
+
+using CompletionCallback = std::move_only_function<void(Result<void>)>;
+
+/// Zero and empty if no leader is known.
+struct LeaderHint {
+  ServerId server_id;
+  Address address;
+  Term term;
+};
+
+enum class ReplicaState : uint8_t {
+  kOpening = 1,  ///< Being created, or its state machine is being opened.
+  kRunning,
+  kCopying,
+  kFailed,     ///< Has no data, and waits for a leader to start a copy.
+  kTombstone,  ///< Removed from its group. Keeps its term, vote and last log position.
+  kDropped,    ///< Its group no longer exists.
+};
+
+/// What a leader knows of one member, itself included.
+struct MemberProgress {
+  ServerId server_id;
+  LogIndex match_index;
+  /// The member is reachable, has data, and is close to the end of the leader's log.
+  bool is_caught_up = false;
+};
+
+struct ReplicaStatus {
+  TabletId tablet_id;
+  ReplicaState state = ReplicaState::kOpening;
+  Term term;
+  bool is_leader = false;
+  ServerId leader_id;
+  /// The newest configuration that this replica knows to be committed. Has no members if the
+  /// replica has no data.
+  Configuration configuration;
+  /// The log holds a later configuration.
+  bool has_pending_configuration = false;
+  LogIndex last_index;
+  LogIndex commit_index;
+  LogIndex applied_index;
+  /// Empty unless is_leader.
+  std::vector<MemberProgress> progress;
+};
+
+/// One running replica. A pointer to it is valid until its state machine's stop_replica is called.
+class Replica {
+ public:
+  virtual TabletId get_tablet_id() const = 0;
+  virtual StateMachine& get_state_machine() = 0;
+  virtual Term get_term() const = 0;
+  /// True if this replica believes that it leads. Reads need ReplicaHost's confirmation.
+  virtual bool is_leader() const = 0;
+  /// Names the target while leadership is being transferred.
+  virtual LeaderHint get_leader_hint() const = 0;
+  virtual ReplicaStatus get_status() const = 0;
+
+  /// Stamps `payload` and appends it as a kCommand entry. The entry that apply_entries later
+  /// delivers is this one if and only if term and index equal the returned position.
+  ///
+  /// An error means "not applied", and `on_done` is dropped: kNotLeader, kResourceExhausted (too
+  /// many unapplied bytes, or the WAL is full), kDiskFull, kLimitExceeded.
+  /// Otherwise `on_done`, which may be null, gets success after report_applied covers the entry,
+  /// which is then durable on a majority, or kOutcomeUnknown if this replica stops leading before
+  /// the entry commits, or is stopped. That takes about a second at most without a majority.
+  virtual Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done) = 0;
+
+  /// Reports that the entries through `index` are applied and visible to reads.
+  virtual void report_applied(LogIndex index) = 0;
+  /// Reports that the local data is damaged. The replica stops after the current task, and is
+  /// rebuilt by copy. Its files are kept until the copy is complete.
+  virtual void report_failure(const Error& reason) = 0;
+
+  /// Succeeds when the change has committed. Errors that mean "not applied": kNotLeader, kConflict,
+  /// kInvalidArgument, kUnavailable (another change is pending, the leader has not committed in its
+  /// term, or the new voters have no reachable majority) and kReplicaLagging (the learner is not
+  /// caught up). A leader that is asked to remove itself starts a transfer and answers kNotLeader.
+  /// Otherwise kOutcomeUnknown.
+  virtual void change_configuration(const ConfigurationChange& change,
+                                    CompletionCallback on_done) = 0;
+  /// Starts a transfer to `target`, or to the best voter if it is zero. Leadership returns to the
+  /// preferred leader later. Errors: kNotLeader, kReplicaLagging.
+  virtual Result<void> transfer_leadership(ServerId target) = 0;
+
+ protected:
+  ~Replica() = default;
+};
+
+struct TabletRefusal {
+  TabletId tablet_id;
+  /// kNotFound: no running replica here. kNotLeader. kReplicaLagging: use another replica.
+  /// kSnapshotNotConfirmed: the proposed timestamp is too low. kTimedOut.
+  ErrorCode code = ErrorCode::kNotFound;
+  LeaderHint leader_hint;
+};
+
+/// The outcome of a request on several tablets. It succeeded on those that are not refused.
+struct ReadGrant {
+  Timestamp timestamp;
+  std::vector<TabletRefusal> refusals;
+};
+
+/// The only error is kInvalidArgument, for a timestamp that is too far in the future.
+using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
+
+struct PeerStatus {
+  ServerId server_id;
+  Address address;
+  bool is_alive = false;
+  /// The highest durable position that the peer has reported since this process started. Every
+  /// acknowledgement and vote that was received from the peer is covered by it.
+  WalPosition wal_position;
+};
+
+struct ReplicaHostOptions {
+  ServerId server_id;
+  /// The address of the RpcServer, as peers reach it.
+  Address address;
+  /// Belongs to the host alone, and is created if absent.
+  std::string directory;
+  /// Runs when the state, role, term, leader or configuration of a replica has changed, or a
+  /// learner has caught up. May be null.
+  std::function<void(TabletId)> on_status_change;
+
+  /// A peer that is silent for this long has failed. Pings are sent at a quarter of it.
+  Duration failure_timeout = std::chrono::milliseconds(1000);
+  /// A server gives up its leaderships when one WAL write has taken this long.
+  Duration disk_hang_timeout = std::chrono::seconds(5);
+  /// A client's timestamp is refused if it is this far ahead of the local clock.
+  Duration max_client_clock_lead = std::chrono::milliseconds(500);
+
+  /// Segments start small and grow to this size.
+  uint64_t max_segment_bytes = 64 << 20;
+  /// Above this size, flushes are requested and the oldest segments are freed.
+  uint64_t wal_target_bytes = 1 << 30;
+  /// Bounds the payloads that are cached for lagging followers after they were applied.
+  size_t log_cache_bytes = 64 << 20;
+  /// Bounds the proposed entries that are not yet applied, for all replicas together. One replica
+  /// may use a quarter.
+  size_t max_unapplied_bytes = 256 << 20;
+  /// The range of the adaptive limit on copy traffic, for each direction.
+  uint64_t min_copy_bytes_per_second = 8 << 20;
+  uint64_t max_copy_bytes_per_second = 1 << 30;
+};
+
+class ReplicaHost {
+ public:
+  /// Recovers the WAL, blocking the calling thread. The host is passive until start_replication: it
+  /// neither sends, receives nor writes, and only get_wal_position, get_peers and
+  /// get_replica_statuses may be used. `rpc_server` and `factory` must outlive it.
+  /// Errors: kCorruption if and only if synced WAL data is damaged or missing, which makes the disk
+  /// an old disk; kUnsupported for a newer format; kIoError.
+  static Result<std::unique_ptr<ReplicaHost>> open_host(Environment& environment,
+                                                        RpcServer& rpc_server,
+                                                        StateMachineFactory& factory,
+                                                        ReplicaHostOptions options);
+  virtual ~ReplicaHost() = default;
+
+  /// Registers the RPC handlers, opens the state machines and joins the groups.
+  virtual void start_replication() = 0;
+  /// Stops campaigning and transfers every leadership, for a graceful shutdown. `on_done` runs when
+  /// no leadership that could be transferred is left, or after `timeout`.
+  virtual void resign_leaderships(Duration timeout, Task on_done) = 0;
+
+  /// Creates a member of a new group. Every initial member must get the same `configuration` and
+  /// `metadata`. Succeeds once the replica is durable, or at once and without effect if this server
+  /// has or had a replica of the group. Members that are added later need no call: they copy.
+  virtual void create_replica(TabletId tablet_id, Configuration configuration, std::string metadata,
+                              CompletionCallback on_done) = 0;
+  /// Deletes the data and leaves a tombstone, because the committed configuration at
+  /// `configuration_index` does not include this server. kConflict if it has been added again
+  /// since.
+  virtual void remove_replica(TabletId tablet_id, LogIndex configuration_index,
+                              CompletionCallback on_done) = 0;
+  /// Deletes the data because the whole group is deleted. The replica is never created again.
+  virtual void drop_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
+
+  /// Returns null unless the replica is kRunning.
+  virtual Replica* find_replica(TabletId tablet_id) = 0;
+  /// Ordered by tablet ID. Includes tombstones, but no kDropped replica.
+  virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
+  virtual std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const = 0;
+
+  /// The first step of a read of the latest snapshot. For each tablet that is not refused, a
+  /// majority has confirmed after this call that the replica leads, and the granted timestamp is at
+  /// or above every write that was acknowledged before this call.
+  virtual void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
+                                  ReadCallback on_done) = 0;
+  /// Waits until each replica, leader or follower, has applied every entry that will ever commit at
+  /// or below `timestamp`. Grants `timestamp`.
+  virtual void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                               Duration timeout, ReadCallback on_done) = 0;
+  /// Both of the above in one majority round. Grants `proposed_timestamp`, or the local clock if it
+  /// is zero. If a tablet had committed above the proposal before this call, every tablet is
+  /// refused with kSnapshotNotConfirmed, and ReadGrant::timestamp is the local clock.
+  virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
+                                 Duration timeout, ReadCallback on_done) = 0;
+
+  /// Returns the hybrid clock. It is not confirmed, so it is not a latest snapshot.
+  virtual Timestamp read_clock() = 0;
+  /// Advances the clock to a timestamp from another server, such as a master.
+  virtual void observe_server_timestamp(Timestamp timestamp) = 0;
+  /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
+  virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
+
+  /// Returns the durable position.
+  virtual WalPosition get_wal_position() const = 0;
+  /// Returns the servers that share a group with this one or have contacted it, ordered by ID.
+  virtual std::vector<PeerStatus> get_peers() const = 0;
+  /// Returns the memory that log entries use, for the server's memory limit.
+  virtual size_t get_log_memory_bytes() const = 0;
+};
+
+}  // namespace nyala
