@@ -1,0 +1,214 @@
+// The versioned rows of one tablet replica. docs/storage.md describes the design.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/key_encoding.h"
+#include "common/row_operation.h"
+#include "common/schema.h"
+#include "exec/block_cursor.h"
+#include "io/environment.h"
+
+namespace nyala {
+
+/// A hidden kInt64 column that cursors can read: the timestamp of the row's last applied write.
+inline constexpr ColumnId kLastWriteColumnId{0xffffffff};
+
+struct StorageOptions {
+  size_t block_cache_bytes = size_t{1} << 30;
+  /// Data files that stay open, for all stores together.
+  size_t max_open_file_count = 512;
+  /// A power of two from 64 to kMaxBlockRows. It applies to rowsets that are created later.
+  size_t rows_per_block = kMaxBlockRows;
+  /// The size at which a rowset stops growing. A merge reads at most 8 times as many rows.
+  size_t max_rowset_row_count = size_t{1} << 18;
+};
+
+struct StorageMemoryUsage {
+  /// Changed pages, key indexes and undo in memory. Flushes release it.
+  size_t buffer_bytes = 0;
+  /// Page directories and dictionaries.
+  size_t metadata_bytes = 0;
+  size_t block_cache_bytes = 0;
+};
+
+/// What the stores of one server share: the block cache, open files, memory accounting and
+/// metrics. Thread-safe. It must outlive every store, snapshot, cursor, job and checkpoint.
+class StorageContext {
+ public:
+  static std::unique_ptr<StorageContext> create_context(Environment& environment,
+                                                        const StorageOptions& options);
+  virtual ~StorageContext() = default;
+
+  /// Takes no lock.
+  virtual StorageMemoryUsage get_memory_usage() const = 0;
+  /// Evicts down to the new limit.
+  virtual void set_block_cache_limit(size_t limit_bytes) = 0;
+};
+
+/// The rows to read: all of them by default. At most one member may be set.
+struct RowSelection {
+  /// Sorted and disjoint.
+  std::span<const KeyRange> key_ranges;
+  /// Encoded keys, sorted and distinct.
+  std::span<const std::string> keys;
+};
+
+/// A tablet's rows at one timestamp, under the schema that was current when it was opened.
+/// Thread-safe. It retains the history that it needs, but only in this process.
+/// Errors: kCorruption and kIoError, after which the replica must be rebuilt.
+class TabletSnapshot {
+ public:
+  virtual ~TabletSnapshot() = default;
+
+  virtual const Schema& get_schema() const = 0;
+  /// An upper bound on the number of rows.
+  virtual size_t get_row_count_bound() const = 0;
+
+  /// Returns the cursor over part `part_index` of `part_count`. For one snapshot and selection, the
+  /// parts are disjoint, cover the selection and have similar cost. The cursor keeps the snapshot
+  /// alive and borrows `selection`. Opening reads no file; the cursor's methods may.
+  virtual std::unique_ptr<BlockCursor> open_cursor(const RowSelection& selection = {},
+                                                   size_t part_index = 0,
+                                                   size_t part_count = 1) const = 0;
+
+  /// Returns a key above `start_key` such that [start_key, key) holds about `row_count` rows, or ""
+  /// if about that many or fewer remain. May read files.
+  virtual Result<std::string> find_chunk_end(std::string_view start_key,
+                                             size_t row_count) const = 0;
+};
+
+/// The snapshots that stay servable: all from (log time - window) on, and the leased ones.
+struct HistoryPolicy {
+  Duration window = std::chrono::seconds(60);
+  std::vector<Timestamp> leased_timestamps;
+};
+
+/// What a flush saves besides the rows.
+struct FlushMark {
+  LogIndex applied_index;
+  /// Opaque to the store.
+  std::string caller_state;
+};
+
+struct StoreStatus {
+  /// This store's share of StorageMemoryUsage::buffer_bytes.
+  size_t buffer_bytes = 0;
+  uint64_t disk_bytes = 0;
+  /// Undo and replaced rowsets, in memory and on disk.
+  uint64_t history_bytes = 0;
+  /// Includes deleted rows that are not yet purged.
+  uint64_t row_count_bound = 0;
+  size_t rowset_count = 0;
+  size_t file_count = 0;
+  /// From 1 up, run_compaction has work to do; a higher score is more urgent.
+  double compaction_score = 0;
+  /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
+  /// or free expired history or unreferenced file space.
+  double cleanup_score = 0;
+};
+
+/// The second half of a flush. Destroying it without running it abandons the flush.
+class FlushJob {
+ public:
+  virtual ~FlushJob() = default;
+
+  /// Blocks, concurrently with the writer and with scans. Writes one file and syncs twice. On
+  /// success the state at begin_flush is durable. After kDiskFull the store is unchanged and the
+  /// flush may be repeated; after another error the replica must be rebuilt.
+  virtual Result<void> run_flush() = 0;
+};
+
+/// The state at the last successful flush, as immutable files in the store's directory.
+struct StoreCheckpoint {
+  struct FileEntry {
+    std::string name;
+    uint64_t size_bytes = 0;
+  };
+
+  FlushMark mark;
+  std::vector<FileEntry> files;
+  /// The argument of install_checkpoint.
+  std::string manifest;
+  /// The store does not remove the files while this is held.
+  std::shared_ptr<const void> file_pin;
+};
+
+/// Thread ownership:
+/// - Writer methods run one at a time, on any thread, in log order.
+/// - At most one maintenance operation (begin_flush until its job is destroyed, or run_compaction)
+///   is in progress. It may overlap writer methods.
+/// - The other methods are thread-safe and read no file.
+/// Snapshots and jobs may outlive the store. Destroying the store writes nothing. To delete it,
+/// wait for its maintenance operation, destroy it and remove the directory; snapshots that are
+/// still open then return the right rows or an error.
+class TabletStore {
+ public:
+  /// Creates an empty store in memory, without a file operation. The first flush creates
+  /// `directory`, which must be absent or empty, and makes the store durable.
+  static std::unique_ptr<TabletStore> create_store(StorageContext& context, std::string directory,
+                                                   Schema schema);
+  /// Opens the state of the last flush and removes leftover files. Blocks.
+  /// Errors: kNotFound if no flush has completed, kCorruption, kUnsupported.
+  static Result<std::unique_ptr<TabletStore>> open_store(StorageContext& context,
+                                                         std::string directory);
+  /// Opens `directory`, which holds synced copies of the files of a checkpoint under the same
+  /// names, and verifies every checksum. Blocks. A crash while files are being copied may leave a
+  /// directory that opens at an older state, so copy into a staging directory and rename it.
+  static Result<std::unique_ptr<TabletStore>> install_checkpoint(StorageContext& context,
+                                                                 std::string directory,
+                                                                 std::string_view manifest);
+  virtual ~TabletStore() = default;
+
+  // Writer methods.
+
+  /// Applies `operations` and appends one outcome per row to `outcomes`. The outcomes depend only
+  /// on the sequence of writer calls. Requires that validate_operations accepted `operations` under
+  /// the current schema, and that `timestamp` is above the log time, which it becomes.
+  /// May read files. After an error, every method fails and the replica must be rebuilt.
+  virtual Result<void> apply_operations(Timestamp timestamp, std::string_view operations,
+                                        std::vector<RowOutcome>& outcomes) = 0;
+  /// The same without blocking, for the event loop: returns false, having changed nothing, if it
+  /// would have to read a file. Then call apply_operations on the Executor.
+  virtual Result<bool> try_apply_operations(Timestamp timestamp, std::string_view operations,
+                                            std::vector<RowOutcome>& outcomes) = 0;
+  /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`
+  /// whatever their timestamp, and read an added column's default from older rows.
+  virtual void alter_schema(Schema schema) = 0;
+  /// The policy is not saved: set it after opening and before any maintenance operation. The set of
+  /// servable timestamps is saved, and a lease on a timestamp outside that set has no effect.
+  virtual void set_history_policy(HistoryPolicy policy) = 0;
+  /// Raises the log time without a write, so that the history of an idle tablet expires. Requires
+  /// that later writes have greater timestamps. Ignores a `timestamp` below the log time.
+  virtual void advance_log_time(Timestamp timestamp) = 0;
+  /// Starts a flush of the present state, in microseconds and without a file operation. The flush
+  /// also discards the history that the policy no longer requires.
+  virtual std::unique_ptr<FlushJob> begin_flush(FlushMark mark) = 0;
+
+  // Maintenance.
+
+  /// Merges some rowsets, if compaction_score is at least 1. Blocks for up to a few seconds. The
+  /// result becomes durable with the next flush. Errors are those of run_flush.
+  virtual Result<void> run_compaction() = 0;
+
+  // Thread-safe methods.
+
+  /// Requires that every write at or before `timestamp` has been applied; it may exceed the log
+  /// time. Returns kSnapshotTooOld if its history has been discarded.
+  virtual Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) = 0;
+  virtual std::shared_ptr<const Schema> get_schema() const = 0;
+  /// The mark of the last successful flush, or an empty one.
+  virtual FlushMark get_flush_mark() const = 0;
+  /// Returns kNotFound if no flush has completed.
+  virtual Result<StoreCheckpoint> get_checkpoint() const = 0;
+  /// Takes about 100 ns.
+  virtual StoreStatus get_status() const = 0;
+};
+
+}  // namespace nyala
