@@ -1,0 +1,1 @@
+nyala_add_component(protocol DEPENDS nyala_common nyala_io absl::inlined_vector)

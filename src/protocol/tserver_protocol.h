@@ -1,0 +1,261 @@
+// The messages between clients and tablet servers. docs/formats/tablet-protocol.md has the bytes.
+//
+// A request names tablets, and its response accounts for each of them exactly once. An RPC error
+// applies to the whole request. Every response carries the server's hybrid logical clock.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/row_operation.h"
+#include "io/rpc.h"
+
+namespace nyala {
+
+inline constexpr RpcMethod kWriteMethod{100};           ///< Requires PeerRole::kReadWrite.
+inline constexpr RpcMethod kLatestSnapshotMethod{101};  ///< This and the rest: kReadOnly.
+inline constexpr RpcMethod kScanMethod{102};
+inline constexpr RpcMethod kReadChunkMethod{103};
+inline constexpr RpcMethod kSnapshotLeaseMethod{104};
+inline constexpr RpcMethod kChecksumMethod{105};
+
+/// Why a server did not serve one tablet.
+///
+///   kNotLeader          Retry at the hinted leader, or at another replica.
+///   kNotFound           The server has no such replica: refresh the routes.
+///   kUnavailable        The replica is starting, being copied or failed: use another.
+///   kReplicaLagging     The replica is behind the snapshot or the schema version: use another.
+///   kResourceExhausted  Retry after retry_delay. So does kDiskFull.
+///   kTimedOut           The request's timeout passed. A write may still apply.
+///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
+///   kSnapshotNotConfirmed  See SnapshotMode::kLatestAtProposed.
+///   kSnapshotTooOld     This replica has discarded the history.
+///   kSchemaMismatch     The request uses a dropped column: reload the schema.
+///   kInvalidArgument, kLimitExceeded  Permanent.
+///
+/// Except with kTimedOut and kOutcomeUnknown, this attempt had no effect.
+struct TabletError {
+  TabletId tablet_id;
+  Error error;
+  ServerId leader_id;  ///< Zero if unknown.
+  Address leader_address;
+  Duration retry_delay{};
+};
+
+// Writes
+
+/// A write whose log entry is later than its first_attempt plus this window gets kExpired.
+inline constexpr Duration kRetryWindow = std::chrono::minutes(2);
+/// How long a tablet remembers the sequence numbers of a restartable client after its last write.
+inline constexpr Duration kRestartableClientWindow = std::chrono::days(7);
+
+/// What makes a write exactly-once. On each tablet, a client's writes apply in sequence order.
+struct WriteIdentity {
+  ClientId client_id;
+  /// Starts at 1. One sequence number may be used on many tablets, once on each.
+  uint64_t sequence = 0;
+  /// The client will not retry anything below it. At most `sequence`.
+  uint64_t lowest_unfinished_sequence = 0;
+  /// The client's previous write to this tablet if that is unfinished, or zero. Recompute it for
+  /// each attempt. Applying this write fences every lower sequence that has not yet applied.
+  uint64_t predecessor_sequence = 0;
+  /// The greatest server_clock that the client had seen at the first attempt; never advanced by
+  /// the client's own clock. It must not change while any attempt may still apply.
+  Timestamp first_attempt;
+  /// The application chose client_id and sequence, and may resend them after it restarts.
+  bool is_restartable = false;
+
+  friend bool operator==(const WriteIdentity&, const WriteIdentity&) = default;
+};
+
+struct TabletWrite {
+  TabletId tablet_id;
+  WriteIdentity identity;
+  /// An older version is accepted while the operations are valid in the current one.
+  uint32_t schema_version = 0;
+  /// Runs from OperationEncoder, with rows of this tablet only.
+  SharedBytes operations;
+};
+
+struct WriteRequest {
+  /// After this long the server responds with what it has, and kTimedOut for the other writes.
+  Duration timeout{};
+  /// Several may name one tablet; they are appended in this order.
+  std::vector<TabletWrite> writes;
+};
+
+/// The values are part of the wire format: append only.
+enum class WriteStatus : uint8_t {
+  kApplied = 1,  ///< By this attempt or an earlier one, whose timestamp and outcomes are returned.
+  /// The sequence is below a lowest_unfinished_sequence of this client, so its outcomes are gone.
+  /// It was not applied again. For a restarted client this means "already delivered".
+  kAlreadyFinished,
+  kFenced,      ///< A higher sequence applied first. No attempt has applied or ever will.
+  kOutOfOrder,  ///< The predecessor has not applied. Retry after it.
+  /// first_attempt is older than the retry records. This attempt had no effect, and the outcome of
+  /// earlier ones is unknown. If none was ambiguous, resend with a new first_attempt.
+  kExpired,
+  kFailed,  ///< See `failure`.
+};
+
+using RowOutcomes = absl::InlinedVector<RowOutcome, 16>;
+
+struct TabletWriteResult {
+  WriteStatus status = WriteStatus::kFailed;
+  Timestamp commit_timestamp;          ///< kApplied only.
+  RowOutcomes outcomes;                ///< kApplied only: one per row, in order.
+  std::optional<TabletError> failure;  ///< kFailed only.
+};
+
+struct WriteResponse {
+  Timestamp server_clock;
+  /// One per write, in request order.
+  std::vector<TabletWriteResult> results;
+};
+
+// Snapshots
+
+/// With no tablets, this only reads the server's clock, as a first write needs.
+struct LatestSnapshotRequest {
+  Duration timeout{};
+  std::vector<TabletId> tablets;
+};
+
+struct LatestSnapshotResponse {
+  /// At or above every write to `confirmed_tablets` acknowledged before the request was sent.
+  Timestamp server_clock;
+  std::vector<TabletId> confirmed_tablets;
+  std::vector<TabletError> errors;
+};
+
+inline constexpr Duration kMaxLeaseDuration = std::chrono::minutes(10);
+
+/// Takes or renews a lease on each tablet's leader. Idempotent. Until the lease expires, every
+/// replica can serve `timestamp`. A tablet gives kSnapshotTooOld if `timestamp` is neither within
+/// its history window nor leased.
+struct SnapshotLeaseRequest {
+  Duration timeout{};
+  uint64_t lease_id = 0;  ///< Random.
+  Timestamp timestamp;
+  /// At most kMaxLeaseDuration. Zero releases the lease.
+  Duration duration{};
+  std::vector<TabletId> tablets;
+};
+
+/// The tablets without an error succeeded.
+struct SnapshotLeaseResponse {
+  Timestamp server_clock;
+  std::vector<TabletError> errors;
+};
+
+// Scans
+
+/// The values are part of the wire format: append only.
+enum class SnapshotMode : uint8_t {
+  /// Any replica serves `timestamp`, after waiting until it is safe.
+  kAtTimestamp = 1,
+  /// The leader serves `timestamp` if that covers every write acknowledged on the tablet before
+  /// the request was sent. Otherwise the tablet gives kSnapshotNotConfirmed.
+  kLatestAtProposed,
+  /// The leader confirms its leadership and chooses one timestamp for all covered tablets.
+  kLatest,
+};
+
+struct ScanRequest {
+  /// The server abandons the scan after this long, or when the connection closes.
+  Duration timeout{};
+  SnapshotMode snapshot_mode = SnapshotMode::kAtTimestamp;
+  Timestamp timestamp;  ///< Unused with kLatest.
+  uint32_t schema_version = 0;
+  /// An encoded ScanPlan. Its `keys` may include keys of tablets that are not in the request.
+  SharedBytes plan;
+  /// Distinct, and all of one table.
+  std::vector<TabletId> tablets;
+};
+
+/// An evaluation error such as kDivisionByZero is the RPC's error. So is kLimitExceeded if the
+/// result is too large for one message: a plan without aggregation or limit should use chunks.
+struct ScanResponse {
+  Timestamp server_clock;
+  Timestamp snapshot;
+  /// The greatest version among the covered tablets. If it is newer, the client's schema is stale.
+  uint32_t schema_version = 0;
+  std::vector<TabletId> covered_tablets;
+  std::vector<TabletError> errors;
+  /// One partial result for the merger, over exactly covered_tablets. Empty if there are none.
+  SharedBytes partial_result;
+};
+
+/// Reads the next rows of a row stream. The server keeps no state between requests.
+struct ReadChunkRequest {
+  /// Its plan has no aggregation and no sort keys. Its limit is left to the client.
+  ScanRequest scan;
+  /// One per tablet: the inclusive encoded key to resume at, or empty for the beginning.
+  std::vector<std::string> start_keys;
+  /// The size that the response should have. It can be exceeded by one key interval per thread.
+  uint64_t target_bytes = 0;
+};
+
+/// All matching rows with keys in [start key, next_key), in any order.
+struct TabletChunk {
+  TabletId tablet_id;
+  /// Nothing at the end of the tablet. It equals the start key if target_bytes was reached first,
+  /// but at least one tablet of a response without errors makes progress.
+  std::optional<std::string> next_key;
+  /// Each for read_column_batch, with the plan's projections.
+  std::vector<SharedBytes> batches;
+};
+
+struct ReadChunkResponse {
+  Timestamp server_clock;
+  Timestamp snapshot;
+  std::vector<TabletChunk> chunks;
+  std::vector<TabletError> errors;
+};
+
+/// Any replica answers. Replicas with equal rows and schema versions have equal checksums.
+struct ChecksumRequest {
+  Duration timeout{};
+  Timestamp timestamp;
+  std::vector<TabletId> tablets;
+};
+
+struct TabletChecksum {
+  TabletId tablet_id;
+  uint32_t schema_version = 0;
+  uint64_t row_count = 0;
+  uint64_t checksum = 0;
+
+  friend bool operator==(const TabletChecksum&, const TabletChecksum&) = default;
+};
+
+struct ChecksumResponse {
+  Timestamp server_clock;
+  std::vector<TabletChecksum> checksums;
+  std::vector<TabletError> errors;
+};
+
+// Encoding
+
+/// Defined for every request and response above.
+template <class Message>
+std::string encode_message(const Message& message);
+
+/// Decodes untrusted bytes, of which the result holds slices. Errors: kCorruption, and
+/// kUnsupported for a newer format version.
+template <class Message>
+Result<Message> decode_message(const SharedBytes& encoded);
+
+/// The encoding of a WriteIdentity, which log entries share. Reading marks `reader` failed if the
+/// sequence numbers are inconsistent.
+void write_identity(ByteWriter& writer, const WriteIdentity& identity);
+WriteIdentity read_identity(ByteReader& reader);
+
+}  // namespace nyala
