@@ -76,6 +76,14 @@ class ByteWriter {
   void write_array(std::span<const T> values) {
     write_raw({reinterpret_cast<const char*>(values.data()), values.size_bytes()});
   }
+  /// Lets `encode(char* output)` write up to `max_size` bytes and return their end.
+  template <class Encode>
+  void write_in_place(size_t max_size, Encode encode) {
+    const size_t offset = output_.size();
+    output_.resize_and_overwrite(offset + max_size, [&](char* data, size_t) {
+      return static_cast<size_t>(encode(data + offset) - data);
+    });
+  }
 
  private:
   std::string& output_;

@@ -12,6 +12,7 @@
 
 #include "common/column_batch.h"
 #include "common/ids.h"
+#include "common/limits.h"
 #include "common/schema.h"
 
 namespace nyala {
@@ -44,6 +45,9 @@ struct Assignment {
 
   friend bool operator==(const Assignment&, const Assignment&) = default;
 };
+
+/// One for the insert, one for the update and one for a guard, per column.
+inline constexpr size_t kMaxAssignmentCount = 3 * kMaxColumnCount;
 
 struct WriteSpec {
   OperationKind kind = OperationKind::kUpsert;
@@ -85,8 +89,7 @@ Result<void> validate_write_batch(const Schema& schema, const WriteBatch& batch)
 /// Appends the encoded key of `row`, from the first `key_column_count` columns of `rows`.
 void append_row_key(std::string& key, const ColumnBatch& rows, size_t key_column_count, size_t row);
 
-/// Encodes the rows of one validated batch, which must outlive the encoder. Construct it once and
-/// use it for every tablet.
+/// Holds the encoded rows of one validated batch. Construct it once and use it for every tablet.
 class OperationEncoder {
  public:
   explicit OperationEncoder(const WriteBatch& batch);
@@ -94,19 +97,26 @@ class OperationEncoder {
   /// Appends one run with the rows at `row_indexes`, in that order.
   void append_run(std::string& output, std::span<const uint32_t> row_indexes) const;
   /// Returns the encoded key of `row`.
-  std::string_view get_key(size_t row) const { return keys_.get_bytes(row); }
+  std::string_view get_key(size_t row) const {
+    return ByteReader(get_encoded_row(row)).read_string();
+  }
+  /// Returns the bytes that `row` adds to a run.
+  std::string_view get_encoded_row(size_t row) const {
+    return {encoded_rows_.data() + row_offsets_[row], row_offsets_[row + 1] - row_offsets_[row]};
+  }
 
  private:
-  std::span<const Column> value_columns_;
   std::string encoded_spec_;
-  Column keys_;
+  std::string encoded_rows_;
+  std::vector<size_t> row_offsets_;
 };
 
 /// Decodes operations without allocating per row. Reuse one reader for many inputs.
 ///
 ///   reader.reset_input(encoded);
 ///   while (reader.advance_run())
-///     while (reader.advance_row()) apply(reader.get_spec(), reader.get_key(), reader.get_values());
+///     while (reader.advance_row()) apply(reader.get_spec(), reader.get_key(),
+///     reader.get_values());
 class OperationReader {
  public:
   /// `encoded` must outlive the keys and values that are read from it.

@@ -65,6 +65,9 @@ constexpr PhysicalType get_physical_type(Type type) {
   }
 }
 
+/// Checks the kind, and that precision, scale and max_length suit it.
+bool is_valid_type(Type type);
+
 /// Returns the SQL spelling, such as numeric(12,2).
 std::string format_as(Type type);
 

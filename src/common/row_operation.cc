@@ -1,0 +1,146 @@
+#include "common/row_operation.h"
+
+#include <array>
+
+#include "common/key_encoding.h"
+#include "common/value_codec.h"
+
+namespace nyala {
+namespace {
+
+// An assignment is one varint: the column ID, then these fields in the low bits.
+constexpr int kGuardShift = 2;
+constexpr int kSetsOnInsertShift = 4;
+constexpr int kColumnShift = 5;
+constexpr uint64_t kEnumMask = 3;
+
+void write_spec(ByteWriter& writer, const WriteSpec& spec) {
+  writer.write_fixed(spec.kind);
+  writer.write_varint(spec.unchanged_since.value);
+  writer.write_varint(spec.assignments.size());
+  for (const Assignment& assignment : spec.assignments) {
+    writer.write_varint(uint64_t{assignment.column.value} << kColumnShift |
+                        uint64_t{assignment.sets_on_insert} << kSetsOnInsertShift |
+                        uint64_t{std::to_underlying(assignment.guard)} << kGuardShift |
+                        std::to_underlying(assignment.update_action));
+  }
+}
+
+void read_spec(ByteReader& reader, WriteSpec& spec) {
+  spec.kind = reader.read_fixed<OperationKind>();
+  spec.unchanged_since = {reader.read_varint()};
+  const size_t assignment_count = reader.read_count();
+  if (assignment_count > kMaxAssignmentCount) return reader.mark_failed();
+  spec.assignments.resize(assignment_count);
+  for (Assignment& assignment : spec.assignments) {
+    const uint64_t packed = reader.read_varint();
+    assignment = {.column = {static_cast<uint32_t>(packed >> kColumnShift)},
+                  .update_action = static_cast<UpdateAction>(packed & kEnumMask),
+                  .sets_on_insert = (packed >> kSetsOnInsertShift & 1) != 0,
+                  .guard = static_cast<VersionGuard>(packed >> kGuardShift & kEnumMask)};
+  }
+}
+
+char* encode_cell(char* output, const Column& column, size_t row) {
+  if (column.is_null(row)) return value_codec::encode_null(output);
+  switch (get_physical_type(column.get_type())) {
+    case PhysicalType::kInt64:
+      return value_codec::encode_value(output, column.get_int64(row));
+    case PhysicalType::kDouble:
+      return value_codec::encode_value(output, column.get_double(row));
+    case PhysicalType::kInt128:
+      return value_codec::encode_value(output, column.get_int128(row));
+    case PhysicalType::kBytes:
+      return value_codec::encode_value(output, column.get_bytes(row));
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+std::string_view format_as(RowOutcome outcome) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"invalid", "inserted", "updated", "deleted", "skipped", "duplicate_key", "not_found",
+       "conflict", "null_violation", "overflow", "not_applied", "unknown"});
+  const size_t index = std::to_underlying(outcome);
+  return kNames[index < kNames.size() ? index : 0];
+}
+
+void append_row_key(std::string& key, const ColumnBatch& rows, size_t key_column_count,
+                    size_t row) {
+  for (size_t index = 0; index < key_column_count; ++index) {
+    append_key_column(key, rows.columns[index].get_value(row));
+  }
+}
+
+// The rows are encoded here in row order, which reads every column sequentially. A run then copies
+// whole rows, instead of taking a cache miss per cell of the rows that belong to its tablet.
+OperationEncoder::OperationEncoder(const WriteBatch& batch) {
+  ByteWriter spec_writer(encoded_spec_);
+  write_spec(spec_writer, batch.spec);
+
+  const auto value_columns = std::span(batch.rows.columns).last(batch.spec.assignments.size());
+  const size_t key_column_count = batch.rows.columns.size() - value_columns.size();
+  std::vector<const Column*> bytes_columns;
+  for (const Column& column : value_columns) {
+    if (!column.get_byte_data().empty()) bytes_columns.push_back(&column);
+  }
+  const size_t max_fixed_bytes = value_columns.size() * value_codec::kMaxFixedBytes;
+  encoded_rows_.reserve(get_size_bytes(batch.rows) + max_fixed_bytes + batch.rows.row_count);
+  row_offsets_.reserve(batch.rows.row_count + 1);
+
+  ByteWriter writer(encoded_rows_);
+  std::string key;
+  for (size_t row = 0; row < batch.rows.row_count; ++row) {
+    row_offsets_.push_back(encoded_rows_.size());
+    key.clear();
+    append_row_key(key, batch.rows, key_column_count, row);
+    writer.write_string(key);
+    size_t max_size = max_fixed_bytes;
+    for (const Column* column : bytes_columns) max_size += column->get_bytes(row).size();
+    writer.write_in_place(max_size, [&](char* output) {
+      for (const Column& column : value_columns) output = encode_cell(output, column, row);
+      return output;
+    });
+  }
+  row_offsets_.push_back(encoded_rows_.size());
+}
+
+void OperationEncoder::append_run(std::string& output,
+                                  std::span<const uint32_t> row_indexes) const {
+  ByteWriter writer(output);
+  writer.write_raw(encoded_spec_);
+  writer.write_varint(row_indexes.size());
+  size_t size = 0;
+  for (const uint32_t row : row_indexes) size += get_encoded_row(row).size();
+  writer.write_in_place(size, [&](char* end) {
+    for (const uint32_t row : row_indexes) end += get_encoded_row(row).copy(end, size);
+    return end;
+  });
+}
+
+void OperationReader::reset_input(std::string_view encoded) {
+  reader_ = ByteReader(encoded);
+  remaining_row_count_ = 0;
+}
+
+bool OperationReader::advance_run() {
+  if (reader_.is_at_end()) return false;
+  read_spec(reader_, spec_);
+  values_.resize(spec_.assignments.size());
+  remaining_row_count_ = reader_.read_count();
+  return !reader_.has_failed();
+}
+
+bool OperationReader::advance_row() {
+  if (remaining_row_count_ == 0) return false;
+  --remaining_row_count_;
+  // A local copy stays in registers, whereas the member may alias the values.
+  ByteReader reader = reader_;
+  key_ = reader.read_string();
+  for (ValueView& value : values_) value_codec::decode_value(reader, value);
+  reader_ = reader;
+  return !reader.has_failed();
+}
+
+}  // namespace nyala
