@@ -1,0 +1,81 @@
+// The client for programs without an event loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace nyala {
+
+struct ConnectOptions {
+  ClientOptions client;
+  /// See RealEnvironmentOptions::credentials_directory.
+  std::string credentials_directory;
+  /// Polled at least every 10 ms while a call waits, and must not throw. If it returns true, the
+  /// call cancels its operation and returns kCancelled.
+  std::function<bool()> is_interrupted;
+};
+
+/// Returns the master addresses and administrator credentials of the local cluster in `directory`.
+Result<ConnectOptions> read_cluster_directory(const std::string& directory);
+
+/// Runs a Client's event loop on the calling thread, during calls only. The methods are those of
+/// Client. Not thread-safe: use one per thread, and create it after fork().
+///
+/// Snapshot leases must be renewed while the caller is elsewhere, as with an idle SQL cursor. So
+/// the first explicit lease, or the first scanner that returns before its scan has finished, starts
+/// one background thread with its own connections. It blocks all signals and runs no caller code.
+class BlockingClient {
+ public:
+  /// Opens no connection, so it succeeds while the masters are down.
+  static Result<std::unique_ptr<BlockingClient>> create_client(ConnectOptions options);
+  ~BlockingClient();
+
+  Result<TableHandle> open_table(std::string name);
+  Result<TableHandle> open_table(TableId id);
+  Result<std::vector<TableSummary>> list_tables();
+  Result<CatalogChangeResult> change_catalog(CatalogChange change);
+  Result<TableHandle> create_table(CreateTable request);
+  Result<DdlLog> read_ddl_log(uint64_t after_position, Duration max_wait);
+  Result<SharedBytes> call_master(RpcMethod method, std::string request);
+
+  std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
+  /// Waits for write capacity, submits and returns. `on_result` runs inside a later call.
+  Result<OperationId> submit_write(WriteSession& session, const TableHandle& table,
+                                   std::span<const WriteBatch> batches, const WriteOptions& options,
+                                   WriteCallback on_result);
+  /// Waits until every submission of `session` has reported its result. If it is interrupted, the
+  /// submissions are cancelled and still report.
+  void flush_session(WriteSession& session);
+  /// Submits and waits. An error means that nothing was sent; see also WriteResult::error.
+  Result<WriteResult> write_rows(WriteSession& session, const TableHandle& table,
+                                 std::span<const WriteBatch> batches,
+                                 const WriteOptions& options = {});
+
+  Result<Snapshot> get_latest_snapshot(std::span<const SnapshotTarget> targets);
+  std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
+  Result<std::optional<ColumnBatch>> read_batch(Scanner& scanner);
+  Result<ScanResult> collect_rows(TableHandle table, ScanPlan plan, ScanOptions options = {});
+  Result<ScanResult> get_rows(TableHandle table, const ColumnBatch& keys,
+                              std::span<const ColumnId> columns, ScanOptions options = {});
+  Result<std::unique_ptr<SnapshotLease>> acquire_lease(std::vector<TableHandle> tables,
+                                                       Timestamp timestamp);
+
+  /// For asynchronous calls, which make progress during any blocking call.
+  Client& get_async_client();
+  /// Runs the loop until `is_done`, and returns false if it was interrupted first.
+  bool wait_until(const std::function<bool()>& is_done);
+
+ private:
+  class Impl;
+  explicit BlockingClient(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,104 @@
+// The asynchronous client. blocking_client.h wraps it for programs without an event loop.
+//
+// Thread ownership: the environment's event loop, for the client and every object it returns.
+// A callback runs exactly once, from the loop and never inside the call that received it, unless
+// its client is destroyed first. Scanners, sessions and leases must not outlive their client.
+// Transient failures are retried until the timeout, which gives kTimedOut with the last cause.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/catalog.h"
+#include "client/scan.h"
+#include "client/table.h"
+#include "client/write.h"
+#include "io/environment.h"
+#include "io/rpc.h"
+
+namespace nyala {
+
+struct ClientOptions {
+  std::vector<Address> master_addresses;
+  /// The timeout of every operation that does not set its own.
+  Duration default_timeout = std::chrono::seconds(30);
+  /// The encoded bytes of unfinished writes at which has_write_capacity becomes false.
+  size_t max_buffered_write_bytes = 64 << 20;
+  /// A submission with more bytes than this for one tablet becomes several log entries. A producer
+  /// that repeats sequence numbers after a restart must keep the value.
+  size_t max_tablet_write_bytes = 1 << 20;
+  /// The size of a row stream's chunks, and the bytes that one scanner may read ahead.
+  size_t scan_chunk_bytes = 1 << 20;
+  size_t max_prefetch_bytes = 16 << 20;
+  /// The time after its last renewal at which a snapshot lease expires.
+  Duration lease_duration = std::chrono::seconds(60);
+};
+
+class ClientContext;
+
+class Client {
+ public:
+  /// Opens no connection. `environment` supplies the credentials and must outlive the client.
+  Client(Environment& environment, ClientOptions options);
+  ~Client();
+
+  /// Completes `operation` with kCancelled, or does nothing if it has completed. A cancelled write
+  /// reports kNotApplied or kUnknown for its unfinished rows.
+  void cancel_operation(OperationId operation);
+
+  // The catalog. These need a majority of the masters.
+
+  OperationId open_table(std::string name, Callback<TableHandle> on_result);
+  OperationId open_table(TableId id, Callback<TableHandle> on_result);
+  OperationId list_tables(Callback<std::vector<TableSummary>> on_result);
+  /// Applies `change` atomically and exactly once. kOutcomeUnknown if the timeout hides the result.
+  OperationId change_catalog(CatalogChange change, Callback<CatalogChangeResult> on_result);
+  /// Returns the DDL log entries after `after_position`, waiting up to `max_wait` for one.
+  OperationId read_ddl_log(uint64_t after_position, Duration max_wait, Callback<DdlLog> on_result);
+  /// Sends any request of protocol/master.proto to the leading master.
+  OperationId call_master(RpcMethod method, std::string request, Callback<SharedBytes> on_result);
+
+  /// Returns `table` with the replicas and leaders that the client now knows, for a shared cache.
+  TableHandle get_current_routes(const TableHandle& table);
+  /// Increases whenever the client learns of a new leader or replica.
+  uint64_t get_route_version() const;
+
+  // Writes.
+
+  /// Creates a session, which costs no message. A random ID is drawn if `client_id` is zero.
+  std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
+  /// False while the unfinished writes of all sessions fill max_buffered_write_bytes.
+  bool has_write_capacity() const;
+
+  // Reads.
+
+  /// Returns a snapshot that covers every write to `targets` acknowledged before the call.
+  OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
+                                  Callback<Snapshot> on_result);
+  /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.
+  std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
+  /// Runs a scan to its end and returns all rows.
+  OperationId collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,
+                           Callback<ScanResult> on_result);
+  /// Returns `columns` of the rows whose primary keys are the rows of `keys`, in any order and
+  /// without the absent ones. Keys that one server leads take one round trip.
+  OperationId get_rows(TableHandle table, const ColumnBatch& keys,
+                       std::span<const ColumnId> columns, ScanOptions options,
+                       Callback<ScanResult> on_result);
+  /// Keeps `timestamp` readable on `tables` until the lease is destroyed, renewing it while the
+  /// loop runs. Completes once every tablet has committed the lease. kSnapshotTooOld if it is late.
+  OperationId acquire_lease(std::vector<TableHandle> tables, Timestamp timestamp,
+                            Callback<std::unique_ptr<SnapshotLease>> on_result);
+
+ private:
+  friend class BlockingClient;
+
+  std::unique_ptr<ClientContext> context_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,85 @@
+// Snapshots, scanners and leases. See client.h for threads, lifetimes and callbacks.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/operation.h"
+#include "client/table.h"
+#include "common/column_batch.h"
+#include "exec/scan_plan.h"
+
+namespace nyala {
+
+struct Snapshot {
+  Timestamp timestamp;
+  /// The sorted tablets on which `timestamp` is known to be the latest. A scan that needs another
+  /// fails with kSnapshotNotConfirmed. Null for a timestamp that the caller chose.
+  std::shared_ptr<const std::vector<TabletId>> confirmed_tablets;
+};
+
+struct SnapshotTarget {
+  TableHandle table;
+  /// Limits the target to the tablets that the plan can read. Null is the whole table.
+  const ScanPlan* plan = nullptr;
+};
+
+/// The replica that is asked first. Any other is used if that one is dead, slow or lagging.
+enum class ReplicaPreference : uint8_t { kLeader, kFollower };
+
+struct ScanOptions {
+  /// If absent, the scan reads the latest snapshot, in fewer round trips than get_latest_snapshot
+  /// followed by a scan.
+  std::optional<Snapshot> snapshot;
+  ReplicaPreference replica_preference = ReplicaPreference::kLeader;
+  /// Applies to each read_batch call, not to the whole scan.
+  std::optional<Duration> timeout;
+};
+
+/// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan
+/// sorts. A scan that lasts some seconds leases its snapshot. Destroying a scanner cancels it
+/// without a callback, and is allowed inside its callback.
+class Scanner {
+ public:
+  virtual ~Scanner() = default;
+
+  /// Delivers the next non-empty batch, or nothing at the end. Requires that no call is pending.
+  /// An error is final, and means that the earlier batches are incomplete.
+  virtual void read_batch(Callback<std::optional<ColumnBatch>> on_batch) = 0;
+  /// Valid once read_batch has succeeded. Zero if a scan of the latest snapshot needed no tablet.
+  virtual Timestamp get_timestamp() const = 0;
+};
+
+struct ScanResult {
+  std::vector<ColumnBatch> batches;
+  Timestamp timestamp;
+};
+
+/// Destroying a lease releases it. If its process dies, it expires.
+class SnapshotLease {
+ public:
+  virtual ~SnapshotLease() = default;
+};
+
+/// A scan of some of a table's tablets.
+struct ScanPart {
+  TableHandle table;
+  ScanPlan plan;
+  Snapshot snapshot;
+};
+
+/// Divides a scan into at most `part_count` self-contained strings whose rows together are the
+/// rows of the scan. kUnsupported if the plan aggregates or has a limit. Hold a lease on `snapshot`
+/// until the workers have finished.
+Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& plan,
+                                            const Snapshot& snapshot, size_t part_count);
+/// Decodes untrusted bytes. Pass the fields to open_scanner.
+Result<ScanPart> decode_scan_part(std::string_view encoded);
+
+/// Returns the plan that reads `columns` of every row, or all columns if `columns` is empty.
+Result<ScanPlan> make_projection_plan(const Schema& schema, std::span<const ColumnId> columns);
+
+}  // namespace nyala

@@ -1,0 +1,43 @@
+// Table metadata as a client sees it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/partition.h"
+#include "common/schema.h"
+#include "io/network.h"
+
+namespace nyala {
+
+/// Where a tablet was when the metadata was read. A client corrects it from the servers' hints.
+struct TabletRoute {
+  TabletId id;
+  Partition partition;
+  /// The voters. The presumed leader is first.
+  std::vector<Address> replicas;
+};
+
+struct Table {
+  TableId id;
+  std::string name;
+  Schema schema;
+  PartitionSchema partition_schema;
+  /// Every snapshot this recent can be read without a lease.
+  Duration history_window{};
+  /// Sorted by bucket, then by range.
+  std::vector<TabletRoute> tablets;
+};
+
+/// Immutable, so any number of clients and threads may share it. A client needs no master to read
+/// and write through a handle. It builds a routing index once per handle, so keep the handle.
+using TableHandle = std::shared_ptr<const Table>;
+
+std::string encode_table(const Table& table);
+/// Decodes and validates untrusted bytes.
+Result<TableHandle> decode_table(std::string_view encoded);
+
+}  // namespace nyala

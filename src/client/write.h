@@ -1,0 +1,57 @@
+// Write sessions. See client.h for threads, lifetimes and callbacks.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/operation.h"
+#include "client/table.h"
+#include "common/row_operation.h"
+
+namespace nyala {
+
+inline constexpr uint64_t kMaxWriteSequence = (uint64_t{1} << 47) - 1;
+
+struct WriteOptions {
+  /// Must exceed the session's previous sequence number, and defaults to the next one. A restarted
+  /// producer may submit the same rows again under the same client ID and sequence number; they
+  /// apply once, provided that the tablets still hold their retry records.
+  std::optional<uint64_t> sequence;
+  std::optional<Duration> timeout;
+};
+
+/// The vectors have one element per row, for the batches of the submission in order.
+struct WriteResult {
+  std::vector<RowOutcome> outcomes;
+  /// Zero for kNotApplied and kUnknown.
+  std::vector<Timestamp> commit_timestamps;
+  Timestamp max_commit_timestamp;
+  /// Set if and only if a row is kNotApplied or kUnknown: the first cause.
+  std::optional<Error> error;
+};
+
+using WriteCallback = std::move_only_function<void(WriteResult)>;
+
+/// An ordered stream of submissions under one client ID. Its writes to a row apply in submission
+/// order and at most once, however many are in flight. A submission is atomic per row only.
+/// Destroying a session does not cancel its submissions.
+class WriteSession {
+ public:
+  virtual ~WriteSession() = default;
+
+  /// Validates and encodes `batches`, which the caller may then reuse, and sends them when the loop
+  /// next runs. On an error nothing is sent and `on_result` is dropped. Errors: those of
+  /// validate_write_batch, kNotFound for a row outside every range partition, and
+  /// kResourceExhausted unless Client::has_write_capacity.
+  /// A schema newer than that of `table` is accepted if the batches are valid under it.
+  virtual Result<OperationId> submit_write(const TableHandle& table,
+                                           std::span<const WriteBatch> batches,
+                                           const WriteOptions& options,
+                                           WriteCallback on_result) = 0;
+  virtual ClientId get_client_id() const = 0;
+  virtual size_t get_unfinished_count() const = 0;
+};
+
+}  // namespace nyala
