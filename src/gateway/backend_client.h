@@ -1,20 +1,17 @@
-// The backend's connection to the cluster. Everything here requires C++ mode.
+// The backend's connection to the cluster.
 #pragma once
 
-#include <functional>
-
-#include "client/client.h"
+#include "client/blocking_client.h"
 #include "gateway/error_bridge.h"
-#include "io/environment.h"
 
 namespace nyala {
 
-/// Both are created on first use, after fork, and live until the backend exits.
-Environment& get_backend_environment();
-Client& get_backend_client();
+/// Defines the settings that locate the cluster.
+void define_client_settings();
 
-/// Runs the client's event loop until `is_done`. Throws if the statement is cancelled or times out,
-/// so a callback that is still pending must not refer to the caller's frame.
-void wait_until(const std::function<bool()>& is_done);
+/// Created on first use, after fork, and never destroyed. A call returns kCancelled when the
+/// statement is cancelled or times out, and get_or_throw then raises PostgreSQL's own error.
+/// Requires C++ mode.
+BlockingClient& get_backend_client();
 
 }  // namespace nyala

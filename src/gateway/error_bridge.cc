@@ -57,6 +57,7 @@ int get_sqlstate(ErrorCode code) {
 }
 
 void throw_error(const Error& error) {
+  if (error.code == ErrorCode::kCancelled) pg_call([] { CHECK_FOR_INTERRUPTS(); });
   throw SqlError{.sqlstate = get_sqlstate(error.code), .message = format_as(error)};
 }
 

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "client/client.h"
+#include "client/table.h"
 #include "common/schema.h"
 #include "gateway/postgres.h"
 
@@ -35,6 +35,10 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation);
 /// Returns the table for a scan that starts now, or nullptr if the relation is empty because this
 /// transaction created or truncated it. Throws if the scan would miss this transaction's own
 /// changes. Uses the network only if no backend has opened the table. Requires C++ mode.
-std::shared_ptr<Table> open_table_for_scan(Relation relation);
+TableHandle open_table_for_scan(Relation relation);
+
+/// Replaces the gateway's cached copy of `stale`, after a call through it gave kSchemaMismatch or
+/// kNotFound, and returns the current one. Requires C++ mode.
+TableHandle refresh_table(const TableHandle& stale);
 
 }  // namespace nyala
