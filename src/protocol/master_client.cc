@@ -1,0 +1,112 @@
+#include "protocol/master_client.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Bounds the delay that a silent master causes. It doubles after each round of timeouts, so that
+/// a slow master is still reached.
+constexpr Duration kInitialAttemptTimeout = 1s;
+constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr Duration kInitialRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+bool is_ambiguous(ErrorCode code) {
+  return code == ErrorCode::kConnectionLost || code == ErrorCode::kTimedOut ||
+         code == ErrorCode::kOutcomeUnknown;
+}
+
+bool is_retryable(ErrorCode code) {
+  return is_ambiguous(code) || code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kResourceExhausted;
+}
+
+}  // namespace
+
+struct MasterClient::Call {
+  RpcMethod method;
+  std::string request;
+  MonotonicTime deadline;
+  Duration server_wait;
+  RpcCallback on_response;
+  Duration attempt_timeout = kInitialAttemptTimeout;
+  Duration retry_delay = kInitialRetryDelay;
+  size_t attempt_count = 0;
+  size_t timeout_count = 0;
+  bool may_have_effect = false;
+  TimerId retry_timer;
+};
+
+MasterClient::MasterClient(Environment& environment, std::vector<Address> master_addresses)
+    : environment_(environment), rpc_client_(environment), addresses_(std::move(master_addresses)) {
+  NYALA_CHECK(!addresses_.empty());
+}
+
+MasterClient::~MasterClient() {
+  for (const auto& [call_id, call] : calls_) {
+    if (call->retry_timer) environment_.get_loop().cancel_timer(call->retry_timer);
+  }
+}
+
+void MasterClient::add_addresses(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    if (!std::ranges::contains(addresses_, address)) addresses_.push_back(address);
+  }
+}
+
+void MasterClient::start_call(RpcMethod method, std::string request, Duration timeout,
+                              Duration server_wait, RpcCallback on_response) {
+  const MonotonicTime deadline = environment_.get_loop().get_monotonic_time() + timeout;
+  calls_[++last_call_id_] = std::make_unique<Call>(method, std::move(request), deadline,
+                                                   server_wait, std::move(on_response));
+  send_attempt(last_call_id_);
+}
+
+void MasterClient::send_attempt(uint64_t call_id) {
+  Call& call = *calls_.at(call_id);
+  call.retry_timer = {};
+  const Duration remaining = call.deadline - environment_.get_loop().get_monotonic_time();
+  const Duration timeout =
+      std::max<Duration>(1ms, std::min(remaining, call.attempt_timeout + call.server_wait));
+  rpc_client_.send_call(addresses_[leader_index_], call.method, call.request, timeout,
+                        [this, call_id, index = leader_index_](Result<SharedBytes> response) {
+                          finish_attempt(call_id, index, std::move(response));
+                        });
+}
+
+void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
+                                  Result<SharedBytes> response) {
+  Call& call = *calls_.at(call_id);
+  if (!response && is_retryable(response.error().code)) {
+    const ErrorCode code = response.error().code;
+    call.may_have_effect |= is_ambiguous(code);
+    if (leader_index_ == address_index) leader_index_ = (leader_index_ + 1) % addresses_.size();
+    if (code == ErrorCode::kTimedOut && ++call.timeout_count > 1) {
+      call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
+    }
+    Duration delay{};
+    if (++call.attempt_count % addresses_.size() == 0) {
+      delay = std::exchange(call.retry_delay, std::min(call.retry_delay * 2, kMaxRetryDelay));
+    }
+    EventLoop& loop = environment_.get_loop();
+    if (loop.get_monotonic_time() + delay < call.deadline) {
+      call.retry_timer = loop.start_timer(delay, [this, call_id] { send_attempt(call_id); });
+      return;
+    }
+    response = make_error(call.may_have_effect ? ErrorCode::kTimedOut : ErrorCode::kUnavailable,
+                          "no master completed the request: masters={} attempt_count={}: {}",
+                          fmt::join(addresses_, ","), call.attempt_count, response.error());
+  }
+  RpcCallback on_response = std::move(call.on_response);
+  calls_.erase(call_id);
+  on_response(std::move(response));
+}
+
+}  // namespace nyala

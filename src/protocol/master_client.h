@@ -1,0 +1,99 @@
+// The master's RPC methods, and the caller that finds the leading master.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "io/rpc.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+/// An RPC method with its protobuf request and response types.
+template <class Request, class Response>
+struct ProtobufMethod {
+  RpcMethod id;
+  PeerRole required_role;
+};
+
+inline constexpr ProtobufMethod<pb::ChangeCatalogRequest, pb::ChangeCatalogResponse>
+    kChangeCatalogMethod{{200}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::GetTableRequest, pb::GetTableResponse> kGetTableMethod{
+    {201}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::ListTablesRequest, pb::ListTablesResponse> kListTablesMethod{
+    {202}, PeerRole::kReadOnly};
+/// Requires kAdmin, because the DDL log holds password verifiers.
+inline constexpr ProtobufMethod<pb::ReadDdlLogRequest, pb::ReadDdlLogResponse> kReadDdlLogMethod{
+    {203}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::GetClusterStatusRequest, pb::GetClusterStatusResponse>
+    kGetClusterStatusMethod{{204}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeatMethod{
+    {205}, PeerRole::kServer};
+/// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
+inline constexpr RpcMethod kExecuteCommandsMethod{250};
+
+/// Sends each call to the leading master, and retries across the masters until a timeout.
+/// Thread ownership: the event loop. Destroying it discards the pending callbacks.
+class MasterClient {
+ public:
+  template <class Response>
+  using Callback = std::move_only_function<void(Result<Response>)>;
+
+  /// Requires at least one address.
+  MasterClient(Environment& environment, std::vector<Address> master_addresses);
+  ~MasterClient();
+
+  /// Runs `on_response` exactly once, never inside this call. `timeout` must exceed the request's
+  /// wait_ms, if it has one. After `timeout` the error is kUnavailable if no attempt can have had
+  /// an effect, and kTimedOut otherwise. Other errors are the master's.
+  template <class Request, class Response>
+  void send_call(ProtobufMethod<Request, Response> method, const Request& request, Duration timeout,
+                 std::type_identity_t<Callback<Response>> on_response) {
+    Duration server_wait{};
+    if constexpr (requires { request.wait_ms(); }) {
+      server_wait = std::chrono::milliseconds(request.wait_ms());
+    }
+    start_call(method.id, request.SerializeAsString(), timeout, server_wait,
+               [on_response = std::move(on_response)](Result<SharedBytes> bytes) mutable {
+                 if (!bytes) return on_response(std::unexpected(std::move(bytes).error()));
+                 on_response(parse_message<Response>(bytes->get_view()));
+               });
+  }
+
+  /// Like send_call, but runs the event loop until the response. Must not be called from a task.
+  template <class Request, class Response>
+  Result<Response> run_call(ProtobufMethod<Request, Response> method, const Request& request,
+                            Duration timeout) {
+    std::optional<Result<Response>> result;
+    send_call(method, request, timeout,
+              [&](Result<Response> response) { result = std::move(response); });
+    while (!result) environment_.get_loop().run_until([&] { return result.has_value(); }, timeout);
+    return *std::move(result);
+  }
+
+  /// Appends the addresses that are not yet known, as after the replacement of a master.
+  void add_addresses(const std::vector<Address>& addresses);
+  const std::vector<Address>& get_addresses() const { return addresses_; }
+
+ private:
+  struct Call;
+
+  void start_call(RpcMethod method, std::string request, Duration timeout, Duration server_wait,
+                  RpcCallback on_response);
+  void send_attempt(uint64_t call_id);
+  void finish_attempt(uint64_t call_id, size_t address_index, Result<SharedBytes> response);
+
+  Environment& environment_;
+  RpcClient rpc_client_;
+  std::vector<Address> addresses_;
+  size_t leader_index_ = 0;
+  uint64_t last_call_id_ = 0;
+  std::map<uint64_t, std::unique_ptr<Call>> calls_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,40 @@
+// Conversions between the messages of master.proto and the types of src/common.
+#pragma once
+
+#include "common/partition.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+inline KeyRange convert_from_message(const pb::RangeBounds& message) {
+  return {message.lower(), message.upper()};
+}
+
+inline Partition convert_from_message(const pb::Partition& message) {
+  return {message.bucket(), convert_from_message(message.range())};
+}
+
+inline PartitionSchema convert_from_message(const pb::PartitionSchema& message) {
+  PartitionSchema partition_schema{message.bucket_count(), message.hash_column_count()};
+  if (message.has_range_key_index()) partition_schema.range_key_index = message.range_key_index();
+  return partition_schema;
+}
+
+inline pb::RangeBounds convert_to_message(const KeyRange& range) {
+  pb::RangeBounds message;
+  message.set_lower(range.lower);
+  message.set_upper(range.upper);
+  return message;
+}
+
+inline pb::PartitionSchema convert_to_message(const PartitionSchema& partition_schema) {
+  pb::PartitionSchema message;
+  message.set_bucket_count(partition_schema.bucket_count);
+  message.set_hash_column_count(partition_schema.hash_column_count);
+  if (partition_schema.range_key_index) {
+    message.set_range_key_index(*partition_schema.range_key_index);
+  }
+  return message;
+}
+
+}  // namespace nyala

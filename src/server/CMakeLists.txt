@@ -1,0 +1,1 @@
+nyala_add_component(server DEPENDS nyala_protocol nyala_replication)

@@ -1,0 +1,53 @@
+// A tablet server's membership in the cluster: its identity, the check for an old disk, its
+// RpcServer and ReplicaHost, heartbeats, and the execution of the master's commands.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/master.pb.h"
+#include "server/server.h"
+
+namespace nyala {
+
+struct TabletSummary {
+  /// The applied version.
+  uint32_t schema_version = 0;
+  uint64_t row_count = 0;
+  uint64_t disk_bytes = 0;
+};
+
+/// What the tablet server supplies to ClusterMember. These methods run on the event loop.
+class TabletService {
+ public:
+  virtual ~TabletService() = default;
+
+  /// Called once, after the disk has been verified and just before ReplicaHost::start_replication.
+  /// Register the data handlers here. Both arguments live as long as the ClusterMember.
+  virtual void start_service(RpcServer& rpc_server, ReplicaHost& host) = 0;
+  /// Returns the `metadata` argument of StateMachineFactory::create_state, deterministically.
+  virtual Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
+                                                      const pb::Partition& partition) = 0;
+  /// Proposes the schema and history window of `table` on a leader, unless it has that version or
+  /// a later one. Versions may be skipped. The master repeats the command until it has an effect.
+  virtual void alter_schema(Replica& replica, const pb::TableDefinition& table) = 0;
+  /// Must be cheap; the counts may be estimates.
+  virtual TabletSummary get_tablet_summary(Replica& replica) = 0;
+};
+
+class ClusterMember : public Server {
+ public:
+  /// Locks and opens the data directory, recovers the WAL and starts listening. The rest of the
+  /// start is asynchronous. `factory` and `service` must outlive the result.
+  static Result<std::unique_ptr<ClusterMember>> start_member(Environment& environment,
+                                                             const ServerOptions& options,
+                                                             StateMachineFactory& factory,
+                                                             TabletService& service);
+
+  /// Reports the tablet to the master soon. Call it after applying a schema change.
+  virtual void report_tablet(TabletId tablet_id) = 0;
+  /// Final once start_service has been called.
+  virtual ServerId get_server_id() const = 0;
+};
+
+}  // namespace nyala

@@ -1,0 +1,42 @@
+// What the master and the tablet server have in common towards the code that runs them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "replication/replica_host.h"
+
+namespace nyala {
+
+struct ServerOptions {
+  std::string data_directory;
+  Address listen_address;
+  /// The address at which other processes reach this server. Empty is listen_address.
+  Address advertised_address;
+  /// Reported to the master for the web console. May be empty.
+  Address http_address;
+  /// The advertised addresses of all masters.
+  std::vector<Address> master_addresses;
+  /// Servers with the same label can fail together. Empty is the host of the advertised address.
+  std::string rack;
+  /// The server sets server_id, address, directory and on_status_change.
+  ReplicaHostOptions replication;
+
+  const Address& get_advertised_address() const {
+    return advertised_address.empty() ? listen_address : advertised_address;
+  }
+};
+
+/// Thread ownership: the event loop. Destroy it after Environment::stop_tasks.
+class Server {
+ public:
+  virtual ~Server() = default;
+
+  /// True once the data directory has been verified and the server takes part in the cluster.
+  virtual bool is_ready() const = 0;
+  /// Hands over every leadership, and then runs `on_done`. Takes a few seconds at most.
+  virtual void prepare_shutdown(Task on_done) = 0;
+};
+
+}  // namespace nyala
