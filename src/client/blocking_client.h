@@ -39,10 +39,8 @@ class BlockingClient {
   Result<TableHandle> open_table(std::string name);
   Result<TableHandle> open_table(TableId id);
   Result<std::vector<TableSummary>> list_tables();
-  Result<CatalogChangeResult> change_catalog(CatalogChange change);
   Result<TableHandle> create_table(CreateTable request);
-  Result<DdlLog> read_ddl_log(uint64_t after_position, Duration max_wait);
-  Result<SharedBytes> call_master(RpcMethod method, std::string request);
+  Result<void> drop_table(std::string name);
 
   std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
   /// Waits for write capacity, submits and returns. `on_result` runs inside a later call.

@@ -19,7 +19,6 @@
 #include "client/table.h"
 #include "client/write.h"
 #include "io/environment.h"
-#include "io/rpc.h"
 
 namespace nyala {
 
@@ -40,6 +39,7 @@ struct ClientOptions {
 };
 
 class ClientContext;
+class MasterClient;
 
 class Client {
  public:
@@ -56,14 +56,14 @@ class Client {
   OperationId open_table(std::string name, Callback<TableHandle> on_result);
   OperationId open_table(TableId id, Callback<TableHandle> on_result);
   OperationId list_tables(Callback<std::vector<TableSummary>> on_result);
-  /// Applies `change` atomically and exactly once. kOutcomeUnknown if the timeout hides the result.
-  OperationId change_catalog(CatalogChange change, Callback<CatalogChangeResult> on_result);
-  /// Returns the DDL log entries after `after_position`, waiting up to `max_wait` for one.
-  OperationId read_ddl_log(uint64_t after_position, Duration max_wait, Callback<DdlLog> on_result);
-  /// Sends any request of protocol/master.proto to the leading master.
-  OperationId call_master(RpcMethod method, std::string request, Callback<SharedBytes> on_result);
+  /// Completes once every tablet has a leader.
+  OperationId create_table(CreateTable request, Callback<TableHandle> on_result);
+  OperationId drop_table(std::string name, Callback<void> on_result);
+  /// For the other requests to the master; see master_call.h.
+  MasterClient& get_master_client();
 
-  /// Returns `table` with the replicas and leaders that the client now knows, for a shared cache.
+  /// Returns the newest version of `table` that the client knows, with the current replicas and
+  /// leaders, for a shared cache.
   TableHandle get_current_routes(const TableHandle& table);
   /// Increases whenever the client learns of a new leader or replica.
   uint64_t get_route_version() const;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,8 +36,11 @@ struct ScanOptions {
   /// followed by a scan.
   std::optional<Snapshot> snapshot;
   ReplicaPreference replica_preference = ReplicaPreference::kLeader;
-  /// Applies to each read_batch call, not to the whole scan.
+  /// Applies to each read_batch call, not to the whole scan. If absent, a scan fails only once a
+  /// tablet has been unavailable for ClientOptions::default_timeout.
   std::optional<Duration> timeout;
+  /// If set, the scan reads only these tablets. Sorted.
+  std::optional<std::vector<TabletId>> tablets;
 };
 
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan
@@ -68,7 +72,7 @@ class SnapshotLease {
 struct ScanPart {
   TableHandle table;
   ScanPlan plan;
-  Snapshot snapshot;
+  ScanOptions options;
 };
 
 /// Divides a scan into at most `part_count` self-contained strings whose rows together are the

@@ -28,12 +28,15 @@ struct Table {
   PartitionSchema partition_schema;
   /// Every snapshot this recent can be read without a lease.
   Duration history_window{};
+  /// The time of the last truncation or range removal. No earlier snapshot can be read.
+  Timestamp earliest_snapshot;
   /// Sorted by bucket, then by range.
   std::vector<TabletRoute> tablets;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read
-/// and write through a handle. It builds a routing index once per handle, so keep the handle.
+/// and write through a handle. It uses the newest schema version that it has seen of each table,
+/// and fetches a newer one when a tablet requires it.
 using TableHandle = std::shared_ptr<const Table>;
 
 std::string encode_table(const Table& table);

@@ -15,9 +15,9 @@ namespace nyala {
 inline constexpr uint64_t kMaxWriteSequence = (uint64_t{1} << 47) - 1;
 
 struct WriteOptions {
-  /// Must exceed the session's previous sequence number, and defaults to the next one. A restarted
-  /// producer may submit the same rows again under the same client ID and sequence number; they
-  /// apply once, provided that the tablets still hold their retry records.
+  /// Requires a session with a caller-supplied client ID. Must exceed the session's previous
+  /// sequence number, and defaults to the next one. A restarted producer may submit the same rows
+  /// again under the same client ID and sequence number, and they apply once.
   std::optional<uint64_t> sequence;
   std::optional<Duration> timeout;
 };
@@ -28,6 +28,9 @@ struct WriteResult {
   /// Zero for kNotApplied and kUnknown.
   std::vector<Timestamp> commit_timestamps;
   Timestamp max_commit_timestamp;
+  /// An earlier process finished this sequence number on some tablets, which no longer have its
+  /// outcomes. Those rows are kSkipped, without a commit timestamp.
+  bool was_already_delivered = false;
   /// Set if and only if a row is kNotApplied or kUnknown: the first cause.
   std::optional<Error> error;
 };
@@ -50,7 +53,10 @@ class WriteSession {
                                            std::span<const WriteBatch> batches,
                                            const WriteOptions& options,
                                            WriteCallback on_result) = 0;
+  /// Cancels every unfinished submission, as Client::cancel_operation does.
+  virtual void cancel_writes() = 0;
   virtual ClientId get_client_id() const = 0;
+  /// The number of submissions whose callback has not run.
   virtual size_t get_unfinished_count() const = 0;
 };
 
