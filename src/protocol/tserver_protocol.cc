@@ -56,8 +56,8 @@ void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
                     value.plan, value.tablets);
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.snapshot, value.schema_version, value.covered_tablets,
-                    value.errors, value.partial_result);
+  codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
+                    value.partial_result);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes);

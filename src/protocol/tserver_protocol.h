@@ -37,7 +37,7 @@ inline constexpr RpcMethod kChecksumMethod{105};
 ///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
 ///   kSnapshotNotConfirmed  See SnapshotMode::kLatestAtProposed.
 ///   kSnapshotTooOld     This replica has discarded the history.
-///   kSchemaMismatch     The request uses a dropped column: reload the schema.
+///   kSchemaMismatch     The client's table definition is outdated: reload it.
 ///   kInvalidArgument, kLimitExceeded  Permanent.
 ///
 /// Except with kTimedOut and kOutcomeUnknown, this attempt had no effect.
@@ -173,6 +173,7 @@ struct ScanRequest {
   Duration timeout{};
   SnapshotMode snapshot_mode = SnapshotMode::kAtTimestamp;
   Timestamp timestamp;  ///< Unused with kLatest.
+  /// A tablet with a newer version gives kSchemaMismatch, which also exposes outdated routes.
   uint32_t schema_version = 0;
   /// An encoded ScanPlan. Its `keys` may include keys of tablets that are not in the request.
   SharedBytes plan;
@@ -185,8 +186,6 @@ struct ScanRequest {
 struct ScanResponse {
   Timestamp server_clock;
   Timestamp snapshot;
-  /// The greatest version among the covered tablets. If it is newer, the client's schema is stale.
-  uint32_t schema_version = 0;
   std::vector<TabletId> covered_tablets;
   std::vector<TabletError> errors;
   /// One partial result for the merger, over exactly covered_tablets. Empty if there are none.
