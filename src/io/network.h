@@ -17,6 +17,12 @@ using Address = std::string;
 /// What a peer's credentials allow. Each role includes the ones before it.
 enum class PeerRole : uint8_t { kReadOnly, kReadWrite, kAdmin, kServer };
 
+/// The name in certificates and on the command line.
+constexpr std::string_view format_as(PeerRole role) {
+  constexpr std::string_view kNames[] = {"read-only", "read-write", "admin", "server"};
+  return kNames[std::to_underlying(role)];
+}
+
 struct ConnectionCallbacks {
   std::function<void(SharedBytes frame)> on_frame;
   /// The last callback. The code is kUnavailable or kPermissionDenied if no frame was delivered to

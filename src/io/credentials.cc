@@ -1,0 +1,164 @@
+#include "io/credentials.h"
+
+#include <absl/strings/escaping.h>
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+constexpr int kValidityDays = 30 * 365;
+
+struct Identity {
+  Key key{nullptr, EVP_PKEY_free};
+  Certificate certificate{nullptr, X509_free};
+};
+
+std::unexpected<Error> make_openssl_error(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return make_error(ErrorCode::kIoError, "{}: {}", operation,
+                    reason != nullptr ? reason : std::strerror(errno));
+}
+
+/// Self-signs if `issuer` is null.
+Result<Identity> create_identity(const std::string& unit, const Extensions& extensions,
+                                 const Identity* issuer) {
+  Identity identity;
+  identity.key.reset(EVP_EC_gen("P-256"));
+  identity.certificate.reset(X509_new());
+  if (issuer == nullptr) issuer = &identity;
+  X509* const certificate = identity.certificate.get();
+  X509_NAME* const subject = X509_get_subject_name(certificate);
+  const auto add_name = [&](const char* field, const std::string& value) {
+    return X509_NAME_add_entry_by_txt(subject, field, MBSTRING_UTF8,
+                                      reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1,
+                                      0);
+  };
+  const std::string secret = generate_secret();
+  bool is_valid =
+      identity.key && X509_set_version(certificate, X509_VERSION_3) &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), hash_bytes(secret) >> 1) &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
+      add_name("OU", unit) && add_name("CN", "nyala-" + secret.substr(0, 12)) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) &&
+      X509_set_pubkey(certificate, identity.key.get());
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  for (const auto& [extension_id, value] : extensions) {
+    X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, &context, extension_id, value.c_str());
+    is_valid = is_valid && extension != nullptr && X509_add_ext(certificate, extension, -1);
+    X509_EXTENSION_free(extension);
+  }
+  if (!is_valid || X509_sign(certificate, issuer->key.get(), EVP_sha256()) == 0) {
+    return make_openssl_error("create certificate");
+  }
+  return identity;
+}
+
+Result<void> write_pem_file(const std::string& path, const std::function<int(BIO*)>& write_pem) {
+  std::error_code error;
+  const auto directory = std::filesystem::path(path).parent_path();
+  if (std::filesystem::create_directories(directory, error)) chmod(directory.c_str(), S_IRWXU);
+  const int descriptor =
+      open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) return make_openssl_error("create " + path);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> output(BIO_new_fd(descriptor, BIO_CLOSE),
+                                                         BIO_free);
+  if (write_pem(output.get()) == 0 || fsync(descriptor) != 0)
+    return make_openssl_error("write " + path);
+  return {};
+}
+
+Result<void> write_certificate(const std::string& path, const Identity& identity) {
+  return write_pem_file(
+      path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
+}
+
+Result<void> write_key(const std::string& path, const Identity& identity) {
+  return write_pem_file(path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr,
+                                    nullptr);
+  });
+}
+
+Result<Identity> read_authority(const std::string& directory) {
+  const auto open_input = [&](const char* name) {
+    return std::unique_ptr<BIO, decltype(&BIO_free)>(BIO_new_file((directory + name).c_str(), "r"),
+                                                     BIO_free);
+  };
+  const auto key_input = open_input("/ca-key.pem");
+  const auto certificate_input = open_input("/ca.pem");
+  Identity authority;
+  if (key_input && certificate_input) {
+    authority.key.reset(PEM_read_bio_PrivateKey(key_input.get(), nullptr, nullptr, nullptr));
+    authority.certificate.reset(
+        PEM_read_bio_X509(certificate_input.get(), nullptr, nullptr, nullptr));
+  }
+  if (!authority.key || !authority.certificate) {
+    return make_openssl_error("read ca.pem and ca-key.pem in " + directory);
+  }
+  return authority;
+}
+
+}  // namespace
+
+Result<void> create_certificate_authority(const std::string& authority_directory) {
+  if (access((authority_directory + "/ca.pem").c_str(), F_OK) == 0) {
+    return make_error(ErrorCode::kAlreadyExists, "{} already holds a certificate authority",
+                      authority_directory);
+  }
+  ASSIGN_OR_RETURN(const Identity authority,
+                   create_identity("authority",
+                                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                    {NID_key_usage, "critical,keyCertSign"},
+                                    {NID_subject_key_identifier, "hash"}},
+                                   nullptr));
+  RETURN_IF_ERROR(write_key(authority_directory + "/ca-key.pem", authority));
+  return write_certificate(authority_directory + "/ca.pem", authority);
+}
+
+Result<void> issue_credentials(const std::string& authority_directory, PeerRole role,
+                               const std::string& output_directory,
+                               const std::vector<std::string>& host_names) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(authority_directory));
+  Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_authority_key_identifier, "keyid"}};
+  std::string alternative_names;
+  for (const std::string& host_name : host_names) {
+    in6_addr address{};
+    const bool is_address = inet_pton(AF_INET, host_name.c_str(), &address) == 1 ||
+                            inet_pton(AF_INET6, host_name.c_str(), &address) == 1;
+    alternative_names += fmt::format(",{}:{}", is_address ? "IP" : "DNS", host_name);
+  }
+  if (!host_names.empty())
+    extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
+  ASSIGN_OR_RETURN(const Identity identity,
+                   create_identity(std::string(format_as(role)), extensions, &authority));
+  RETURN_IF_ERROR(write_key(output_directory + "/key.pem", identity));
+  RETURN_IF_ERROR(write_certificate(output_directory + "/certificate.pem", identity));
+  return write_certificate(output_directory + "/ca.pem", authority);
+}
+
+std::string generate_secret() {
+  std::string bytes(32, '\0');
+  NYALA_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+  return absl::BytesToHexString(bytes);
+}
+
+}  // namespace nyala

@@ -1,0 +1,93 @@
+// create_real_environment of environment.h.
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "io/asio_event_loop.h"
+#include "io/environment.h"
+#include "io/posix_file_system.h"
+#include "io/socket_network.h"
+
+namespace nyala {
+namespace {
+
+/// One pool per priority: no class can occupy the threads of another, and the kernel's weights
+/// rank the classes without starving any.
+class PriorityExecutor final : public Executor {
+ public:
+  explicit PriorityExecutor(size_t thread_count)
+      : thread_count_(thread_count),
+        pools_{{"write", std::max<size_t>(2, thread_count), 0},
+               {"short-scan", thread_count, 0},
+               {"long-scan", (thread_count + 1) / 2, 5},
+               {"maintenance", std::max<size_t>(2, thread_count / 2), 10}} {}
+
+  void submit_task(TaskPriority priority, Task task) override {
+    pools_[std::to_underlying(priority)].submit_task(std::move(task));
+  }
+  size_t get_thread_count() const override { return thread_count_; }
+  void stop_threads() {
+    for (ThreadPool& pool : pools_) pool.stop_threads();
+  }
+
+ private:
+  const size_t thread_count_;
+  ThreadPool pools_[4];
+};
+
+uint64_t draw_seed() {
+  std::random_device device("getentropy");
+  return uint64_t{device()} << 32 | device();
+}
+
+class RealEnvironment final : public Environment {
+ public:
+  explicit RealEnvironment(size_t thread_count) : executor_(thread_count) {}
+  ~RealEnvironment() override { stop_tasks(); }
+
+  Result<void> start_network(const RealEnvironmentOptions& options) {
+    ASSIGN_OR_RETURN(network_, create_socket_network(loop_, options));
+    return {};
+  }
+
+  EventLoop& get_loop() override { return loop_; }
+  Executor& get_executor() override { return executor_; }
+  FileSystem& get_file_system() override { return *file_system_; }
+  Network& get_network() override { return *network_; }
+  Random& get_random() override { return random_; }
+  MetricRegistry& get_metrics() override { return metrics_; }
+
+  void abort_process(const Error& reason) override {
+    spdlog::critical("stopping: {}", reason);
+    spdlog::default_logger()->flush();
+    std::_Exit(EXIT_FAILURE);
+  }
+  void stop_tasks() override {
+    executor_.stop_threads();
+    durable_writer_.stop_threads();
+    loop_.discard_tasks();
+  }
+  bool should_inject_fault(std::string_view site) override { return false; }
+
+ private:
+  MetricRegistry metrics_;
+  Random random_{draw_seed()};
+  AsioEventLoop loop_;
+  PriorityExecutor executor_;
+  ThreadPool durable_writer_{"wal", 1, 0};
+  std::unique_ptr<FileSystem> file_system_ = create_posix_file_system(loop_, durable_writer_);
+  std::unique_ptr<Network> network_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Environment>> create_real_environment(
+    const RealEnvironmentOptions& options) {
+  auto environment = std::make_unique<RealEnvironment>(
+      options.executor_thread_count != 0 ? options.executor_thread_count
+                                         : std::max(1U, std::thread::hardware_concurrency()));
+  RETURN_IF_ERROR(environment->start_network(options));
+  return environment;
+}
+
+}  // namespace nyala

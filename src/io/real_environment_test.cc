@@ -1,0 +1,157 @@
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "common/check.h"
+#include "io/credentials.h"
+#include "io/rpc.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RpcMethod kEcho{1};
+constexpr RpcMethod kAdminEcho{2};
+constexpr Duration kTimeout = 60s;
+
+Address find_free_address() {
+  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  NYALA_CHECK(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) == 0);
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+  close(descriptor);
+  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
+
+class RealEnvironmentTest : public testing::Test {
+ protected:
+  RealEnvironmentTest() { NYALA_CHECK(mkdtemp(directory_.data()) != nullptr); }
+  ~RealEnvironmentTest() override { std::filesystem::remove_all(directory_); }
+
+  std::string create_credentials(const std::string& authority, PeerRole role) {
+    const std::string authority_directory = directory_ + "/" + authority;
+    if (!std::filesystem::exists(authority_directory))
+      check_ok(create_certificate_authority(authority_directory));
+    std::string output_directory = fmt::format("{}/{}", authority_directory, role);
+    check_ok(issue_credentials(authority_directory, role, output_directory, {"localhost", "::1"}));
+    return output_directory;
+  }
+
+  void start_server(const std::string& credentials_directory) {
+    server_.reset();
+    server_environment_ =
+        check_ok(create_real_environment({.credentials_directory = credentials_directory}));
+    server_.emplace(*server_environment_);
+    const auto echo_request = [](SharedBytes request, RpcResponder responder) {
+      responder.send_response(request.get_view());
+    };
+    server_->register_handler(kEcho, PeerRole::kReadOnly, echo_request);
+    server_->register_handler(kAdminEcho, PeerRole::kAdmin, echo_request);
+    check_ok(server_->start_listening(address_));
+  }
+
+  /// Sends the requests on one connection. Returns each response, or the name of its error.
+  std::vector<std::string> call_server(const std::string& credentials_directory, RpcMethod method,
+                                       const std::vector<std::string>& requests) {
+    const auto environment =
+        check_ok(create_real_environment({.credentials_directory = credentials_directory}));
+    RpcClient client(*environment);
+    std::vector<std::string> outcomes;
+    for (const std::string& request : requests) {
+      client.send_call(address_, method, request, kTimeout, [&](Result<SharedBytes> response) {
+        outcomes.emplace_back(response ? response->get_view()
+                                       : get_error_name(response.error().code));
+      });
+    }
+    while (!environment->get_loop().run_until([&] { return outcomes.size() == requests.size(); },
+                                              100us)) {
+      if (server_) server_environment_->get_loop().run_until([] { return false; }, 100us);
+    }
+    return outcomes;
+  }
+
+  std::string directory_ = testing::TempDir() + "/nyala-io-XXXXXX";
+  const Address address_ = find_free_address();
+  std::unique_ptr<Environment> server_environment_;
+  std::optional<RpcServer> server_;
+};
+
+TEST_F(RealEnvironmentTest, delivers_frames_of_every_size_in_order) {
+  EXPECT_EQ(call_server("", kEcho, {"a"})[0], "UNAVAILABLE");
+  start_server("");
+  std::vector<std::string> requests = {""};
+  for (size_t size = 1; size < 20'000'000; size = size * 3 + 1)
+    requests.emplace_back(size, 'a' + size % 26);
+  requests.insert(requests.end(), 5000, "small");
+  EXPECT_TRUE(call_server("", kEcho, requests) == requests);
+  EXPECT_EQ(call_server("", RpcMethod{99}, {"a"})[0], "UNAVAILABLE");
+}
+
+TEST_F(RealEnvironmentTest, enforces_authority_and_role) {
+  start_server(create_credentials("cluster", PeerRole::kServer));
+  const std::string reader = create_credentials("cluster", PeerRole::kReadOnly);
+  EXPECT_EQ(call_server(reader, kEcho, {"a"})[0], "a");
+  EXPECT_EQ(call_server(reader, kAdminEcho, {"a"})[0], "PERMISSION_DENIED");
+  EXPECT_EQ(call_server(create_credentials("cluster", PeerRole::kAdmin), kAdminEcho, {"a"})[0],
+            "a");
+  EXPECT_EQ(call_server("", kEcho, {"a"})[0], "PERMISSION_DENIED");
+
+  const std::string foreigner = create_credentials("other", PeerRole::kAdmin);
+  EXPECT_EQ(call_server(foreigner, kEcho, {"a"})[0], "PERMISSION_DENIED");
+  std::filesystem::copy(reader + "/ca.pem", foreigner,
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(call_server(foreigner, kEcho, {"a"})[0], "PERMISSION_DENIED");
+
+  start_server(reader);
+  EXPECT_EQ(call_server(reader, kEcho, {"a"})[0], "PERMISSION_DENIED");
+}
+
+TEST_F(RealEnvironmentTest, refuses_public_address_without_credentials) {
+  const auto environment = check_ok(create_real_environment({}));
+  EXPECT_EQ(RpcServer(*environment).start_listening("0.0.0.0:0").error().code,
+            ErrorCode::kPermissionDenied);
+}
+
+TEST_F(RealEnvironmentTest, runs_timers_in_order_and_tasks_from_other_threads) {
+  const auto environment = check_ok(create_real_environment({}));
+  EventLoop& loop = environment->get_loop();
+  std::string order;
+  loop.start_timer(1ms, [&] { order += 'a'; });
+  loop.cancel_timer(loop.start_timer(2ms, [&] { order += 'x'; }));
+  loop.start_timer(3ms, [&] {
+    order += 'b';
+    environment->get_executor().submit_task(TaskPriority::kMaintenance,
+                                            [&] { loop.post_task([&] { order += 'c'; }); });
+  });
+  loop.run_until([&] { return order.size() == 3; }, kTimeout);
+  EXPECT_EQ(order, "abc");
+}
+
+TEST_F(RealEnvironmentTest, reads_back_a_durable_write_after_a_rename) {
+  const auto environment = check_ok(create_real_environment({}));
+  FileSystem& file_system = environment->get_file_system();
+  const std::string directory = directory_ + "/a/b";
+  check_ok(file_system.create_directories(directory));
+  const auto file = check_ok(file_system.open_file(directory + "/old", OpenMode::kCreate));
+  check_ok(file->resize_file(2 * kDiskBlockBytes));
+  check_ok(file_system.rename_file(directory + "/old", directory + "/new"));
+  bool is_durable = false;
+  file->write_durably(kDiskBlockBytes, std::string(kDiskBlockBytes, 'x'),
+                      [&](Result<void> result) { is_durable = result.has_value(); });
+  ASSERT_TRUE(environment->get_loop().run_until([&] { return is_durable; }, kTimeout));
+  std::string bytes(2, ' ');
+  check_ok(file->read_bytes(kDiskBlockBytes - 1, bytes));
+  EXPECT_EQ(bytes, std::string("\0x", 2));
+  EXPECT_EQ(file->read_bytes(2 * kDiskBlockBytes - 1, bytes).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(check_ok(file_system.list_directory(directory)), std::vector<std::string>{"new"});
+  check_ok(file_system.lock_directory(directory));
+  EXPECT_EQ(file_system.lock_directory(directory).error().code, ErrorCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace nyala

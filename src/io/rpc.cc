@@ -1,0 +1,268 @@
+// A frame is a FrameHeader and a body. The body of an error is its code and its message.
+#include "io/rpc.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "common/limits.h"
+
+namespace nyala {
+namespace {
+
+enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError };
+
+struct [[gnu::packed]] FrameHeader {
+  FrameKind kind;
+  uint16_t method;
+  uint64_t call_id;  ///< 0 for a one-way message.
+};
+static_assert(sizeof(FrameHeader) == 11);
+
+void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
+  connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
+}
+
+/// Removes the header from `frame`. A truncated frame gives a header of no valid kind.
+FrameHeader split_header(SharedBytes& frame) {
+  ByteReader reader(frame.get_view());
+  const auto header = reader.read_fixed<FrameHeader>();
+  frame = frame.make_slice(reader.get_remaining());
+  return header;
+}
+
+Error make_size_error(size_t size) {
+  return make_error(ErrorCode::kLimitExceeded, "message has {} bytes; the limit is {}", size,
+                    kMaxMessageBytes)
+      .error();
+}
+
+}  // namespace
+
+class RpcClient::Impl {
+ public:
+  explicit Impl(Environment& environment)
+      : loop_(environment.get_loop()), network_(environment.get_network()) {}
+
+  ~Impl() {
+    for (const auto& [address, channel] : channels_) {
+      for (const auto& [call_id, call] : channel->calls) loop_.cancel_timer(call.timer);
+    }
+  }
+
+  void send_call(const Address& address, RpcMethod method, std::string_view request,
+                 Duration timeout, RpcCallback on_response) {
+    if (request.size() > kMaxMessageBytes) {
+      return post_failure(std::move(on_response), make_size_error(request.size()));
+    }
+    Channel& channel = get_channel(address);
+    const uint64_t call_id = ++last_call_id_;
+    const TimerId timer = loop_.start_timer(timeout, [this, &channel, call_id, timeout] {
+      complete_call(channel, call_id,
+                    make_error(ErrorCode::kTimedOut, "{} did not answer within {} ms",
+                               channel.address, timeout / std::chrono::milliseconds(1)));
+    });
+    channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
+    send_rpc_frame(*channel.connection, {FrameKind::kRequest, method.value, call_id}, request);
+  }
+
+  void send_message(const Address& address, RpcMethod method, std::string_view message) {
+    send_rpc_frame(*get_channel(address).connection, {FrameKind::kRequest, method.value, 0},
+                   message);
+  }
+
+  size_t get_queued_bytes(const Address& address) const {
+    const auto found = channels_.find(address);
+    return found == channels_.end() ? 0 : found->second->connection->get_queued_bytes();
+  }
+
+  void close_channel(const Address& address, const Error& error) {
+    const auto node = channels_.extract(address);
+    if (node.empty()) return;
+    for (auto& [call_id, call] : node.mapped()->calls) {
+      loop_.cancel_timer(call.timer);
+      post_failure(std::move(call.on_response), error);
+    }
+  }
+
+  std::function<void(const Address&, const Error&)> on_disconnect;
+
+ private:
+  struct PendingCall {
+    RpcCallback on_response;
+    TimerId timer;
+  };
+  struct Channel {
+    Address address;
+    std::unique_ptr<Connection> connection;
+    absl::btree_map<uint64_t, PendingCall> calls;
+  };
+
+  Channel& get_channel(const Address& address) {
+    std::unique_ptr<Channel>& channel = channels_[address];
+    if (channel) return *channel;
+    channel = std::make_unique<Channel>(address);
+    Channel* const target = channel.get();
+    channel->connection = network_.open_connection(
+        address,
+        {.on_frame = [this, target](SharedBytes frame) { handle_frame(*target, std::move(frame)); },
+         .on_close = [this, target](const Error& error) { handle_close(*target, error); }});
+    return *channel;
+  }
+
+  void handle_frame(Channel& channel, SharedBytes frame) {
+    const FrameHeader header = split_header(frame);
+    const std::string_view body = frame.get_view();
+    if (header.kind == FrameKind::kResponse) {
+      complete_call(channel, header.call_id, std::move(frame));
+    } else if (header.kind == FrameKind::kError && !body.empty()) {
+      complete_call(channel, header.call_id,
+                    make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1)));
+    } else {
+      handle_close(channel,
+                   {ErrorCode::kConnectionLost, channel.address + " sent a malformed frame"});
+    }
+  }
+
+  void handle_close(Channel& channel, const Error& error) {
+    const Address address = std::move(channel.address);
+    close_channel(address, error);
+    if (on_disconnect) on_disconnect(address, error);
+  }
+
+  /// The callback may destroy `channel` and this client.
+  void complete_call(Channel& channel, uint64_t call_id, Result<SharedBytes> result) {
+    auto node = channel.calls.extract(call_id);
+    if (node.empty()) return;
+    loop_.cancel_timer(node.mapped().timer);
+    node.mapped().on_response(std::move(result));
+  }
+
+  void post_failure(RpcCallback on_response, Error error) {
+    loop_.post_task([lifetime = std::weak_ptr(lifetime_), on_response = std::move(on_response),
+                     error = std::move(error)]() mutable {
+      if (!lifetime.expired()) on_response(std::unexpected(std::move(error)));
+    });
+  }
+
+  EventLoop& loop_;
+  Network& network_;
+  absl::flat_hash_map<Address, std::unique_ptr<Channel>> channels_;
+  uint64_t last_call_id_ = 0;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+RpcClient::RpcClient(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
+RpcClient::~RpcClient() = default;
+
+void RpcClient::send_call(const Address& address, RpcMethod method, std::string_view request,
+                          Duration timeout, RpcCallback on_response) {
+  impl_->send_call(address, method, request, timeout, std::move(on_response));
+}
+
+void RpcClient::send_message(const Address& address, RpcMethod method, std::string_view message) {
+  impl_->send_message(address, method, message);
+}
+
+size_t RpcClient::get_queued_bytes(const Address& address) const {
+  return impl_->get_queued_bytes(address);
+}
+
+void RpcClient::close_connection(const Address& address) {
+  impl_->close_channel(address,
+                       {ErrorCode::kConnectionLost, "closed the connection to " + address});
+}
+
+void RpcClient::set_disconnect_callback(
+    std::function<void(const Address&, const Error&)> on_disconnect) {
+  impl_->on_disconnect = std::move(on_disconnect);
+}
+
+/// An accepted connection.
+class RpcSession {
+ public:
+  std::unique_ptr<Connection> connection;
+};
+
+void RpcResponder::send_response(std::string_view response) const {
+  const auto session = session_.lock();
+  if (!session || call_id_ == 0) return;
+  if (response.size() > kMaxMessageBytes) return send_error(make_size_error(response.size()));
+  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_}, response);
+}
+
+void RpcResponder::send_error(const Error& error) const {
+  const auto session = session_.lock();
+  if (!session || call_id_ == 0) return;
+  send_rpc_frame(*session->connection, {FrameKind::kError, 0, call_id_},
+                 static_cast<char>(error.code) + error.message);
+}
+
+class RpcServer::Impl {
+ public:
+  struct Registration {
+    PeerRole required_role;
+    std::shared_ptr<RpcHandler> handler;  ///< Shared, because a handler may replace itself.
+  };
+
+  explicit Impl(Environment& environment) : network_(environment.get_network()) {}
+
+  Result<void> start_listening(const Address& address) {
+    const auto on_accept = [this](std::unique_ptr<Connection> connection) {
+      const uint64_t session_id = ++last_session_id_;
+      sessions_[session_id] = std::make_shared<RpcSession>(std::move(connection));
+      return ConnectionCallbacks{
+          .on_frame =
+              [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
+          .on_close = [this, session_id](const Error&) { sessions_.erase(session_id); }};
+    };
+    ASSIGN_OR_RETURN(listener_, network_.open_listener(address, on_accept));
+    return {};
+  }
+
+  absl::flat_hash_map<RpcMethod, Registration> registrations;
+
+ private:
+  void handle_frame(uint64_t session_id, SharedBytes frame) {
+    const FrameHeader header = split_header(frame);
+    if (header.kind != FrameKind::kRequest) {
+      sessions_.erase(session_id);
+      return;
+    }
+    const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
+    RpcResponder responder(session, header.call_id);
+    const RpcMethod method{header.method};
+    const auto found = registrations.find(method);
+    if (found == registrations.end()) {
+      responder.send_error({ErrorCode::kUnavailable,
+                            fmt::format("the server does not serve method {} now", method)});
+    } else if (session->connection->get_peer_role() < found->second.required_role) {
+      responder.send_error(
+          {ErrorCode::kPermissionDenied,
+           fmt::format("method {} requires {} credentials; the caller has {}", method,
+                       found->second.required_role, session->connection->get_peer_role())});
+    } else {
+      const auto handler = found->second.handler;
+      (*handler)(std::move(frame), std::move(responder));
+    }
+  }
+
+  Network& network_;
+  absl::btree_map<uint64_t, std::shared_ptr<RpcSession>> sessions_;
+  uint64_t last_session_id_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+RpcServer::RpcServer(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
+RpcServer::~RpcServer() = default;
+
+void RpcServer::register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler) {
+  impl_->registrations[method] = {required_role, std::make_shared<RpcHandler>(std::move(handler))};
+}
+
+Result<void> RpcServer::start_listening(const Address& address) {
+  return impl_->start_listening(address);
+}
+
+}  // namespace nyala

@@ -1,0 +1,122 @@
+#include "io/socket_network.h"
+
+#include "io/socket_stream.h"
+
+namespace nyala {
+namespace {
+
+using asio::ip::tcp;
+
+/// The delay after a failed accept, such as at the descriptor limit.
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+class SocketConnection final : public Connection {
+ public:
+  explicit SocketConnection(std::shared_ptr<SocketStream> stream) : stream_(std::move(stream)) {}
+  ~SocketConnection() override { stream_->close_stream(); }
+
+  void send_frame(std::string_view header, std::string_view body) override {
+    stream_->send_frame(header, body);
+  }
+  size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
+
+ private:
+  const std::shared_ptr<SocketStream> stream_;
+};
+
+struct Acceptor {
+  AsioEventLoop& loop;
+  tcp::acceptor socket;
+  asio::ssl::context* tls_context;
+  Network::AcceptCallback on_accept;
+};
+
+void accept_connections(const std::shared_ptr<Acceptor>& acceptor) {
+  acceptor->socket.async_accept([acceptor](const asio::error_code& error, tcp::socket socket) {
+    if (!acceptor->socket.is_open()) return;
+    if (error) {
+      acceptor->loop.start_timer(kAcceptRetryDelay, [acceptor] { accept_connections(acceptor); });
+      return;
+    }
+    const auto stream =
+        std::make_shared<SocketStream>(acceptor->loop, std::move(socket), "a client");
+    stream->start_stream(acceptor->tls_context,
+                         acceptor->on_accept(std::make_unique<SocketConnection>(stream)));
+    accept_connections(acceptor);
+  });
+}
+
+class SocketListener final : public Listener {
+ public:
+  explicit SocketListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {
+    accept_connections(acceptor_);
+  }
+  ~SocketListener() override {
+    asio::error_code ignored_error;
+    acceptor_->socket.close(ignored_error);
+  }
+
+ private:
+  const std::shared_ptr<Acceptor> acceptor_;
+};
+
+class SocketNetwork final : public Network {
+ public:
+  SocketNetwork(AsioEventLoop& loop, std::unique_ptr<asio::ssl::context> tls_context,
+                bool is_insecure)
+      : loop_(loop), tls_context_(std::move(tls_context)), is_insecure_(is_insecure) {}
+
+  std::unique_ptr<Connection> open_connection(const Address& address,
+                                              ConnectionCallbacks callbacks) override {
+    const auto stream =
+        std::make_shared<SocketStream>(loop_, tcp::socket(loop_.get_context()), address);
+    // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
+    loop_.defer_task([this, stream, callbacks = std::move(callbacks)]() mutable {
+      stream->start_stream(tls_context_.get(), std::move(callbacks));
+    });
+    return std::make_unique<SocketConnection>(stream);
+  }
+
+  Result<std::unique_ptr<Listener>> open_listener(const Address& address,
+                                                  AcceptCallback on_accept) override {
+    ASSIGN_OR_RETURN(const auto parts, split_address(address));
+    try {
+      const tcp::endpoint endpoint = *tcp::resolver(loop_.get_context())
+                                          .resolve(parts.first, std::to_string(parts.second))
+                                          .begin();
+      if (!endpoint.address().is_loopback() && !tls_context_ && !is_insecure_) {
+        return make_error(
+            ErrorCode::kPermissionDenied,
+            "{} is not a loopback address: pass --credentials, or --insecure to accept "
+            "unauthenticated, unencrypted connections",
+            address);
+      }
+      tcp::acceptor socket(loop_.get_context(), endpoint);
+      fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
+          loop_, std::move(socket), tls_context_.get(), std::move(on_accept)));
+    } catch (const asio::system_error& error) {
+      return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
+                        error.code().message());
+    }
+  }
+
+ private:
+  AsioEventLoop& loop_;
+  const std::unique_ptr<asio::ssl::context> tls_context_;
+  const bool is_insecure_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> create_socket_network(AsioEventLoop& loop,
+                                                       const RealEnvironmentOptions& options) {
+  std::unique_ptr<asio::ssl::context> tls_context;
+  if (!options.credentials_directory.empty()) {
+    ASSIGN_OR_RETURN(tls_context, load_tls_context(options.credentials_directory));
+  }
+  return std::make_unique<SocketNetwork>(loop, std::move(tls_context), options.is_insecure);
+}
+
+}  // namespace nyala

@@ -1,0 +1,1 @@
+nyala_add_component(sim DEPENDS nyala_io)

@@ -1,0 +1,118 @@
+#include "sim/simulated_file_system.h"
+
+#include "common/check.h"
+
+namespace nyala::sim {
+
+class SimulatedFileSystem::SimulatedFile final
+    : public File,
+      public std::enable_shared_from_this<SimulatedFile> {
+ public:
+  SimulatedFile(SimulatedFileSystem& file_system, std::shared_ptr<Inode> inode, OpenMode mode)
+      : file_system_(file_system), inode_(std::move(inode)), mode_(mode) {}
+
+  Result<void> read_bytes(uint64_t offset, std::span<char> output) const override {
+    const std::string& contents = inode_->get_contents();
+    if (offset > contents.size() || output.size() > contents.size() - offset) {
+      return make_error(ErrorCode::kCorruption, "read: the file ends before offset {}",
+                        offset + output.size());
+    }
+    contents.copy(output.data(), output.size(), offset);
+    return {};
+  }
+
+  Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {
+    RETURN_IF_ERROR(begin_write(offset + bytes.size()));
+    inode_->write_bytes(offset, bytes);
+    return {};
+  }
+
+  Result<void> sync_data() override {
+    RETURN_IF_ERROR(file_system_.begin_mutation());
+    inode_->sync_contents();
+    return {};
+  }
+
+  Result<uint64_t> get_size() const override { return inode_->get_contents().size(); }
+
+  Result<void> resize_file(uint64_t size_bytes) override {
+    RETURN_IF_ERROR(begin_write(size_bytes));
+    inode_->resize_contents(size_bytes);
+    return {};
+  }
+
+  void write_durably(uint64_t offset, std::string bytes,
+                     std::move_only_function<void(Result<void>)> on_durable) override {
+    NYALA_CHECK(offset % kDiskBlockBytes == 0 && bytes.size() % kDiskBlockBytes == 0,
+                "offset={} size={}", offset, bytes.size());
+    auto& writes = file_system_.durable_writes_;
+    writes.push_back({shared_from_this(), offset, std::move(bytes), std::move(on_durable)});
+    if (writes.size() == 1) file_system_.start_durable_write();
+  }
+
+ private:
+  Result<void> begin_write(uint64_t end_offset) {
+    NYALA_CHECK(mode_ != OpenMode::kRead);
+    return file_system_.begin_mutation(end_offset > inode_->get_contents().size());
+  }
+
+  SimulatedFileSystem& file_system_;
+  const std::shared_ptr<Inode> inode_;
+  const OpenMode mode_;
+};
+
+Result<void> SimulatedFileSystem::begin_mutation(bool needs_space) {
+  if (process_->is_alive) faults_.on_mutation();
+  if (!process_->is_alive) return make_error(ErrorCode::kIoError, "the process has crashed");
+  if (needs_space && faults_.is_full) return make_error(ErrorCode::kDiskFull, "the disk is full");
+  return {};
+}
+
+void SimulatedFileSystem::start_durable_write() {
+  const DurableWrite& write = durable_writes_.front();
+  finish_durable_write(write.file->write_bytes(write.offset, write.bytes));
+}
+
+void SimulatedFileSystem::finish_durable_write(Result<void> result) {
+  const Duration delay = faults_.is_hung
+                             ? std::chrono::milliseconds(50)
+                             : scheduler_.draw_delay(scheduler_.get_options().max_disk_delay);
+  scheduler_.schedule_event(process_, delay, [this, result = std::move(result)]() mutable {
+    if (faults_.is_hung) return finish_durable_write(std::move(result));
+    DurableWrite write = std::move(durable_writes_.front());
+    durable_writes_.pop_front();
+    if (result) result = write.file->sync_data();
+    if (!durable_writes_.empty()) start_durable_write();
+    if (process_->is_alive) write.on_durable(std::move(result));
+  });
+}
+
+Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& path,
+                                                             OpenMode mode) {
+  std::shared_ptr<Inode> inode = disk_.find_file(path);
+  if (mode == OpenMode::kCreate) {
+    RETURN_IF_ERROR(begin_mutation());
+    ASSIGN_OR_RETURN(inode, disk_.create_file(path));
+  }
+  if (!inode) return make_error(ErrorCode::kNotFound, "file {} does not exist", path);
+  return std::make_shared<SimulatedFile>(*this, std::move(inode), mode);
+}
+
+Result<void> SimulatedFileSystem::rename_file(const std::string& source,
+                                              const std::string& target) {
+  return begin_mutation().and_then([&] { return disk_.rename_path(source, target); });
+}
+
+Result<void> SimulatedFileSystem::remove_path(const std::string& path) {
+  return begin_mutation().transform([&] { disk_.remove_path(path); });
+}
+
+Result<void> SimulatedFileSystem::create_directories(const std::string& path) {
+  return begin_mutation().transform([&] { disk_.create_directories(path); });
+}
+
+Result<void> SimulatedFileSystem::sync_directory(const std::string& path) {
+  return begin_mutation().and_then([&] { return disk_.sync_directory(path); });
+}
+
+}  // namespace nyala::sim

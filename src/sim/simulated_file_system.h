@@ -1,0 +1,61 @@
+// One process's view of a simulated disk, with the machine's disk faults. Internal to src/sim.
+#pragma once
+
+#include <deque>
+
+#include "sim/scheduler.h"
+#include "sim/simulated_disk.h"
+
+namespace nyala::sim {
+
+struct DiskFaults {
+  bool is_hung = false;
+  bool is_full = false;
+  /// Runs before each mutating operation, and may crash the process.
+  std::function<void()> on_mutation;
+};
+
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  SimulatedFileSystem(Scheduler& scheduler, std::shared_ptr<EventOwner> process,
+                      SimulatedDisk& disk, const DiskFaults& faults)
+      : scheduler_(scheduler), process_(std::move(process)), disk_(disk), faults_(faults) {}
+
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Result<void> rename_file(const std::string& source, const std::string& target) override;
+  Result<void> remove_path(const std::string& path) override;
+  Result<void> create_directories(const std::string& path) override;
+  Result<void> sync_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    return disk_.list_directory(path);
+  }
+  Result<uint64_t> get_free_bytes(const std::string& path) override {
+    return faults_.is_full ? 0 : uint64_t{1} << 40;
+  }
+  Result<void> lock_directory(const std::string& path) override { return {}; }
+
+  void discard_durable_writes() { std::exchange(durable_writes_, {}); }
+
+ private:
+  class SimulatedFile;
+  struct DurableWrite {
+    std::shared_ptr<File> file;
+    uint64_t offset;
+    std::string bytes;
+    std::move_only_function<void(Result<void>)> on_durable;
+  };
+
+  /// Fails if the process has crashed, or if the operation needs space on a full disk.
+  Result<void> begin_mutation(bool needs_space = false);
+  void start_durable_write();
+  void finish_durable_write(Result<void> result);
+
+  Scheduler& scheduler_;
+  const std::shared_ptr<EventOwner> process_;
+  SimulatedDisk& disk_;
+  const DiskFaults& faults_;
+  /// The first one is in progress.
+  std::deque<DurableWrite> durable_writes_;
+};
+
+}  // namespace nyala::sim

@@ -1,0 +1,248 @@
+#include "sim/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+#include "sim/scheduler.h"
+#include "sim/simulated_file_system.h"
+#include "sim/simulated_network.h"
+
+namespace nyala::sim {
+namespace {
+
+constexpr auto kWallTimeAtZero = std::chrono::microseconds(1'800'000'000'000'000);
+/// Nonzero, so that a task that reposts itself cannot stop virtual time.
+constexpr Duration kPostDelay = std::chrono::microseconds(1);
+constexpr Duration kDeferDelay = std::chrono::microseconds(20);
+constexpr double kFaultProbability = 0.25;
+
+/// What all machines share.
+struct World {
+  explicit World(const SimulationOptions& options)
+      : scheduler(options), injects_faults(options.injects_faults) {}
+
+  bool should_inject_fault(std::string_view site) {
+    const bool is_site_enabled =
+        Random(hash_bytes(site, scheduler.get_options().seed)).draw_bool(kFaultProbability);
+    if (!injects_faults || !is_site_enabled || !scheduler.get_random().draw_bool(kFaultProbability))
+      return false;
+    ++fault_counts[std::string(site)];
+    return true;
+  }
+
+  Scheduler scheduler;
+  NetworkFabric fabric{scheduler};
+  bool injects_faults;
+  std::map<std::string, uint64_t, std::less<>> fault_counts;
+};
+
+/// What outlives a machine's processes.
+struct Hardware {
+  std::string host_name;
+  SimulatedDisk disk;
+  DiskFaults disk_faults;
+  Duration wall_clock_offset{};
+};
+
+class SimulatedProcess final : public Environment, private EventLoop, private Executor {
+ public:
+  SimulatedProcess(World& world, Hardware& hardware, Task on_abort)
+      : world_(world),
+        hardware_(hardware),
+        on_abort_(std::move(on_abort)),
+        random_(world.scheduler.get_random().draw_uint64()),
+        file_system_(world.scheduler, events_, hardware.disk, hardware.disk_faults),
+        network_(world.fabric.attach_process(hardware.host_name, events_)) {}
+
+  const std::shared_ptr<EventOwner>& get_events() const { return events_; }
+
+  EventLoop& get_loop() override { return *this; }
+  Executor& get_executor() override { return *this; }
+  FileSystem& get_file_system() override { return file_system_; }
+  Network& get_network() override { return *network_; }
+  Random& get_random() override { return random_; }
+  MetricRegistry& get_metrics() override { return metrics_; }
+  bool should_inject_fault(std::string_view site) override {
+    return world_.should_inject_fault(site);
+  }
+
+  void abort_process(const Error& reason) override {
+    spdlog::debug("{} stops: {}", hardware_.host_name, reason);
+    on_abort_();
+  }
+
+  void stop_tasks() override {
+    events_->is_alive = false;
+    // A task's destructor may queue another task.
+    while (!events_->tasks.empty()) std::exchange(events_->tasks, {});
+    file_system_.discard_durable_writes();
+  }
+
+ private:
+  MonotonicTime get_monotonic_time() const override { return world_.scheduler.get_time(); }
+  std::chrono::microseconds get_wall_time() const override {
+    return kWallTimeAtZero +
+           std::chrono::duration_cast<std::chrono::microseconds>(
+               get_monotonic_time().time_since_epoch() + hardware_.wall_clock_offset);
+  }
+  void post_task(Task task) override { start_timer(kPostDelay, std::move(task)); }
+  void defer_task(Task task) override {
+    if (defer_time_ <= get_monotonic_time()) {
+      defer_time_ = get_monotonic_time() + world_.scheduler.draw_delay(kDeferDelay);
+    }
+    world_.scheduler.schedule_event(events_, defer_time_ - get_monotonic_time(), std::move(task));
+  }
+  TimerId start_timer(Duration delay, Task task) override {
+    return {world_.scheduler.schedule_event(events_, std::max(delay, kPostDelay), std::move(task))};
+  }
+  void cancel_timer(TimerId timer) override { events_->tasks.extract(timer.value); }
+  bool run_until(const std::function<bool()>& is_done, Duration timeout) override {
+    return world_.scheduler.run_until(is_done, timeout);
+  }
+
+  void submit_task(TaskPriority priority, Task task) override {
+    Scheduler& scheduler = world_.scheduler;
+    // A task is atomic, so the slowness of background work is modelled as a late start.
+    const bool is_slow =
+        priority >= TaskPriority::kLongScan && scheduler.get_random().draw_bool(0.2);
+    start_timer(
+        scheduler.draw_delay(scheduler.get_options().max_executor_delay * (is_slow ? 100 : 1)),
+        std::move(task));
+  }
+  size_t get_thread_count() const override {
+    return world_.scheduler.get_options().executor_thread_count;
+  }
+
+  World& world_;
+  Hardware& hardware_;
+  Task on_abort_;
+  const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>();
+  MetricRegistry metrics_;
+  Random random_;
+  SimulatedFileSystem file_system_;
+  const std::unique_ptr<Network> network_;
+  MonotonicTime defer_time_;
+};
+
+class Machine final : public SimulatedMachine {
+ public:
+  Machine(World& world, const std::string& host_name) : world_(world), hardware_{host_name} {
+    hardware_.disk_faults.on_mutation = [this] {
+      if (operations_until_power_loss_ != 0 && --operations_until_power_loss_ == 0)
+        crash_within_task(true);
+    };
+  }
+
+  Environment& start_process(Task destroy_components) override {
+    NYALA_CHECK(!is_running(), "host_name={}", hardware_.host_name);
+    kill_process();
+    destroy_components_ = std::move(destroy_components);
+    process_ =
+        std::make_unique<SimulatedProcess>(world_, hardware_, [this] { crash_within_task(false); });
+    return *process_;
+  }
+  bool is_running() const override { return process_ && process_->get_events()->is_alive; }
+
+  void kill_process() override {
+    const bool is_power_loss = std::exchange(is_losing_power_, false);
+    operations_until_power_loss_ = 0;
+    if (process_) process_->stop_tasks();
+    world_.fabric.detach_process(hardware_.host_name, is_power_loss);
+    if (Task destroy_components = std::exchange(destroy_components_, nullptr)) destroy_components();
+    if (process_) process_->stop_tasks();
+    process_.reset();
+    if (is_power_loss) hardware_.disk.restore_image(*save_disk());
+  }
+  void cut_power() override {
+    is_losing_power_ = true;
+    kill_process();
+  }
+  void cut_power_after(size_t operation_count) override {
+    operations_until_power_loss_ = operation_count;
+  }
+  void set_paused(bool is_paused) override {
+    if (process_) world_.scheduler.set_paused(process_->get_events(), is_paused);
+  }
+  void set_wall_clock_offset(Duration offset) override { hardware_.wall_clock_offset = offset; }
+
+  void set_disk_hung(bool is_hung) override { hardware_.disk_faults.is_hung = is_hung; }
+  void set_disk_full(bool is_full) override { hardware_.disk_faults.is_full = is_full; }
+  bool corrupt_file(std::string_view path_part) override {
+    return hardware_.disk.corrupt_file(path_part, world_.scheduler.get_random());
+  }
+  std::shared_ptr<const DiskImage> save_disk() override {
+    return std::make_shared<DiskImage>(
+        hardware_.disk.draw_crash_image(world_.scheduler.get_random()));
+  }
+  void restore_disk(std::shared_ptr<const DiskImage> image) override {
+    NYALA_CHECK(!is_running(), "host_name={}", hardware_.host_name);
+    kill_process();
+    hardware_.disk.restore_image(image ? *image : DiskImage());
+  }
+
+ private:
+  /// The process loses all effect now, and is destroyed once its stack has unwound.
+  void crash_within_task(bool is_power_loss) {
+    if (!is_running()) return;
+    process_->get_events()->is_alive = false;
+    is_losing_power_ = is_power_loss;
+    world_.scheduler.schedule_world_event({}, [this] {
+      if (process_ && !is_running()) kill_process();
+    });
+  }
+
+  World& world_;
+  Hardware hardware_;
+  std::unique_ptr<SimulatedProcess> process_;
+  Task destroy_components_;
+  size_t operations_until_power_loss_ = 0;
+  bool is_losing_power_ = false;
+};
+
+class SimulationImpl final : public Simulation {
+ public:
+  explicit SimulationImpl(const SimulationOptions& options) : world_(options) {}
+  ~SimulationImpl() override {
+    world_.scheduler.discard_world_events();
+    for (auto& [host_name, machine] : machines_) machine.kill_process();
+  }
+
+  SimulatedMachine& get_machine(const std::string& host_name) override {
+    return machines_.try_emplace(host_name, world_, host_name).first->second;
+  }
+  bool run_until(const std::function<bool()>& is_done, Duration timeout) override {
+    return world_.scheduler.run_until(is_done, timeout);
+  }
+  void schedule_task(Duration delay, Task task) override {
+    world_.scheduler.schedule_world_event(delay, std::move(task));
+  }
+  MonotonicTime get_time() const override { return world_.scheduler.get_time(); }
+  Random& get_random() override { return world_.scheduler.get_random(); }
+
+  void set_link_blocked(const std::string& source, const std::string& target,
+                        bool is_blocked) override {
+    world_.fabric.set_link_blocked(source, target, is_blocked);
+  }
+  void unblock_links() override { world_.fabric.unblock_links(); }
+  void reset_connections(const std::string& host_name) override {
+    world_.fabric.reset_connections(host_name);
+  }
+  void set_fault_injection(bool is_enabled) override { world_.injects_faults = is_enabled; }
+
+  uint64_t get_trace_hash() const override { return world_.scheduler.get_trace_hash(); }
+  const std::map<std::string, uint64_t, std::less<>>& get_fault_counts() const override {
+    return world_.fault_counts;
+  }
+
+ private:
+  World world_;
+  std::map<std::string, Machine> machines_;
+};
+
+}  // namespace
+}  // namespace nyala::sim
+
+std::unique_ptr<nyala::Simulation> nyala::Simulation::create_simulation(
+    const SimulationOptions& options) {
+  return std::make_unique<sim::SimulationImpl>(options);
+}
