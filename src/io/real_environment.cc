@@ -36,7 +36,7 @@ class PriorityExecutor final : public Executor {
 };
 
 uint64_t draw_seed() {
-  std::random_device device("getentropy");
+  std::random_device device("/dev/urandom");
   return uint64_t{device()} << 32 | device();
 }
 
