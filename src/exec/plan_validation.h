@@ -16,10 +16,15 @@
 //   kModulo            integers; decimals of the scale of `type`
 //   kNegate            exact, floating point, interval
 //   kCast              between exact and floating point types; between date and timestamps (as in
-//                      UTC); between boolean and integers; between compatible types
+//                      UTC); between boolean and integers; between compatible types, except to a
+//                      shorter varchar; timestamps and intervals to kInt64 microseconds, where an
+//                      infinity is a kDatetimeOverflow error
 //   kCase, kCoalesce   results compatible with `type`, whose range includes theirs
 //   kDateBin           a timestamp operand, a positive stride and a finite origin
 //   kLookup            keys of the operand's physical type; results valid for `type`
+//   kRangeLookup       the same, with at least one key and a kInt64 physical type
+//   kMonthBin          a timestamp operand and 1 to 12,000 months
+//   kSum               an exact or floating point argument; the other aggregates take any type
 //
 // A decimal result with more digits than its type's precision is a kNumericOverflow error.
 #pragma once
@@ -36,7 +41,7 @@ namespace nyala {
 Result<void> validate_scan_plan(const ScanPlan& plan);
 
 /// Also checks that the keys are well formed, and returns kSchemaMismatch if a column is absent
-/// from `schema` or has another physical type, kind or scale.
+/// from `schema` or has values that the type of its reference lacks.
 Result<void> validate_scan_plan(const ScanPlan& plan, const Schema& schema);
 
 /// Checks the type rules alone, so that a planner can ask whether an expression is supported.

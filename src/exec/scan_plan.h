@@ -35,13 +35,23 @@ enum class ExpressionKind : uint8_t {
   kDivide,    ///< Integers (truncating) and floating point.
   kModulo,
   kNegate,
-  kCast,      ///< arguments[0] to `type`, between numeric types and between date and timestamp.
+  kCast,      ///< arguments[0] to `type`. See plan_validation.h.
   kCase,      ///< Arguments: condition, result, ..., default. Evaluated lazily.
   kCoalesce,  ///< Evaluated lazily.
   kDateBin,   ///< Floors a timestamp to values[1] + N * values[0], both in microseconds.
   /// A join with a small table. Finds arguments[0] among the distinct, non-NULL values[0, N) and
   /// returns the matching element of values[N, 2N), or NULL.
   kLookup,
+  /// values[0, N) are ascending exclusive upper bounds. Returns the element of values[N, 2N) for
+  /// the first bound above arguments[0]. The greatest int64_t takes the last element, and any other
+  /// argument without such a bound is a kDatetimeOverflow error.
+  kRangeLookup,
+  /// Floors a timestamp to a month whose kMonthNumber is a multiple of values[0]. Like kDateBin, it
+  /// returns an infinity unchanged.
+  kMonthBin,
+  /// The astronomical year of a timestamp * 12 + month - 1. An infinity is kDatetimeOverflow.
+  kMonthNumber,
+  kFloor,  ///< Floating point.
 };
 
 struct Expression {
@@ -56,8 +66,8 @@ struct Expression {
 
 /// An average is a kSum and a kCount, divided by the caller.
 enum class AggregateKind : uint8_t {
-  kCount = 1,      ///< Rows, or non-NULL arguments. Returns kInt64.
-  kSum,            ///< Exact types return numeric(38, scale); floating point returns kFloat64.
+  kCount = 1,  ///< Rows, or non-NULL arguments. Returns kInt64.
+  kSum,        ///< Exact types return numeric(38, scale); floating point returns kFloat64.
   kMin,
   kMax,
   kCountDistinct,  ///< Exact. Returns kInt64.
@@ -80,6 +90,7 @@ struct SortKey {
 struct ScanPlan {
   /// If set, only the rows with these encoded primary keys are read. Sorted and distinct.
   std::optional<std::vector<std::string>> keys;
+  /// A top-level conjunct raises no error for a row where an earlier one is false or NULL.
   std::optional<Expression> filter;
   /// The leading output columns. They are the group keys if is_aggregation is set.
   std::vector<Expression> projections;

@@ -1,0 +1,83 @@
+#include "exec/like_pattern.h"
+
+#include <ranges>
+#include <span>
+
+namespace nyala::exec {
+namespace {
+
+bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
+
+/// Requires non-empty `text`.
+void remove_first_character(std::string_view& text) {
+  do text.remove_prefix(1);
+  while (!text.empty() && is_continuation_byte(text.front()));
+}
+
+/// Returns false, leaving `text` unspecified, if `literals` do not match at its start.
+bool remove_matching_prefix(std::span<const std::string> literals, std::string_view& text) {
+  for (const std::string& literal : literals) {
+    if (&literal != &literals.front()) {
+      if (text.empty()) return false;
+      remove_first_character(text);
+    }
+    if (!text.starts_with(literal)) return false;
+    text.remove_prefix(literal.size());
+  }
+  return true;
+}
+
+bool has_matching_suffix(std::span<const std::string> literals, std::string_view text) {
+  for (const std::string& literal : literals | std::views::reverse) {
+    if (&literal != &literals.back()) {
+      while (!text.empty() && is_continuation_byte(text.back())) text.remove_suffix(1);
+      if (text.empty()) return false;
+      text.remove_suffix(1);
+    }
+    if (!text.ends_with(literal)) return false;
+    text.remove_suffix(literal.size());
+  }
+  return true;
+}
+
+/// Removes `text` up to the end of the leftmost match, which leaves most for later segments.
+bool remove_through_match(std::span<const std::string> literals, std::string_view& text) {
+  while (true) {
+    const size_t offset = text.find(literals.front());
+    if (offset == std::string_view::npos) return false;
+    text.remove_prefix(offset);
+    std::string_view remainder = text;
+    if (remove_matching_prefix(literals, remainder)) {
+      text = remainder;
+      return true;
+    }
+    if (text.empty()) return false;
+    remove_first_character(text);
+  }
+}
+
+}  // namespace
+
+LikePattern::LikePattern(std::string_view pattern) : segments_{Segment(1)} {
+  for (size_t offset = 0; offset < pattern.size(); ++offset) {
+    if (pattern[offset] == '%') {
+      segments_.emplace_back(1);
+    } else if (pattern[offset] == '_') {
+      segments_.back().emplace_back();
+    } else {
+      if (pattern[offset] == '\\' && offset + 1 < pattern.size()) ++offset;
+      segments_.back().back().push_back(pattern[offset]);
+    }
+  }
+}
+
+bool LikePattern::is_match(std::string_view text) const {
+  if (!remove_matching_prefix(segments_.front(), text)) return false;
+  if (segments_.size() == 1) return text.empty();
+  for (size_t index = 1; index + 1 < segments_.size(); ++index) {
+    if (!remove_through_match(segments_[index], text)) return false;
+  }
+  return has_matching_suffix(segments_.back(), text);
+}
+
+}  // namespace nyala::exec
