@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "client/table.h"
 #include "common/schema.h"
@@ -37,8 +38,11 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation);
 /// changes. Uses the network only if no backend has opened the table. Requires C++ mode.
 TableHandle open_table_for_scan(Relation relation);
 
-/// Replaces the gateway's cached copy of `stale`, after a call through it gave kSchemaMismatch or
-/// kNotFound, and returns the current one. Requires C++ mode.
-TableHandle refresh_table(const TableHandle& stale);
+/// Returns the masters' estimate, some seconds old, or 0 if it is unknown. Uses no network.
+/// Requires C++ mode.
+double get_row_count_estimate(Relation relation);
+
+/// Returns every table of the local catalog that exists in the cluster. Requires C++ mode.
+std::vector<TableHandle> open_all_tables();
 
 }  // namespace nyala

@@ -1,0 +1,24 @@
+// The files that Nyala adds to a gateway's PostgreSQL data directory, relative to that directory.
+// The program that starts the gateway and the extension share these names.
+#pragma once
+
+namespace nyala::gateway_files {
+
+/// Written before the server starts.
+inline constexpr char kExtension[] = "nyala.so";
+inline constexpr char kCredentialsDirectory[] = "nyala_credentials";
+inline constexpr char kPassword[] = "nyala_password";
+
+/// Created by the extension once it has applied the DDL log and accepts connections.
+inline constexpr char kReadyMarker[] = "nyala_ready";
+/// The schemas and routes of tables, shared by all backends.
+inline constexpr char kTableCacheDirectory[] = "nyala_tables";
+
+}  // namespace nyala::gateway_files
+
+namespace nyala {
+
+/// The name of the only database, and of its superuser.
+inline constexpr char kGatewayDatabaseName[] = "nyala";
+
+}  // namespace nyala
