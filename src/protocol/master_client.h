@@ -34,6 +34,16 @@ inline constexpr ProtobufMethod<pb::GetClusterStatusRequest, pb::GetClusterStatu
     kGetClusterStatusMethod{{204}, PeerRole::kReadOnly};
 inline constexpr ProtobufMethod<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeatMethod{
     {205}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::RegisterServerRequest, pb::RegisterServerResponse>
+    kRegisterServerMethod{{206}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::JoinMastersRequest, pb::JoinMastersResponse> kJoinMastersMethod{
+    {207}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::SetServerModeRequest, pb::SetServerModeResponse>
+    kSetServerModeMethod{{208}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::RemoveMasterRequest, pb::RemoveMasterResponse>
+    kRemoveMasterMethod{{209}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::RecoverTabletsRequest, pb::RecoverTabletsResponse>
+    kRecoverTabletsMethod{{210}, PeerRole::kAdmin};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 
