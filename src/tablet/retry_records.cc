@@ -1,0 +1,216 @@
+#include "tablet/retry_records.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+/// Expiry times are whole seconds since this instant, which 32 bits extend to the year 2156.
+constexpr std::chrono::seconds kExpiryEpoch{1'577'836'800};
+
+uint32_t convert_to_seconds(Timestamp timestamp) {
+  const auto seconds =
+      std::chrono::floor<std::chrono::seconds>(get_physical_time(timestamp)) - kExpiryEpoch;
+  return static_cast<uint32_t>(std::clamp<int64_t>(seconds.count(), 0, UINT32_MAX));
+}
+
+/// A first_attempt in the future is refused too, or its record would have no bounded lifetime.
+bool is_within_retry_window(Timestamp first_attempt, Timestamp log_time) {
+  return log_time <= add_duration(first_attempt, kRetryWindow) &&
+         first_attempt <= add_duration(log_time, kRetryWindow);
+}
+
+TabletWriteResult make_applied_result(Timestamp commit_timestamp, RowOutcomes outcomes) {
+  return {WriteStatus::kApplied, commit_timestamp, std::move(outcomes)};
+}
+
+size_t get_result_bytes(const RowOutcomes& outcomes) {
+  return sizeof(uint64_t) + sizeof(Timestamp) + sizeof outcomes + outcomes.size();
+}
+
+}  // namespace
+
+size_t RetryRecords::ResultWindow::get_size_bytes() const {
+  size_t size_bytes = sizeof *this;
+  for (const StoredResult& result : results) size_bytes += get_result_bytes(result.outcomes);
+  return size_bytes;
+}
+
+bool RetryRecords::ClientRecord::is_expired(Timestamp log_time) const {
+  return convert_to_seconds(log_time) > expiry_seconds;
+}
+
+uint64_t RetryRecords::ClientRecord::get_lowest_unfinished_sequence() const {
+  return window ? window->lowest_unfinished_sequence : highest_sequence;
+}
+
+std::optional<TabletWriteResult> RetryRecords::ClientRecord::find_result(uint64_t sequence) const {
+  if (sequence > highest_sequence) return std::nullopt;
+  if (!window) {
+    if (sequence != highest_sequence) return std::nullopt;
+    return make_applied_result(commit_timestamp, {outcome});
+  }
+  const auto result =
+      std::ranges::lower_bound(window->results, sequence, {}, &StoredResult::sequence);
+  if (result == window->results.end() || result->sequence != sequence) return std::nullopt;
+  return make_applied_result(result->commit_timestamp, result->outcomes);
+}
+
+std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& identity,
+                                                           Timestamp log_time) const {
+  const auto entry = records_.find(identity.client_id);
+  const ClientRecord* record =
+      entry == records_.end() || entry->second.is_expired(log_time) ? nullptr : &entry->second;
+  if (record != nullptr) {
+    if (auto result = record->find_result(identity.sequence)) return result;
+  }
+  if (!is_within_retry_window(identity.first_attempt, log_time)) {
+    return TabletWriteResult{WriteStatus::kExpired};
+  }
+  const uint64_t highest_sequence = record != nullptr ? record->highest_sequence : 0;
+  if (identity.sequence <= highest_sequence) {
+    const bool is_finished = identity.sequence < record->get_lowest_unfinished_sequence();
+    return TabletWriteResult{is_finished ? WriteStatus::kAlreadyFinished : WriteStatus::kFenced};
+  }
+  if (identity.predecessor_sequence > highest_sequence) {
+    return TabletWriteResult{WriteStatus::kOutOfOrder};
+  }
+  return std::nullopt;
+}
+
+void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
+                                std::span<const RowOutcome> outcomes) {
+  ClientRecord& record = records_[identity.client_id];
+  if (record.is_expired(log_time)) {
+    remove_window(record);
+    record = {};
+  }
+  if (outcomes.size() == 1 && identity.lowest_unfinished_sequence == identity.sequence) {
+    remove_window(record);
+    record.commit_timestamp = log_time;
+    record.outcome = outcomes.front();
+  } else {
+    append_result(record, identity,
+                  {identity.sequence, log_time, RowOutcomes(outcomes.begin(), outcomes.end())});
+  }
+  record.highest_sequence = identity.sequence;
+  const Timestamp expiry =
+      add_duration(std::max(identity.first_attempt, log_time),
+                   identity.is_restartable ? kRestartableClientWindow : kRetryWindow);
+  record.expiry_seconds = std::max(record.expiry_seconds, convert_to_seconds(expiry));
+  has_expiring_records_ |= !identity.is_restartable;
+}
+
+void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& identity,
+                                 StoredResult result) {
+  if (!record.window) {
+    record.window = std::make_unique<ResultWindow>(record.highest_sequence);
+    if (record.highest_sequence != 0) {
+      record.window->results.push_back(
+          {record.highest_sequence, record.commit_timestamp, {record.outcome}});
+    }
+    window_bytes_ += record.window->get_size_bytes();
+  }
+  uint64_t& lowest_unfinished = record.window->lowest_unfinished_sequence;
+  lowest_unfinished = std::max(lowest_unfinished, identity.lowest_unfinished_sequence);
+
+  // A write's first_attempt is at most one retry window after its commit, so no retry is accepted
+  // two windows after it. This bounds the results of a client that never finishes a write.
+  const Timestamp oldest_commit = add_duration(result.commit_timestamp, -2 * kRetryWindow);
+  std::vector<StoredResult>& results = record.window->results;
+  auto first_kept = results.begin();
+  while (first_kept != results.end() && (first_kept->sequence < lowest_unfinished ||
+                                         first_kept->commit_timestamp < oldest_commit)) {
+    lowest_unfinished = std::max(lowest_unfinished, first_kept->sequence + 1);
+    window_bytes_ -= get_result_bytes(first_kept->outcomes);
+    ++first_kept;
+  }
+  results.erase(results.begin(), first_kept);
+  window_bytes_ += get_result_bytes(result.outcomes);
+  results.push_back(std::move(result));
+}
+
+void RetryRecords::remove_window(ClientRecord& record) {
+  if (record.window) window_bytes_ -= record.window->get_size_bytes();
+  record.window.reset();
+}
+
+void RetryRecords::remove_expired_records(Timestamp log_time) {
+  if (log_time < next_removal_time_) return;
+  next_removal_time_ = add_duration(log_time, kRetryWindow / 4);
+  const Timestamp expiry_horizon = add_duration(log_time, 2 * kRetryWindow);
+  has_expiring_records_ = false;
+  absl::erase_if(records_, [&](auto& entry) {
+    ClientRecord& record = entry.second;
+    if (!record.is_expired(log_time)) {
+      has_expiring_records_ |= record.is_expired(expiry_horizon);
+      return false;
+    }
+    remove_window(record);
+    return true;
+  });
+  if (records_.size() < records_.capacity() / 4) records_.rehash(0);
+}
+
+size_t RetryRecords::get_size_bytes() const {
+  return records_.capacity() * (sizeof(decltype(records_)::value_type) + 1) + window_bytes_;
+}
+
+void RetryRecords::write_records(ByteWriter& writer) const {
+  // Sorted, because the table's iteration order differs between runs.
+  std::vector<std::pair<ClientId, const ClientRecord*>> sorted_records;
+  sorted_records.reserve(records_.size());
+  for (const auto& [client_id, record] : records_) sorted_records.emplace_back(client_id, &record);
+  std::ranges::sort(sorted_records, {}, [](const auto& entry) { return entry.first; });
+
+  writer.write_varint(sorted_records.size());
+  for (const auto& [client_id, record] : sorted_records) {
+    writer.write_fixed(client_id);
+    writer.write_fixed(record->expiry_seconds);
+    writer.write_varint(record->highest_sequence);
+    writer.write_varint(record->window ? record->window->results.size() : 0);
+    if (!record->window) {
+      writer.write_fixed(record->commit_timestamp);
+      writer.write_fixed(record->outcome);
+      continue;
+    }
+    writer.write_varint(record->window->lowest_unfinished_sequence);
+    for (const StoredResult& result : record->window->results) {
+      writer.write_varint(result.sequence);
+      writer.write_fixed(result.commit_timestamp);
+      writer.write_varint(result.outcomes.size());
+      writer.write_array(std::span(result.outcomes.data(), result.outcomes.size()));
+    }
+  }
+}
+
+RetryRecords RetryRecords::read_records(ByteReader& reader) {
+  RetryRecords records;
+  for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
+    const auto [entry, is_new] = records.records_.try_emplace(reader.read_fixed<ClientId>());
+    if (!is_new) reader.mark_failed();
+    ClientRecord& record = entry->second;
+    record.expiry_seconds = reader.read_fixed<uint32_t>();
+    record.highest_sequence = reader.read_varint();
+    size_t result_count = reader.read_count();
+    if (result_count == 0) {
+      record.commit_timestamp = reader.read_fixed<Timestamp>();
+      record.outcome = reader.read_fixed<RowOutcome>();
+      continue;
+    }
+    record.window = std::make_unique<ResultWindow>(reader.read_varint());
+    for (; result_count > 0 && !reader.has_failed(); --result_count) {
+      StoredResult& result = record.window->results.emplace_back();
+      result.sequence = reader.read_varint();
+      result.commit_timestamp = reader.read_fixed<Timestamp>();
+      const std::string_view bytes = reader.read_string();
+      const auto* outcomes = reinterpret_cast<const RowOutcome*>(bytes.data());
+      result.outcomes.assign(outcomes, outcomes + bytes.size());
+    }
+    records.window_bytes_ += record.window->get_size_bytes();
+  }
+  records.has_expiring_records_ = !records.records_.empty();
+  return records;
+}
+
+}  // namespace nyala

@@ -1,0 +1,79 @@
+// The replicated state that makes one tablet's writes exactly-once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/tserver_protocol.h"
+
+namespace nyala {
+
+/// Per client: the highest applied sequence, and the results that the client may still ask for.
+///
+/// Answers depend only on the recorded writes and on the `log_time` arguments, which must not
+/// decrease; never on when remove_expired_records runs. So all replicas decide alike.
+/// Invariant: a record outlives every first_attempt that it has seen by kRetryWindow.
+/// Not thread-safe.
+class RetryRecords {
+ public:
+  /// Returns the result of a write that must not apply, or nothing if it must.
+  std::optional<TabletWriteResult> check_write(const WriteIdentity& identity,
+                                               Timestamp log_time) const;
+  /// Requires that check_write has just returned nothing for the same arguments.
+  void record_write(const WriteIdentity& identity, Timestamp log_time,
+                    std::span<const RowOutcome> outcomes);
+  /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
+  void remove_expired_records(Timestamp log_time);
+
+  /// True if some record expires within about kRetryWindow.
+  bool has_expiring_records() const { return has_expiring_records_; }
+  size_t get_client_count() const { return records_.size(); }
+  size_t get_size_bytes() const;
+
+  void write_records(ByteWriter& writer) const;
+  /// Marks `reader` failed on malformed input.
+  static RetryRecords read_records(ByteReader& reader);
+
+ private:
+  struct StoredResult {
+    uint64_t sequence = 0;
+    Timestamp commit_timestamp;
+    RowOutcomes outcomes;
+  };
+
+  struct ResultWindow {
+    uint64_t lowest_unfinished_sequence = 0;
+    /// Every applied write from lowest_unfinished_sequence on, in ascending order. Never empty.
+    std::vector<StoredResult> results;
+
+    size_t get_size_bytes() const;
+  };
+
+  /// 32 bytes. A client that sends one row at a time, which is what makes records numerous, needs
+  /// no window: its only unfinished write is highest_sequence.
+  struct ClientRecord {
+    uint64_t highest_sequence = 0;
+    Timestamp commit_timestamp;  ///< Used without a window.
+    uint32_t expiry_seconds = 0;
+    RowOutcome outcome{};  ///< Used without a window.
+    std::unique_ptr<ResultWindow> window;
+
+    bool is_expired(Timestamp log_time) const;
+    uint64_t get_lowest_unfinished_sequence() const;
+    std::optional<TabletWriteResult> find_result(uint64_t sequence) const;
+  };
+
+  void append_result(ClientRecord& record, const WriteIdentity& identity, StoredResult result);
+  void remove_window(ClientRecord& record);
+
+  absl::flat_hash_map<ClientId, ClientRecord> records_;
+  size_t window_bytes_ = 0;
+  Timestamp next_removal_time_;
+  bool has_expiring_records_ = false;
+};
+
+}  // namespace nyala

@@ -1,0 +1,265 @@
+#include "tablet/tablet.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+/// About 50 narrow rows, which take as long to apply as a hand-off to the executor and back.
+constexpr size_t kMaxInlineBytes = 4 << 10;
+/// Bounds the time until the first entry of an executor task is acknowledged, and the memory that
+/// is consumed between two calls of TabletOwner::admit_apply.
+constexpr size_t kMaxTaskBytes = 256 << 10;
+/// The cost of an entry apart from its payload.
+constexpr size_t kEntryOverheadBytes = 32;
+
+size_t get_apply_cost(const LogEntry& entry) {
+  return entry.payload.get_size() + kEntryOverheadBytes;
+}
+
+bool is_small_batch(std::span<const LogEntry> entries) {
+  size_t cost = 0;
+  for (const LogEntry& entry : entries) {
+    cost += get_apply_cost(entry);
+    if (cost > kMaxInlineBytes) return false;
+  }
+  return true;
+}
+
+struct AppliedBatch {
+  std::vector<LogEntry> entries;
+  std::vector<CommandResult> results;
+};
+
+Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entries) {
+  std::vector<CommandResult> results(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    RETURN_IF_ERROR(state.apply_entry(entries[index], ApplyMode::kMayBlock, results[index]));
+  }
+  return AppliedBatch{std::move(entries), std::move(results)};
+}
+
+Result<Checkpoint> open_checkpoint(FileSystem& file_system, const TabletStore& store,
+                                   const std::string& directory) {
+  ASSIGN_OR_RETURN(StoreCheckpoint stored, store.get_checkpoint());
+  Checkpoint checkpoint{.index = stored.mark.applied_index, .metadata = std::move(stored.manifest)};
+  for (const StoreCheckpoint::FileEntry& entry : stored.files) {
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                     file_system.open_file(directory + "/" + entry.name, OpenMode::kRead));
+    checkpoint.files.push_back({entry.name, std::move(file), entry.size_bytes});
+  }
+  return checkpoint;
+}
+
+}  // namespace
+
+Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
+               std::string directory, TabletState state)
+    : environment_(environment),
+      owner_(owner),
+      tablet_id_(tablet_id),
+      directory_(std::move(directory)),
+      state_(std::move(state)),
+      store_(state_.get_store()),
+      descriptor_(state_.get_descriptor()),
+      summary_(state_.get_summary()),
+      flushed_index_(summary_.applied_index) {}
+
+template <class Work, class Callback>
+void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
+  ++running_work_count_;
+  environment_.get_executor().submit_task(
+      priority, [this, work = std::move(work), on_done = std::move(on_done)] mutable {
+        environment_.get_loop().post_task(
+            [this, result = work(), on_done = std::move(on_done)] mutable {
+              on_done(std::move(result));
+              // The callback may destroy this object.
+              if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
+            });
+      });
+}
+
+void Tablet::start_replica(Replica& replica) {
+  replica_ = &replica;
+  owner_.add_tablet(*this);
+}
+
+void Tablet::stop_replica(Task on_stopped) {
+  if (replica_ != nullptr && !has_failed_) owner_.remove_tablet(*this);
+  on_stopped_ = std::move(on_stopped);
+  fail_proposals(Term{UINT64_MAX});
+  queued_entries_.clear();
+  if (running_work_count_ == 0) std::exchange(on_stopped_, [] {})();
+}
+
+void Tablet::report_failure(const Error& reason) {
+  if (!is_active()) return;
+  spdlog::error("tablet {} failed: {}", tablet_id_, reason);
+  has_failed_ = true;
+  owner_.remove_tablet(*this);
+  replica_->report_failure(reason);
+}
+
+Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_done) {
+  // The tablet may be gone by the time this runs, so it is looked up again.
+  auto handle_replication_result = [&owner = owner_, tablet_id = tablet_id_,
+                                    term = replica_->get_term()](const Result<void>& replicated) {
+    if (replicated) return;
+    if (Tablet* tablet = owner.find_tablet(tablet_id)) tablet->fail_proposals(term);
+  };
+  ASSIGN_OR_RETURN(const LogPosition position,
+                   replica_->propose_entry(std::move(payload), handle_replication_result));
+  proposals_.push_back({position, std::move(on_done)});
+  return {};
+}
+
+void Tablet::finish_proposal(const LogEntry& entry, CommandResult& result) {
+  if (proposals_.empty()) return;
+  if (proposals_.front().position.term < entry.term) fail_proposals(entry.term - 1);
+  if (proposals_.empty()) return;
+  const LogPosition position = proposals_.front().position;
+  if (position.index != entry.index || position.term != entry.term) return;
+  CommandCallback on_done = std::move(proposals_.front().on_done);
+  proposals_.pop_front();
+  on_done(std::move(result));
+}
+
+void Tablet::fail_proposals(Term last_term) {
+  while (!proposals_.empty() && proposals_.front().position.term <= last_term) {
+    Proposal proposal = std::move(proposals_.front());
+    proposals_.pop_front();
+    proposal.on_done(make_error(ErrorCode::kOutcomeUnknown,
+                                "tablet {} stopped leading in term={} before index={} was applied",
+                                tablet_id_, proposal.position.term, proposal.position.index));
+  }
+}
+
+void Tablet::apply_entries(std::span<const LogEntry> entries) {
+  if (!is_active()) return;
+  if (!is_writer_busy_ && queued_entries_.empty() && is_small_batch(entries) &&
+      owner_.admit_apply() && !environment_.should_inject_fault("tablet.apply_on_executor")) {
+    entries = entries.subspan(apply_inline(entries));
+    if (entries.empty()) return;
+  }
+  queued_entries_.insert(queued_entries_.end(), entries.begin(), entries.end());
+  run_next_writer_task();
+}
+
+size_t Tablet::apply_inline(std::span<const LogEntry> entries) {
+  size_t applied_count = 0;
+  CommandResult result;
+  for (const LogEntry& entry : entries) {
+    const Result<bool> is_done = state_.apply_entry(entry, ApplyMode::kMustNotBlock, result);
+    if (!is_done) report_failure(is_done.error());
+    if (!is_done.value_or(false)) break;
+    ++applied_count;
+    finish_proposal(entry, result);
+  }
+  if (applied_count != 0 && is_active()) publish_state();
+  return applied_count;
+}
+
+void Tablet::run_next_writer_task() {
+  if (is_writer_busy_) return;
+  if (pending_flush_) {
+    submit_flush();
+  } else if (is_active() && !queued_entries_.empty() && owner_.admit_apply()) {
+    submit_queued_entries();
+  }
+}
+
+void Tablet::submit_queued_entries() {
+  std::vector<LogEntry> entries;
+  for (size_t cost = 0; cost < kMaxTaskBytes && !queued_entries_.empty();) {
+    cost += get_apply_cost(queued_entries_.front());
+    entries.push_back(std::move(queued_entries_.front()));
+    queued_entries_.pop_front();
+  }
+  is_writer_busy_ = true;
+  submit_work(
+      TaskPriority::kWrite,
+      [this, entries = std::move(entries)] mutable {
+        return apply_batch(state_, std::move(entries));
+      },
+      [this](Result<AppliedBatch> batch) {
+        is_writer_busy_ = false;
+        if (!batch) report_failure(batch.error());
+        if (is_active()) {
+          for (size_t index = 0; index < batch->entries.size(); ++index) {
+            finish_proposal(batch->entries[index], batch->results[index]);
+          }
+          publish_state();
+        }
+        run_next_writer_task();
+      });
+}
+
+void Tablet::publish_state() {
+  summary_ = state_.get_summary();
+  if (descriptor_ != state_.get_descriptor()) {
+    descriptor_ = state_.get_descriptor();
+    owner_.handle_schema_change(*this);
+  }
+  replica_->report_applied(summary_.applied_index);
+}
+
+void Tablet::start_flush(TaskPriority priority, CompletionCallback on_done) {
+  NYALA_CHECK(!is_in_maintenance_, "tablet_id={}", tablet_id_);
+  is_in_maintenance_ = true;
+  pending_flush_.emplace(priority, std::move(on_done));
+  run_next_writer_task();
+}
+
+void Tablet::submit_flush() {
+  PendingFlush flush = *std::exchange(pending_flush_, std::nullopt);
+  if (!is_active()) {
+    finish_maintenance({}, std::move(flush.on_done));
+    return;
+  }
+  auto run_job = [this, summary = summary_,
+                  flush = std::move(flush)](std::unique_ptr<FlushJob> job) mutable {
+    submit_work(
+        flush.priority,
+        [job = std::move(job)] mutable { return std::exchange(job, {})->run_flush(); },
+        [this, summary, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
+          if (flushed) {
+            flushed_index_ = summary.applied_index;
+            flushed_bytes_ = summary.applied_bytes;
+            is_flush_requested_ = false;
+          }
+          finish_maintenance(std::move(flushed), std::move(on_done));
+        });
+    is_writer_busy_ = false;
+    run_next_writer_task();
+  };
+  // Encoding many retry records takes too long for the event loop.
+  is_writer_busy_ = true;
+  submit_work(TaskPriority::kWrite, [this] { return state_.begin_flush(); }, std::move(run_job));
+}
+
+void Tablet::start_compaction(CompletionCallback on_done) {
+  NYALA_CHECK(!is_in_maintenance_, "tablet_id={}", tablet_id_);
+  is_in_maintenance_ = true;
+  submit_work(
+      TaskPriority::kMaintenance, [this] { return store_->run_compaction(); },
+      [this, on_done = std::move(on_done)](Result<void> compacted) mutable {
+        finish_maintenance(std::move(compacted), std::move(on_done));
+      });
+}
+
+void Tablet::finish_maintenance(Result<void> result, CompletionCallback on_done) {
+  is_in_maintenance_ = false;
+  if (!result && result.error().code != ErrorCode::kDiskFull) report_failure(result.error());
+  on_done(std::move(result));
+}
+
+void Tablet::create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) {
+  submit_work(
+      TaskPriority::kMaintenance,
+      [this] { return open_checkpoint(environment_.get_file_system(), *store_, directory_); },
+      std::move(on_done));
+}
+
+}  // namespace nyala

@@ -1,0 +1,136 @@
+// One replica of a tablet: the state machine that ReplicaHost drives.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/environment.h"
+#include "replication/replica_host.h"
+#include "replication/state_machine.h"
+#include "tablet/tablet_state.h"
+
+namespace nyala {
+
+class Tablet;
+
+/// What a tablet needs from its server. Called on the event loop.
+class TabletOwner {
+ public:
+  /// The tablet may be used from add_tablet until remove_tablet.
+  virtual void add_tablet(Tablet& tablet) = 0;
+  virtual void remove_tablet(Tablet& tablet) = 0;
+  virtual Tablet* find_tablet(TabletId tablet_id) = 0;
+  virtual void handle_schema_change(Tablet& tablet) = 0;
+  /// Called before entries are applied. After false, the owner must call Tablet::resume_apply once
+  /// it has memory again.
+  virtual bool admit_apply() = 0;
+
+ protected:
+  ~TabletOwner() = default;
+};
+
+using CommandCallback = std::move_only_function<void(CommandResult)>;
+
+/// Decides which thread runs the TabletState. A few small entries apply on the event loop, without
+/// a hand-off. Large ones, and those that must read a file, apply on the executor, one task at a
+/// time, while later entries queue.
+///
+/// Thread ownership: the event loop, except that open_state constructs it on the executor.
+class Tablet final : public StateMachine {
+ public:
+  Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id, std::string directory,
+         TabletState state);
+
+  void start_replica(Replica& replica) override;
+  void apply_entries(std::span<const LogEntry> entries) override;
+  LogIndex get_flushed_index() const override { return flushed_index_; }
+  void request_flush() override { is_flush_requested_ = true; }
+  void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
+  void stop_replica(Task on_stopped) override;
+
+  /// Appends an encoded TabletCommand. After an error, which is one of Replica::propose_entry,
+  /// `on_done` is dropped. Otherwise it later gets the command's result or kOutcomeUnknown.
+  Result<void> propose_command(SharedBytes payload, CommandCallback on_done);
+  /// Continues after TabletOwner::admit_apply returned false.
+  void resume_apply() { run_next_writer_task(); }
+
+  /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.
+  /// An error other than kDiskFull has already failed the replica.
+  void start_flush(TaskPriority priority, CompletionCallback on_done);
+  void start_compaction(CompletionCallback on_done);
+  bool is_in_maintenance() const { return is_in_maintenance_; }
+  /// True if the log cannot be trimmed until this tablet flushes.
+  bool is_flush_requested() const { return is_flush_requested_; }
+  /// The bytes of applied writes that a restart would replay.
+  uint64_t get_unflushed_bytes() const { return summary_.applied_bytes - flushed_bytes_; }
+
+  /// Stops serving, and has the replica rebuilt from another.
+  void report_failure(const Error& reason);
+
+  TabletId get_tablet_id() const { return tablet_id_; }
+  Replica& get_replica() const { return *replica_; }
+  /// For its thread-safe methods only.
+  const std::shared_ptr<TabletStore>& get_store() const { return store_; }
+  /// These two describe the last index that was passed to Replica::report_applied.
+  const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
+  const StateSummary& get_summary() const { return summary_; }
+
+ private:
+  struct Proposal {
+    LogPosition position;
+    CommandCallback on_done;
+  };
+
+  struct PendingFlush {
+    TaskPriority priority;
+    CompletionCallback on_done;
+  };
+
+  bool is_active() const { return !has_failed_ && !on_stopped_; }
+  /// Returns the number of leading entries that it applied.
+  size_t apply_inline(std::span<const LogEntry> entries);
+  void run_next_writer_task();
+  void submit_queued_entries();
+  void submit_flush();
+  void publish_state();
+  void finish_proposal(const LogEntry& entry, CommandResult& result);
+  void fail_proposals(Term last_term);
+  void finish_maintenance(Result<void> result, CompletionCallback on_done);
+
+  /// Runs `work` on the executor and passes its result to `on_done` on the event loop.
+  /// stop_replica waits for both.
+  template <class Work, class Callback>
+  void submit_work(TaskPriority priority, Work work, Callback on_done);
+
+  Environment& environment_;
+  TabletOwner& owner_;
+  const TabletId tablet_id_;
+  const std::string directory_;
+  Replica* replica_ = nullptr;
+
+  /// Belongs to an executor task while is_writer_busy_, and to the event loop otherwise.
+  TabletState state_;
+  bool is_writer_busy_ = false;
+  const std::shared_ptr<TabletStore> store_;
+  std::shared_ptr<const TabletDescriptor> descriptor_;
+  StateSummary summary_;
+
+  /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
+  std::deque<LogEntry> queued_entries_;
+  /// In the order of their proposal.
+  std::deque<Proposal> proposals_;
+
+  std::optional<PendingFlush> pending_flush_;
+  bool is_in_maintenance_ = false;
+  bool is_flush_requested_ = false;
+  LogIndex flushed_index_;
+  uint64_t flushed_bytes_ = 0;
+
+  bool has_failed_ = false;
+  size_t running_work_count_ = 0;
+  Task on_stopped_;
+};
+
+}  // namespace nyala

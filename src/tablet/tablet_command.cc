@@ -1,0 +1,69 @@
+#include "tablet/tablet_command.h"
+
+namespace nyala {
+namespace {
+
+void write_fields(ByteWriter& writer, const WriteCommand& command) {
+  write_identity(writer, command.identity);
+  writer.write_varint(command.schema_version);
+  writer.write_raw(command.operations);
+}
+
+void write_fields(ByteWriter& writer, const AlterCommand& command) {
+  writer.write_raw(encode_descriptor(command.descriptor));
+}
+
+void write_fields(ByteWriter& writer, const LeaseCommand& command) {
+  writer.write_fixed(command.lease_id);
+  writer.write_fixed(command.timestamp);
+  writer.write_fixed(command.duration.count());
+}
+
+void write_fields(ByteWriter&, const AdvanceTimeCommand&) {}
+
+Result<TabletCommand> read_command(ByteReader& reader) {
+  switch (const auto kind = reader.read_fixed<uint8_t>()) {
+    case 0:
+      return WriteCommand{.identity = read_identity(reader),
+                          .schema_version = static_cast<uint32_t>(reader.read_varint()),
+                          .operations = reader.get_remaining()};
+    case 1: {
+      ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(reader.get_remaining()));
+      return AlterCommand{std::move(descriptor)};
+    }
+    case 2:
+      return LeaseCommand{.lease_id = reader.read_fixed<uint64_t>(),
+                          .timestamp = reader.read_fixed<Timestamp>(),
+                          .duration = Duration(reader.read_fixed<Duration::rep>())};
+    case 3:
+      return AdvanceTimeCommand{};
+    default:
+      return make_error(ErrorCode::kUnsupported, "decode_command: unknown kind={}", kind);
+  }
+}
+
+}  // namespace
+
+void append_command(std::string& output, const TabletCommand& command) {
+  ByteWriter writer(output);
+  writer.write_fixed(static_cast<uint8_t>(command.index()));
+  std::visit([&](const auto& alternative) { write_fields(writer, alternative); }, command);
+}
+
+SharedBytes encode_command(const TabletCommand& command) {
+  std::string payload;
+  append_command(payload, command);
+  return SharedBytes(std::move(payload));
+}
+
+Result<TabletCommand> decode_command(std::string_view payload) {
+  ByteReader reader(payload);
+  Result<TabletCommand> command = read_command(reader);
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::kCorruption, "decode_command: malformed payload: size={}",
+                      payload.size());
+  }
+  return command;
+}
+
+}  // namespace nyala

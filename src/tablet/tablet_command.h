@@ -1,0 +1,46 @@
+// The payloads of a tablet's log entries. docs/formats/tablet-protocol.md has the bytes.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "protocol/tserver_protocol.h"
+#include "tablet/tablet_descriptor.h"
+
+namespace nyala {
+
+struct WriteCommand {
+  WriteIdentity identity;
+  /// The version under which the leader validated `operations`.
+  uint32_t schema_version = 0;
+  std::string_view operations;
+};
+
+/// Has no effect unless its schema version is above the tablet's.
+struct AlterCommand {
+  TabletDescriptor descriptor;
+};
+
+/// Takes, renews or, with a zero duration, releases a snapshot lease.
+struct LeaseCommand {
+  uint64_t lease_id = 0;
+  Timestamp timestamp;
+  Duration duration{};
+};
+
+/// Only raises the log time, so that history, leases and retry records expire on an idle tablet.
+struct AdvanceTimeCommand {};
+
+/// The first byte of a payload is the index of the alternative: append only.
+using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand>;
+
+/// At most this many bytes precede the operations of an encoded WriteCommand.
+inline constexpr size_t kMaxWriteHeaderBytes = 56;
+
+void append_command(std::string& output, const TabletCommand& command);
+SharedBytes encode_command(const TabletCommand& command);
+/// The result refers to `payload`. Errors: kCorruption, kUnsupported.
+Result<TabletCommand> decode_command(std::string_view payload);
+
+}  // namespace nyala

@@ -1,0 +1,38 @@
+// What a replica knows about its table.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/partition.h"
+#include "common/schema.h"
+
+namespace nyala {
+
+/// Only `schema` and `history_window` change, together with Schema::version.
+struct TabletDescriptor {
+  TableId table_id;
+  Schema schema;
+  PartitionSchema partition_schema;
+  Partition partition;
+  Duration history_window{};
+  /// schema.get_key_types(). Not encoded.
+  std::vector<Type> key_types;
+
+  /// Requires a well-formed, complete key.
+  bool contains_key(std::string_view key) const;
+
+  friend bool operator==(const TabletDescriptor&, const TabletDescriptor&) = default;
+};
+
+std::string encode_descriptor(const TabletDescriptor& descriptor);
+/// Decodes and validates. Errors: kCorruption, kUnsupported and those of decode_schema.
+Result<TabletDescriptor> decode_descriptor(std::string_view encoded);
+
+/// Checks untrusted operations as validate_operations does, and that the tablet contains each key.
+/// Returns the row count.
+Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
+                                          std::string_view operations);
+
+}  // namespace nyala

@@ -1,0 +1,52 @@
+// Which tablet to flush or compact next. Pure functions of the tablets' states.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "storage/tablet_store.h"
+#include "tablet/tablet_state.h"
+
+namespace nyala {
+
+struct MaintenanceOptions {
+  /// A tablet flushes when its buffer or its unflushed log has about this size.
+  size_t flush_threshold_bytes = size_t{64} << 20;
+  /// A tablet flushes about this long after its first unflushed write.
+  Duration max_unflushed_age = std::chrono::minutes(2);
+  /// How often the tablets are examined. Memory pressure and completions do not wait for it.
+  Duration poll_interval = std::chrono::milliseconds(250);
+};
+
+/// A tablet without a maintenance operation in progress.
+struct MaintenanceCandidate {
+  StoreStatus store;
+  uint64_t unflushed_bytes = 0;
+  Duration unflushed_age{};
+  /// The tablet keeps the log from being trimmed.
+  bool is_flush_requested = false;
+  /// Scales both flush thresholds. It is redrawn after each flush, so that neither the tablets of
+  /// a server nor the replicas of a tablet flush together.
+  double jitter_factor = 1;
+};
+
+struct FlushChoice {
+  size_t candidate_index = 0;
+  /// Memory is short or flushes are falling behind, so several may run at once, before scans.
+  bool is_urgent = false;
+};
+
+/// Priorities: the largest buffer under memory pressure, then log trimming, then the tablet that is
+/// furthest beyond a threshold.
+std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> candidates,
+                                        double write_pressure, const MaintenanceOptions& options);
+
+/// Returns the index of the candidate with the highest compaction score, if that is at least 1.
+std::optional<size_t> choose_compaction(std::span<const MaintenanceCandidate> candidates);
+
+/// Returns the time at which the leader of an idle tablet should append an AdvanceTimeCommand, or
+/// kMaxTimestamp if nothing is waiting to expire.
+Timestamp get_time_advance_deadline(const StateSummary& summary, uint64_t history_bytes,
+                                    Duration history_window);
+
+}  // namespace nyala

@@ -1,0 +1,157 @@
+#include "tserver/maintenance_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+constexpr Duration kFlushRetryDelay = std::chrono::seconds(1);
+constexpr Duration kCompactionRetryDelay = std::chrono::seconds(10);
+
+bool is_disk_full_error(const Result<void>& result) {
+  return !result && result.error().code == ErrorCode::kDiskFull;
+}
+
+}  // namespace
+
+MaintenanceScheduler::MaintenanceScheduler(Environment& environment, TabletRegistry& registry,
+                                           TabletServerMetrics& metrics,
+                                           const MaintenanceOptions& options)
+    : environment_(environment),
+      registry_(registry),
+      metrics_(metrics),
+      options_(options),
+      max_flush_count_(std::clamp<size_t>(environment.get_executor().get_thread_count() / 2, 1, 4)),
+      max_compaction_count_(
+          std::clamp<size_t>(environment.get_executor().get_thread_count() / 8, 1, 2)) {}
+
+bool MaintenanceScheduler::is_disk_full() const { return flush_retry_time_.has_value(); }
+
+double MaintenanceScheduler::draw_jitter_factor() {
+  return 0.5 + environment_.get_random().draw_fraction();
+}
+
+MaintenanceScheduler::TabletSchedule& MaintenanceScheduler::get_schedule(TabletId tablet_id) {
+  const auto [entry, is_new] = schedules_.try_emplace(tablet_id);
+  if (is_new) entry->second.jitter_factor = draw_jitter_factor();
+  return entry->second;
+}
+
+MaintenanceCandidate MaintenanceScheduler::make_candidate(const Tablet& tablet) {
+  TabletSchedule& schedule = get_schedule(tablet.get_tablet_id());
+  MaintenanceCandidate candidate{.store = tablet.get_store()->get_status(),
+                                 .unflushed_bytes = tablet.get_unflushed_bytes(),
+                                 .is_flush_requested = tablet.is_flush_requested(),
+                                 .jitter_factor = schedule.jitter_factor};
+  if (candidate.unflushed_bytes != 0) {
+    const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+    if (!schedule.first_unflushed_time) schedule.first_unflushed_time = now;
+    candidate.unflushed_age = now - *schedule.first_unflushed_time;
+    candidate.is_flush_requested |= environment_.should_inject_fault("tserver.flush_early");
+  }
+  return candidate;
+}
+
+void MaintenanceScheduler::poll_tablets(Timestamp now) {
+  if (schedules_.size() > registry_.get_tablets().size()) {
+    absl::erase_if(schedules_,
+                   [&](const auto& entry) { return !registry_.find_tablet(entry.first); });
+  }
+  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+    if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, now);
+  }
+  start_operations();
+}
+
+void MaintenanceScheduler::handle_write_pressure() {
+  if (is_pressure_check_pending_ || running_flush_count_ == max_flush_count_ || is_disk_full()) {
+    return;
+  }
+  is_pressure_check_pending_ = true;
+  environment_.get_loop().defer_task([this] {
+    start_operations();
+    is_pressure_check_pending_ = false;
+  });
+}
+
+void MaintenanceScheduler::start_operations() {
+  registry_.refresh_memory_usage();
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  if (flush_retry_time_ && now < *flush_retry_time_) return;
+
+  std::vector<Tablet*> tablets;
+  std::vector<MaintenanceCandidate> candidates;
+  tablets.reserve(registry_.get_tablets().size());
+  candidates.reserve(registry_.get_tablets().size());
+  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+    if (tablet->is_in_maintenance()) continue;
+    tablets.push_back(tablet);
+    candidates.push_back(make_candidate(*tablet));
+  }
+  // Compaction chooses first, or a tablet that is always due for a flush would never be compacted.
+  const double write_pressure = registry_.get_write_pressure();
+  const bool may_compact = !is_disk_full() && now >= compaction_retry_time_;
+  while (may_compact && running_compaction_count_ < max_compaction_count_) {
+    const std::optional<size_t> index = choose_compaction(candidates);
+    if (!index) break;
+    start_compaction(*tablets[*index]);
+    candidates[*index] = {};
+  }
+  while (running_flush_count_ < max_flush_count_) {
+    const std::optional<FlushChoice> choice = choose_flush(candidates, write_pressure, options_);
+    if (!choice || (running_flush_count_ != 0 && !choice->is_urgent)) break;
+    start_flush(*tablets[choice->candidate_index], choice->is_urgent);
+    candidates[choice->candidate_index] = {};
+  }
+  if (running_flush_count_ == 0) flush_retry_time_.reset();
+}
+
+void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
+  ++running_flush_count_;
+  const TaskPriority priority = is_urgent ? TaskPriority::kWrite : TaskPriority::kMaintenance;
+  tablet.start_flush(priority, [this, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
+    --running_flush_count_;
+    if (flushed) {
+      metrics_.flushes.Increment();
+      flush_retry_time_.reset();
+      TabletSchedule& schedule = get_schedule(tablet_id);
+      schedule.jitter_factor = draw_jitter_factor();
+      schedule.first_unflushed_time.reset();
+    } else if (is_disk_full_error(flushed)) {
+      if (!is_disk_full()) spdlog::warn("refusing writes: {}", flushed.error());
+      flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
+    }
+    start_operations();
+  });
+}
+
+void MaintenanceScheduler::start_compaction(Tablet& tablet) {
+  ++running_compaction_count_;
+  tablet.start_compaction([this](Result<void> compacted) {
+    --running_compaction_count_;
+    if (compacted) metrics_.compactions.Increment();
+    if (is_disk_full_error(compacted)) {
+      compaction_retry_time_ = environment_.get_loop().get_monotonic_time() + kCompactionRetryDelay;
+    }
+    start_operations();
+  });
+}
+
+void MaintenanceScheduler::advance_idle_time(Tablet& tablet, Timestamp now) {
+  const Timestamp deadline = get_time_advance_deadline(
+      tablet.get_summary(), tablet.get_store()->get_status().history_bytes,
+      tablet.get_descriptor()->history_window);
+  if (now < deadline) return;
+  const TabletId tablet_id = tablet.get_tablet_id();
+  TabletSchedule& schedule = get_schedule(tablet_id);
+  if (schedule.is_advancing_time) return;
+  const auto handle_result = [this, tablet_id](const CommandResult&) {
+    get_schedule(tablet_id).is_advancing_time = false;
+  };
+  schedule.is_advancing_time =
+      tablet.propose_command(encode_command(AdvanceTimeCommand{}), handle_result).has_value();
+}
+
+}  // namespace nyala

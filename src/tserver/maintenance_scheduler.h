@@ -1,0 +1,60 @@
+// Runs the flushes and compactions that maintenance_policy.h chooses.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "tserver/maintenance_policy.h"
+#include "tserver/tablet_registry.h"
+
+namespace nyala {
+
+/// One flush runs at a time unless flushes are urgent, which spreads them even when the log asks
+/// for all at once. Compactions have slots of their own, so a long one never delays a flush of
+/// another tablet. Thread ownership: the event loop.
+class MaintenanceScheduler {
+ public:
+  MaintenanceScheduler(Environment& environment, TabletRegistry& registry,
+                       TabletServerMetrics& metrics, const MaintenanceOptions& options);
+
+  /// Starts the operations that are due, and advances the log time of idle tablets. Call it every
+  /// MaintenanceOptions::poll_interval, with the hybrid clock.
+  void poll_tablets(Timestamp now);
+  /// Starts flushes at the end of this event loop iteration, if a slot is free.
+  void handle_write_pressure();
+  /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
+  bool is_disk_full() const;
+
+ private:
+  struct TabletSchedule {
+    double jitter_factor = 1;
+    std::optional<MonotonicTime> first_unflushed_time;
+    bool is_advancing_time = false;
+  };
+
+  TabletSchedule& get_schedule(TabletId tablet_id);
+  double draw_jitter_factor();
+  MaintenanceCandidate make_candidate(const Tablet& tablet);
+  void start_operations();
+  void start_flush(Tablet& tablet, bool is_urgent);
+  void start_compaction(Tablet& tablet);
+  void advance_idle_time(Tablet& tablet, Timestamp now);
+
+  Environment& environment_;
+  TabletRegistry& registry_;
+  TabletServerMetrics& metrics_;
+  const MaintenanceOptions options_;
+  const size_t max_flush_count_;
+  const size_t max_compaction_count_;
+
+  absl::btree_map<TabletId, TabletSchedule> schedules_;
+  size_t running_flush_count_ = 0;
+  size_t running_compaction_count_ = 0;
+  bool is_pressure_check_pending_ = false;
+  /// After kDiskFull, the operation is not tried again before this time.
+  std::optional<MonotonicTime> flush_retry_time_;
+  MonotonicTime compaction_retry_time_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,39 @@
+#include "tserver/memory_budget.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+size_t subtract_saturating(size_t left, size_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+size_t MemoryUsage::get_total_bytes() const {
+  return storage.buffer_bytes + storage.metadata_bytes + storage.block_cache_bytes +
+         retry_record_bytes + log_bytes + scan_bytes + throttled_write_bytes;
+}
+
+size_t MemoryBudget::get_log_cache_bytes() const {
+  return std::min(limit_bytes_ / 32, size_t{64} << 20);
+}
+
+size_t MemoryBudget::get_unapplied_log_bytes() const {
+  return std::min(limit_bytes_ / 12, size_t{256} << 20);
+}
+
+double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
+                                        size_t retry_record_bytes) const {
+  const size_t share_bytes = std::max(
+      limit_bytes_ / 8,
+      subtract_saturating(limit_bytes_ * 2 / 5, storage.metadata_bytes + retry_record_bytes));
+  return static_cast<double>(storage.buffer_bytes) / static_cast<double>(share_bytes);
+}
+
+size_t MemoryBudget::get_block_cache_bytes(const MemoryUsage& usage) const {
+  // The remaining quarter is for code, stacks, sockets, flush buffers and allocator overhead.
+  const size_t other_bytes = usage.get_total_bytes() - usage.storage.block_cache_bytes;
+  return std::max(limit_bytes_ / 16, subtract_saturating(limit_bytes_ / 4 * 3, other_bytes));
+}
+
+}  // namespace nyala

@@ -1,0 +1,49 @@
+// The division of a tablet server's memory limit. docs/tablet-server.md has the table.
+#pragma once
+
+#include <cstddef>
+
+#include "storage/tablet_store.h"
+
+namespace nyala {
+
+/// Thresholds on MemoryBudget::get_write_pressure, in the order in which they take effect.
+inline constexpr double kFlushPressure = 0.5;
+inline constexpr double kThrottlePressure = 0.7;
+inline constexpr double kRejectPressure = 1.0;
+/// Committed entries wait, which is the only way to slow a follower.
+inline constexpr double kSuspendApplyPressure = 1.1;
+
+inline constexpr size_t kMinMemoryLimitBytes = size_t{32} << 20;
+
+struct MemoryUsage {
+  StorageMemoryUsage storage;
+  size_t retry_record_bytes = 0;
+  size_t log_bytes = 0;
+  size_t scan_bytes = 0;
+  size_t throttled_write_bytes = 0;
+
+  size_t get_total_bytes() const;
+};
+
+/// Each consumer has a maximum, and the block cache gets what the others do not use at present.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  size_t get_limit_bytes() const { return limit_bytes_; }
+  size_t get_log_cache_bytes() const;
+  size_t get_unapplied_log_bytes() const;
+  size_t get_scan_bytes() const { return limit_bytes_ / 5; }
+  size_t get_throttled_write_bytes() const { return limit_bytes_ / 32; }
+
+  /// Returns the fraction of the write buffers' share that is in use. Metadata and retry records,
+  /// which no flush releases, reduce that share.
+  double get_write_pressure(const StorageMemoryUsage& storage, size_t retry_record_bytes) const;
+  size_t get_block_cache_bytes(const MemoryUsage& usage) const;
+
+ private:
+  size_t limit_bytes_;
+};
+
+}  // namespace nyala

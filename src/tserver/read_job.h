@@ -1,0 +1,132 @@
+// What scans, row stream chunks and checksums share: running on the executor in short tasks, with
+// priorities, cancellation and a common memory limit.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "exec/scan_executor.h"
+#include "io/environment.h"
+#include "protocol/tserver_protocol.h"
+#include "storage/tablet_store.h"
+#include "tablet/tablet_descriptor.h"
+#include "tserver/tserver_metrics.h"
+
+namespace nyala {
+
+/// Shared by the reads of one server. Thread-safe.
+struct ReadResources {
+  Environment& environment;
+  TabletServerMetrics& metrics;
+  const size_t memory_limit_bytes;
+  std::atomic<size_t> memory_bytes = 0;
+};
+
+/// A replica that has applied every write up to the snapshot.
+struct ReadTarget {
+  TabletId tablet_id;
+  /// The position of the tablet in the request.
+  size_t request_index = 0;
+  std::shared_ptr<TabletStore> store;
+  std::shared_ptr<const TabletDescriptor> descriptor;
+  /// Set by ReadJob before prepare_job.
+  std::shared_ptr<const TabletSnapshot> snapshot;
+};
+
+struct ReadInput {
+  RpcResponder responder;
+  MonotonicTime deadline;
+  Timestamp server_clock;
+  Timestamp snapshot;
+  /// Nothing accepts every version.
+  std::optional<uint32_t> schema_version;
+  std::vector<ReadTarget> targets;
+  /// One for each requested tablet that is not a target.
+  std::vector<TabletError> errors;
+};
+
+/// One thread's share of a job. Its steps run one at a time, on any thread.
+class ReadWorker {
+ public:
+  virtual ~ReadWorker() = default;
+
+  /// Does well under a millisecond of work where it can. Returns true when it has finished.
+  virtual Result<bool> run_step() = 0;
+  virtual size_t get_size_bytes() const = 0;
+};
+
+/// A job holds no thread for more than about two milliseconds at a time, and drops to
+/// TaskPriority::kLongScan once it has used kShortScanCpuTime. A job with one worker that ends
+/// within its first task costs one hand-off to the executor and one back.
+class ReadJob : public std::enable_shared_from_this<ReadJob> {
+ public:
+  static constexpr Duration kShortScanCpuTime = std::chrono::milliseconds(50);
+
+  struct Outcome {
+    Result<std::string> response;
+    /// If set, the error is a failure to read this tablet's files.
+    std::optional<TabletId> damaged_tablet;
+    /// Without the targets whose snapshot could not be opened, which have become errors.
+    ReadInput input;
+  };
+  using OutcomeCallback = std::move_only_function<void(Outcome)>;
+
+  ReadJob(ReadResources& resources, ReadInput input)
+      : resources_(resources), input_(std::move(input)) {}
+  virtual ~ReadJob() = default;
+
+  /// `on_done` runs on the event loop.
+  void start_job(OutcomeCallback on_done);
+
+ protected:
+  /// Runs first, on the executor. Returns the first worker, which continues in the same task.
+  virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
+  /// Runs after every worker has finished without an error.
+  virtual Result<std::string> encode_response() = 0;
+
+  /// These are thread-safe, and require that prepare_job or a worker's step is running.
+  void add_worker(std::unique_ptr<ReadWorker> worker);
+  /// Returns `error`, and blames `target` if it came from the tablet's files.
+  std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
+  void add_counters(const ScanCounters& counters);
+  /// The CPU time of the steps that have ended.
+  Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
+
+  ReadResources& get_resources() const { return resources_; }
+  /// Constant from prepare_job on.
+  const ReadInput& get_input() const { return input_; }
+
+ private:
+  struct WorkerState {
+    std::unique_ptr<ReadWorker> worker;
+    size_t accounted_bytes = 0;
+  };
+
+  void open_snapshots();
+  Result<void> open_snapshot(ReadTarget& target) const;
+  void submit_worker(WorkerState state);
+  /// A null worker is the first one, which has yet to prepare the job.
+  void run_worker(WorkerState state);
+  Result<bool> run_step(WorkerState& state);
+  Result<void> account_memory(WorkerState& state);
+  void finish_job();
+
+  ReadResources& resources_;
+  ReadInput input_;
+  OutcomeCallback on_done_;
+
+  std::atomic<size_t> worker_count_ = 0;
+  std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
+  /// This job's share of ReadResources::memory_bytes.
+  std::atomic<size_t> memory_bytes_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex failure_mutex_;
+  std::optional<Error> error_;              ///< Guarded by failure_mutex_.
+  std::optional<TabletId> damaged_tablet_;  ///< Guarded by failure_mutex_.
+};
+
+}  // namespace nyala

@@ -1,0 +1,227 @@
+#include "tserver/read_service.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "tserver/checksum_job.h"
+#include "tserver/chunk_job.h"
+#include "tserver/scan_job.h"
+
+namespace nyala {
+namespace {
+
+/// A replica that needs longer to make a snapshot safe is of no use to the client.
+constexpr Duration kMaxSnapshotWait = std::chrono::seconds(10);
+
+Result<void> validate_distinct_tablets(std::vector<TabletId> tablet_ids) {
+  std::ranges::sort(tablet_ids);
+  const auto duplicate = std::ranges::adjacent_find(tablet_ids);
+  if (duplicate == tablet_ids.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request names tablet {} twice", *duplicate);
+}
+
+absl::flat_hash_set<TabletId> get_refused_tablets(const ReadGrant& grant) {
+  absl::flat_hash_set<TabletId> tablet_ids;
+  for (const TabletRefusal& refusal : grant.refusals) tablet_ids.insert(refusal.tablet_id);
+  return tablet_ids;
+}
+
+std::string_view describe_refusal(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotLeader:
+      return "is not the leader";
+    case ErrorCode::kSnapshotNotConfirmed:
+      return "cannot confirm that the proposed snapshot is the latest";
+    case ErrorCode::kTimedOut:
+      return "did not reach a majority in time";
+    default:
+      return "is behind the snapshot";
+  }
+}
+
+}  // namespace
+
+ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                         TabletRegistry& registry, const MemoryBudget& budget,
+                         TabletServerMetrics& metrics)
+    : host_(host), registry_(registry), resources_{environment, metrics, budget.get_scan_bytes()} {
+  const auto register_handler = [&](RpcMethod method, auto handler) {
+    rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
+  };
+  register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
+  register_handler(kScanMethod, &ReadService::handle_scan);
+  register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
+  register_handler(kChecksumMethod, &ReadService::handle_checksum);
+}
+
+void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  auto send_response = [this, tablet_ids = request->tablets,
+                        responder = std::move(responder)](Result<ReadGrant> grant) mutable {
+    if (!grant) return responder.send_error(grant.error());
+    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
+    std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+    const Timestamp clock = tablet_ids.empty() ? host_.read_clock() : grant->timestamp;
+    responder.send_response(encode_message(
+        LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant->refusals)}));
+  };
+  host_.confirm_leadership(request->tablets, std::min(request->timeout, kMaxSnapshotWait),
+                           std::move(send_response));
+}
+
+void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ScanRequest> request = decode_message<ScanRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  auto create_job = [this, plan = request->plan](ReadInput input) {
+    return create_scan_job(resources_, std::move(input), plan);
+  };
+  start_read({.request = *std::move(request),
+              .create_job = std::move(create_job),
+              .responder = std::move(responder)});
+}
+
+void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ReadChunkRequest> request = decode_message<ReadChunkRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  Read read{.request = request->scan, .responder = std::move(responder)};
+  read.create_job = [this, request = *std::move(request)](ReadInput input) {
+    return create_chunk_job(resources_, std::move(input), request);
+  };
+  start_read(std::move(read));
+}
+
+void ReadService::handle_checksum(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ChecksumRequest> request = decode_message<ChecksumRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  start_read({.request = {.timeout = request->timeout,
+                          .timestamp = request->timestamp,
+                          .tablets = std::move(request->tablets)},
+              .has_plan = false,
+              .create_job = std::bind_front(create_checksum_job, std::ref(resources_)),
+              .responder = std::move(responder)});
+}
+
+void ReadService::start_read(Read read) {
+  read.arrival_time = resources_.environment.get_loop().get_monotonic_time();
+  resources_.metrics.running_scans.Set(static_cast<double>(++read_count_));
+  if (read_count_ > kMaxReadCount) {
+    return finish_read(read, make_error(ErrorCode::kResourceExhausted,
+                                        "the server is running {} reads", kMaxReadCount));
+  }
+  if (const Result<void> valid = validate_distinct_tablets(read.request.tablets); !valid) {
+    return finish_read(read, std::unexpected(valid.error()));
+  }
+  auto owned_read = std::make_unique<Read>(std::move(read));
+  const ScanRequest& request = owned_read->request;
+  ReadCallback on_grant = [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
+    handle_grant(std::move(read), std::move(grant));
+  };
+  const Duration timeout = std::min(request.timeout, kMaxSnapshotWait);
+  if (request.snapshot_mode == SnapshotMode::kAtTimestamp) {
+    host_.wait_until_safe(request.tablets, request.timestamp, timeout, std::move(on_grant));
+    return;
+  }
+  // The host chooses the timestamp if the proposal is zero, so a proposal of zero must not pass.
+  const Timestamp proposal = request.snapshot_mode == SnapshotMode::kLatest
+                                 ? Timestamp{}
+                                 : std::max(request.timestamp, Timestamp{1});
+  host_.wait_until_latest(request.tablets, proposal, timeout, std::move(on_grant));
+}
+
+void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
+  resources_.metrics.safe_time_wait.Observe(convert_to_seconds(
+      resources_.environment.get_loop().get_monotonic_time() - read->arrival_time));
+  if (!grant && read->request.snapshot_mode == SnapshotMode::kLatestAtProposed) {
+    // The client's estimate of cluster time is too high, and it has to ask for the snapshot.
+    grant = ReadGrant{.timestamp = host_.read_clock()};
+    for (const TabletId tablet_id : read->request.tablets) {
+      grant->refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
+    }
+  }
+  Result<ReadInput> input =
+      grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
+  if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));
+  start_job(std::move(read), *std::move(input));
+}
+
+Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& grant) {
+  ReadInput input{.responder = read.responder,
+                  .deadline = read.arrival_time + read.request.timeout,
+                  .server_clock = host_.read_clock(),
+                  .snapshot = grant.timestamp,
+                  .errors = convert_refusals(grant.refusals)};
+  if (read.has_plan) input.schema_version = read.request.schema_version;
+  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  input.targets.reserve(read.request.tablets.size());
+  for (size_t index = 0; index < read.request.tablets.size(); ++index) {
+    const TabletId tablet_id = read.request.tablets[index];
+    if (refused_tablets.contains(tablet_id)) continue;
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr) {
+      input.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor()});
+    if (read.has_plan &&
+        tablet->get_descriptor()->table_id != input.targets.front().descriptor->table_id) {
+      return make_error(ErrorCode::kInvalidArgument, "tablets {} and {} are of different tables",
+                        input.targets.front().tablet_id, tablet_id);
+    }
+  }
+  return input;
+}
+
+void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
+  const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
+  job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+    if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);
+    exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());
+    start_job(std::move(read), std::move(outcome.input));
+  });
+}
+
+void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error) {
+  const auto target = std::ranges::find(input.targets, tablet_id, &ReadTarget::tablet_id);
+  // If the replica was deleted or rebuilt meanwhile, its files are missing and not damaged.
+  Tablet* tablet = registry_.find_tablet(tablet_id);
+  if (tablet != nullptr && tablet->get_store() == target->store) tablet->report_failure(error);
+  input.targets.erase(target);
+  input.errors.push_back(make_tablet_error(
+      tablet_id, {ErrorCode::kUnavailable,
+                  fmt::format("the replica of tablet {} is unreadable: {}", tablet_id, error)}));
+}
+
+void ReadService::finish_read(const Read& read, const Result<std::string>& response) {
+  TabletServerMetrics& metrics = resources_.metrics;
+  metrics.running_scans.Set(static_cast<double>(--read_count_));
+  metrics.scan_latency.Observe(convert_to_seconds(
+      resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
+  if (response) return read.responder.send_response(*response);
+  const ErrorCode code = response.error().code;
+  if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();
+  if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {
+    metrics.cancelled_scans.Increment();
+  }
+  read.responder.send_error(response.error());
+}
+
+std::vector<TabletError> ReadService::convert_refusals(
+    const std::vector<TabletRefusal>& refusals) const {
+  std::vector<TabletError> errors;
+  errors.reserve(refusals.size());
+  for (const auto& [tablet_id, code, leader_hint] : refusals) {
+    if (code == ErrorCode::kNotFound) {
+      errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    errors.push_back(make_tablet_error(
+        tablet_id,
+        {code, fmt::format("the replica of tablet {} {}", tablet_id, describe_refusal(code))},
+        leader_hint));
+  }
+  return errors;
+}
+
+}  // namespace nyala

@@ -1,0 +1,56 @@
+// The requests that read: latest snapshots, scans, row stream chunks and checksums.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "tserver/read_job.h"
+#include "tserver/tablet_registry.h"
+
+namespace nyala {
+
+/// Waits, without a thread, until the replicas can serve a read's snapshot, and then starts a
+/// ReadJob. A tablet whose files turn out to be damaged is failed, and the job is repeated without
+/// it. Thread ownership: the event loop.
+class ReadService {
+ public:
+  /// Further reads are rejected with kResourceExhausted.
+  static constexpr size_t kMaxReadCount = 4096;
+
+  /// Registers its handlers with `rpc_server`.
+  ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+              TabletRegistry& registry, const MemoryBudget& budget, TabletServerMetrics& metrics);
+
+  size_t get_memory_bytes() const { return resources_.memory_bytes; }
+
+ private:
+  struct Read {
+    /// Its plan is not used here.
+    ScanRequest request;
+    /// False for a checksum, which takes tablets of any table and schema version.
+    bool has_plan = true;
+    std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
+    RpcResponder responder;
+    MonotonicTime arrival_time;
+  };
+
+  void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
+  void handle_scan(const SharedBytes& encoded, RpcResponder responder);
+  void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
+  void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
+
+  void start_read(Read read);
+  void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
+  Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
+  void start_job(std::unique_ptr<Read> read, ReadInput input);
+  void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
+  void finish_read(const Read& read, const Result<std::string>& response);
+  std::vector<TabletError> convert_refusals(const std::vector<TabletRefusal>& refusals) const;
+
+  ReplicaHost& host_;
+  TabletRegistry& registry_;
+  ReadResources resources_;
+  size_t read_count_ = 0;
+};
+
+}  // namespace nyala

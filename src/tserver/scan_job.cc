@@ -1,0 +1,204 @@
+#include "tserver/scan_job.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "exec/key_selection.h"
+#include "exec/plan_codec.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMorselRowCount = 128 << 10;
+constexpr size_t kMorselKeyCount = 256;
+/// A step ends after this many blocks, or when it has opened kStepMorselCount morsels.
+constexpr size_t kStepBlockCount = 32;
+constexpr size_t kStepMorselCount = 8;
+/// Another worker costs a wake-up and a merge, so it must have at least this much to do.
+constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(300);
+
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+struct Morsel {
+  const ReadTarget* target = nullptr;
+  RowSelection selection;
+  size_t part_index = 0;
+  size_t part_count = 1;
+};
+
+class ScanJob final : public ReadJob {
+ public:
+  ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan)
+      : ReadJob(resources, std::move(input)), encoded_plan_(std::move(encoded_plan)) {}
+
+ private:
+  class Worker;
+
+  Result<std::unique_ptr<ReadWorker>> prepare_job() override;
+  Result<std::string> encode_response() override;
+
+  void add_morsels(const ReadTarget& target, const RowSelection& selection, size_t part_count);
+  /// Returns null if there is none left.
+  const Morsel* claim_morsel();
+  /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
+  void adjust_worker_count();
+  Result<void> merge_state(ScanExecutor executor);
+
+  const SharedBytes encoded_plan_;
+  std::shared_ptr<const CompiledPlan> plan_;
+  KeySelection selection_;
+  /// With a key list: the keys of each target.
+  std::vector<std::vector<std::string>> target_keys_;
+  std::vector<Morsel> morsels_;
+
+  std::atomic<size_t> next_morsel_index_ = 0;
+  std::atomic<size_t> started_worker_count_ = 1;
+  std::mutex merge_mutex_;
+  /// The state of the workers that have finished. Guarded by merge_mutex_.
+  std::optional<ScanExecutor> merged_state_;
+};
+
+class ScanJob::Worker final : public ReadWorker {
+ public:
+  explicit Worker(ScanJob& job) : job_(job) {}
+
+  Result<bool> run_step() override {
+    job_.adjust_worker_count();
+    if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().memory_limit_bytes);
+    const uint64_t last_block_count =
+        executor_->get_counters().scanned_block_count + kStepBlockCount;
+    for (size_t count = 0; count < kStepMorselCount; ++count) {
+      if (!cursor_) {
+        morsel_ = job_.claim_morsel();
+        if (morsel_ == nullptr) return finish_scan();
+        cursor_ = morsel_->target->snapshot->open_cursor(morsel_->selection, morsel_->part_index,
+                                                         morsel_->part_count);
+      }
+      Result<ScanProgress> progress = executor_->consume_blocks(*cursor_, kStepBlockCount);
+      if (!progress) return job_.attribute_error(*morsel_->target, std::move(progress).error());
+      if (*progress == ScanProgress::kLimitReached) {
+        job_.next_morsel_index_ = job_.morsels_.size();
+        return finish_scan();
+      }
+      if (*progress == ScanProgress::kPaused) break;
+      cursor_.reset();
+      if (executor_->get_counters().scanned_block_count >= last_block_count) break;
+    }
+    return false;
+  }
+
+  size_t get_size_bytes() const override { return executor_->get_size_bytes(); }
+
+ private:
+  Result<bool> finish_scan() {
+    RETURN_IF_ERROR(job_.merge_state(*std::move(executor_)));
+    return true;
+  }
+
+  ScanJob& job_;
+  std::optional<ScanExecutor> executor_;
+  const Morsel* morsel_ = nullptr;
+  std::unique_ptr<BlockCursor> cursor_;
+};
+
+Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
+  const std::vector<ReadTarget>& targets = get_input().targets;
+  const Schema& schema = targets.front().snapshot->get_schema();
+  ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
+  ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
+  selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
+
+  if (selection_.keys) {
+    target_keys_.reserve(targets.size());
+    for (const ReadTarget& target : targets) {
+      std::vector<std::string>& keys = target_keys_.emplace_back();
+      std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
+                           [&](const auto& key) { return target.descriptor->contains_key(key); });
+      add_morsels(target, {.keys = keys}, divide_rounding_up(keys.size(), kMorselKeyCount));
+    }
+  } else if (!selection_.is_empty()) {
+    const bool is_whole_table = selection_.ranges.front() == KeyRange{};
+    const bool uses_small_morsels =
+        get_resources().environment.should_inject_fault("tserver.small_morsels");
+    for (const ReadTarget& target : targets) {
+      const size_t row_count = target.snapshot->get_row_count_bound();
+      add_morsels(target, is_whole_table ? RowSelection{} : RowSelection{selection_.ranges},
+                  uses_small_morsels ? 3 : divide_rounding_up(row_count, kMorselRowCount));
+    }
+    if (uses_small_morsels) add_worker(std::make_unique<Worker>(*this));
+  }
+  return std::make_unique<Worker>(*this);
+}
+
+void ScanJob::add_morsels(const ReadTarget& target, const RowSelection& selection,
+                          size_t part_count) {
+  for (size_t part_index = 0; part_index < part_count; ++part_index) {
+    morsels_.push_back({&target, selection, part_index, part_count});
+  }
+}
+
+const Morsel* ScanJob::claim_morsel() {
+  const size_t index = next_morsel_index_++;
+  return index < morsels_.size() ? &morsels_[index] : nullptr;
+}
+
+void ScanJob::adjust_worker_count() {
+  const size_t claimed_count = next_morsel_index_;
+  if (claimed_count == 0 || claimed_count >= morsels_.size()) return;
+  const size_t unclaimed_count = morsels_.size() - claimed_count;
+  const auto remaining_time = get_cpu_time() / claimed_count * unclaimed_count;
+  const size_t useful_count =
+      std::min({static_cast<size_t>(remaining_time / kMinWorkerCpuTime), unclaimed_count,
+                get_resources().environment.get_executor().get_thread_count()});
+  size_t started_count = started_worker_count_;
+  if (useful_count <= started_count ||
+      !started_worker_count_.compare_exchange_strong(started_count, useful_count)) {
+    return;
+  }
+  for (; started_count < useful_count; ++started_count) add_worker(std::make_unique<Worker>(*this));
+}
+
+Result<void> ScanJob::merge_state(ScanExecutor executor) {
+  // Merging happens outside the lock, so the workers of a large aggregation merge in a tree.
+  while (true) {
+    std::unique_lock lock(merge_mutex_);
+    if (!merged_state_) {
+      merged_state_ = std::move(executor);
+      return {};
+    }
+    ScanExecutor other = *std::exchange(merged_state_, std::nullopt);
+    lock.unlock();
+    if (other.get_size_bytes() > executor.get_size_bytes()) std::swap(executor, other);
+    RETURN_IF_ERROR(executor.merge_executor(std::move(other)));
+  }
+}
+
+Result<std::string> ScanJob::encode_response() {
+  const ReadInput& input = get_input();
+  ScanResponse response{
+      .server_clock = input.server_clock, .snapshot = input.snapshot, .errors = input.errors};
+  for (const ReadTarget& target : input.targets)
+    response.covered_tablets.push_back(target.tablet_id);
+  if (merged_state_) {
+    add_counters(merged_state_->get_counters());
+    response.partial_result = SharedBytes(merged_state_->take_partial_result());
+  }
+  constexpr size_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
+  if (response.partial_result.get_size() > kMaxResultBytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's result on one server has {} bytes; the limit is {}",
+                      response.partial_result.get_size(), kMaxResultBytes);
+  }
+  return encode_message(response);
+}
+
+}  // namespace
+
+std::shared_ptr<ReadJob> create_scan_job(ReadResources& resources, ReadInput input,
+                                         SharedBytes encoded_plan) {
+  return std::make_shared<ScanJob>(resources, std::move(input), std::move(encoded_plan));
+}
+
+}  // namespace nyala

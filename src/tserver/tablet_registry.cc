@@ -1,0 +1,107 @@
+#include "tserver/tablet_registry.h"
+
+namespace nyala {
+namespace {
+
+/// How long a client should wait before it sends the same request to the same server.
+Duration get_retry_delay(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kDiskFull:
+      return std::chrono::seconds(1);
+    case ErrorCode::kResourceExhausted:
+      return std::chrono::milliseconds(50);
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage,
+                               const MemoryBudget& budget, TabletServerMetrics& metrics,
+                               Callbacks callbacks)
+    : environment_(environment),
+      storage_(storage),
+      budget_(budget),
+      metrics_(metrics),
+      callbacks_(std::move(callbacks)) {}
+
+Result<void> TabletRegistry::create_state(TabletId, const std::string& directory,
+                                          std::string_view metadata) {
+  ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
+  return TabletState::create_state(storage_, directory, std::move(descriptor));
+}
+
+Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::string& directory,
+                                                LogIndex index, std::string_view metadata) {
+  ASSIGN_OR_RETURN(const auto store,
+                   TabletStore::install_checkpoint(storage_, directory, metadata));
+  const LogIndex installed_index = store->get_flush_mark().applied_index;
+  if (installed_index == index) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "install_checkpoint: tablet_id={} expected_index={} actual_index={}", tablet_id,
+                    index, installed_index);
+}
+
+Result<std::unique_ptr<StateMachine>> TabletRegistry::open_state(TabletId tablet_id,
+                                                                 const std::string& directory) {
+  ASSIGN_OR_RETURN(TabletState state, TabletState::open_state(storage_, directory));
+  return std::make_unique<Tablet>(environment_, *this, tablet_id, directory, std::move(state));
+}
+
+void TabletRegistry::add_tablet(Tablet& tablet) { tablets_[tablet.get_tablet_id()] = &tablet; }
+
+void TabletRegistry::remove_tablet(Tablet& tablet) { tablets_.erase(tablet.get_tablet_id()); }
+
+Tablet* TabletRegistry::find_tablet(TabletId tablet_id) {
+  const auto entry = tablets_.find(tablet_id);
+  return entry == tablets_.end() ? nullptr : entry->second;
+}
+
+void TabletRegistry::handle_schema_change(Tablet& tablet) {
+  callbacks_.on_schema_change(tablet.get_tablet_id());
+}
+
+double TabletRegistry::get_write_pressure() const {
+  return budget_.get_write_pressure(storage_.get_memory_usage(), retry_record_bytes_);
+}
+
+bool TabletRegistry::admit_apply() {
+  const double pressure = get_write_pressure();
+  if (pressure >= kFlushPressure) callbacks_.on_write_pressure();
+  if (pressure < kSuspendApplyPressure) return true;
+  if (!std::exchange(is_apply_suspended_, true)) metrics_.apply_suspensions.Increment();
+  return false;
+}
+
+void TabletRegistry::refresh_memory_usage() {
+  retry_record_bytes_ = 0;
+  for (const auto& [tablet_id, tablet] : tablets_) {
+    retry_record_bytes_ += tablet->get_summary().retry_record_bytes;
+  }
+  if (!is_apply_suspended_ || get_write_pressure() >= kSuspendApplyPressure) return;
+  is_apply_suspended_ = false;
+  // From a random tablet, or the first ones could use up the memory every time.
+  const size_t first_index = environment_.get_random().draw_below(tablets_.size());
+  const auto first = std::next(tablets_.begin(), static_cast<ptrdiff_t>(first_index));
+  for (auto entry = first; entry != tablets_.end(); ++entry) entry->second->resume_apply();
+  for (auto entry = tablets_.begin(); entry != first; ++entry) entry->second->resume_apply();
+}
+
+TabletError make_absent_tablet_error(const ReplicaHost& host, TabletId tablet_id) {
+  const std::optional<ReplicaStatus> status = host.get_replica_status(tablet_id);
+  if (!status || status->state >= ReplicaState::kTombstone) {
+    return make_tablet_error(
+        tablet_id, {ErrorCode::kNotFound, fmt::format("no replica of tablet {}", tablet_id)});
+  }
+  return make_tablet_error(
+      tablet_id, {ErrorCode::kUnavailable,
+                  fmt::format("the replica of tablet {} is starting or being rebuilt", tablet_id)});
+}
+
+TabletError make_tablet_error(TabletId tablet_id, Error error, const LeaderHint& leader_hint) {
+  const Duration retry_delay = get_retry_delay(error.code);
+  return {tablet_id, std::move(error), leader_hint.server_id, leader_hint.address, retry_delay};
+}
+
+}  // namespace nyala

@@ -1,0 +1,62 @@
+// The running tablets of one server, and the memory that their write buffers may use.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+
+#include "tablet/tablet.h"
+#include "tserver/memory_budget.h"
+#include "tserver/tserver_metrics.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop, except for the methods of StateMachineFactory.
+class TabletRegistry final : public StateMachineFactory, public TabletOwner {
+ public:
+  struct Callbacks {
+    std::function<void(TabletId)> on_schema_change;
+    /// Runs before an apply while the write pressure is at least kFlushPressure.
+    std::function<void()> on_write_pressure;
+  };
+
+  TabletRegistry(Environment& environment, StorageContext& storage, const MemoryBudget& budget,
+                 TabletServerMetrics& metrics, Callbacks callbacks);
+
+  Result<void> create_state(TabletId tablet_id, const std::string& directory,
+                            std::string_view metadata) override;
+  Result<void> install_checkpoint(TabletId tablet_id, const std::string& directory, LogIndex index,
+                                  std::string_view metadata) override;
+  Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
+                                                   const std::string& directory) override;
+
+  void add_tablet(Tablet& tablet) override;
+  void remove_tablet(Tablet& tablet) override;
+  /// Returns null unless the replica is running.
+  Tablet* find_tablet(TabletId tablet_id) override;
+  void handle_schema_change(Tablet& tablet) override;
+  bool admit_apply() override;
+
+  const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
+  double get_write_pressure() const;
+  /// Recounts the retry records, and resumes suspended applies if the pressure allows it.
+  void refresh_memory_usage();
+  size_t get_retry_record_bytes() const { return retry_record_bytes_; }
+
+ private:
+  Environment& environment_;
+  StorageContext& storage_;
+  const MemoryBudget& budget_;
+  TabletServerMetrics& metrics_;
+  const Callbacks callbacks_;
+  absl::btree_map<TabletId, Tablet*> tablets_;
+  size_t retry_record_bytes_ = 0;
+  bool is_apply_suspended_ = false;
+};
+
+/// Returns the error for a tablet that has no running replica on `host`.
+TabletError make_absent_tablet_error(const ReplicaHost& host, TabletId tablet_id);
+
+TabletError make_tablet_error(TabletId tablet_id, Error error, const LeaderHint& leader_hint = {});
+
+}  // namespace nyala

@@ -1,0 +1,166 @@
+#include "tserver/tablet_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/master_conversion.h"
+#include "server/cluster_member.h"
+#include "tserver/read_service.h"
+#include "tserver/write_service.h"
+
+namespace nyala {
+namespace {
+
+Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Partition partition) {
+  ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
+  std::vector<Type> key_types = schema.get_key_types();
+  return TabletDescriptor{.table_id = TableId{table.table_id()},
+                          .schema = std::move(schema),
+                          .partition_schema = convert_from_message(table.partition_schema()),
+                          .partition = std::move(partition),
+                          .history_window = std::chrono::milliseconds(table.history_window_ms()),
+                          .key_types = std::move(key_types)};
+}
+
+class TabletServer final : public Server, public TabletService {
+ public:
+  TabletServer(Environment& environment, const TabletServerOptions& options)
+      : environment_(environment),
+        poll_interval_(options.maintenance.poll_interval),
+        budget_(options.memory_limit_bytes),
+        metrics_(environment.get_metrics()),
+        storage_(StorageContext::create_context(environment, options.storage)),
+        registry_(environment, *storage_, budget_, metrics_,
+                  {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
+                   .on_write_pressure = [this] { scheduler_.handle_write_pressure(); }}),
+        scheduler_(environment, registry_, metrics_, options.maintenance) {
+    storage_->set_block_cache_limit(budget_.get_block_cache_bytes({}));
+    metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
+  }
+
+  Result<void> join_cluster(ServerOptions options) {
+    ReplicaHostOptions& replication = options.replication;
+    replication.log_cache_bytes =
+        std::min(replication.log_cache_bytes, budget_.get_log_cache_bytes());
+    replication.max_unapplied_bytes =
+        std::min(replication.max_unapplied_bytes, budget_.get_unapplied_log_bytes());
+    ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
+    return {};
+  }
+
+  bool is_ready() const override { return member_->is_ready(); }
+  void prepare_shutdown(Task on_done) override { member_->prepare_shutdown(std::move(on_done)); }
+
+  void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
+    host_ = &host;
+    write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
+                           metrics_);
+    read_service_.emplace(environment_, rpc_server, host, registry_, budget_, metrics_);
+    schedule_poll();
+  }
+
+  Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
+                                              const pb::Partition& partition) override {
+    return make_descriptor(table, convert_from_message(partition)).transform(encode_descriptor);
+  }
+
+  void alter_schema(Replica& replica, const pb::TableDefinition& table) override {
+    Tablet* tablet = registry_.find_tablet(replica.get_tablet_id());
+    if (tablet == nullptr) return;
+    const TabletDescriptor& current = *tablet->get_descriptor();
+    Result<TabletDescriptor> altered = make_descriptor(table, current.partition);
+    if (altered && altered->schema.version <= current.schema.version) return;
+    const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
+      return tablet->propose_command(encode_command(AlterCommand{std::move(descriptor)}),
+                                     [](const CommandResult&) {});
+    });
+    if (!proposed) {
+      spdlog::info("tablet {}: schema change deferred: {}", replica.get_tablet_id(),
+                   proposed.error());
+    }
+  }
+
+  TabletSummary get_tablet_summary(Replica& replica) override {
+    const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
+    const StoreStatus status = tablet.get_store()->get_status();
+    return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes};
+  }
+
+ private:
+  void schedule_poll() {
+    environment_.get_loop().start_timer(poll_interval_, [this] {
+      scheduler_.poll_tablets(host_->read_clock());
+      balance_memory();
+      update_tablet_metrics();
+      schedule_poll();
+    });
+  }
+
+  void balance_memory() {
+    const MemoryUsage usage{.storage = storage_->get_memory_usage(),
+                            .retry_record_bytes = registry_.get_retry_record_bytes(),
+                            .log_bytes = host_->get_log_memory_bytes(),
+                            .scan_bytes = read_service_->get_memory_bytes(),
+                            .throttled_write_bytes = write_service_->get_throttled_bytes()};
+    storage_->set_block_cache_limit(budget_.get_block_cache_bytes(usage));
+    metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
+    metrics_.retry_record_bytes.Set(static_cast<double>(usage.retry_record_bytes));
+    metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
+    metrics_.write_pressure.Set(registry_.get_write_pressure());
+  }
+
+  void update_tablet_metrics() {
+    StoreStatus total;
+    size_t leader_count = 0;
+    size_t lease_count = 0;
+    for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+      const StoreStatus status = tablet->get_store()->get_status();
+      total.disk_bytes += status.disk_bytes;
+      total.history_bytes += status.history_bytes;
+      total.file_count += status.file_count;
+      total.rowset_count = std::max(total.rowset_count, status.rowset_count);
+      leader_count += tablet->get_replica().is_leader() ? 1 : 0;
+      lease_count += tablet->get_summary().lease_count;
+    }
+    metrics_.replicas.Set(static_cast<double>(registry_.get_tablets().size()));
+    metrics_.leaders.Set(static_cast<double>(leader_count));
+    metrics_.snapshot_leases.Set(static_cast<double>(lease_count));
+    metrics_.disk_bytes.Set(static_cast<double>(total.disk_bytes));
+    metrics_.history_bytes.Set(static_cast<double>(total.history_bytes));
+    metrics_.files.Set(static_cast<double>(total.file_count));
+    metrics_.max_rowsets.Set(static_cast<double>(total.rowset_count));
+    metrics_.is_disk_full.Set(scheduler_.is_disk_full() ? 1 : 0);
+  }
+
+  Environment& environment_;
+  const Duration poll_interval_;
+  const MemoryBudget budget_;
+  TabletServerMetrics metrics_;
+  const std::unique_ptr<StorageContext> storage_;
+  TabletRegistry registry_;
+  MaintenanceScheduler scheduler_;
+  /// These three are set by start_service.
+  ReplicaHost* host_ = nullptr;
+  std::optional<WriteService> write_service_;
+  std::optional<ReadService> read_service_;
+  /// Owns the tablets, so it is destroyed first.
+  std::unique_ptr<ClusterMember> member_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
+                                                    ServerOptions server_options,
+                                                    const TabletServerOptions& options) {
+  if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the memory limit is {} bytes; the minimum is {} MiB",
+                      options.memory_limit_bytes, kMinMemoryLimitBytes >> 20);
+  }
+  auto server = std::make_unique<TabletServer>(environment, options);
+  RETURN_IF_ERROR(server->join_cluster(std::move(server_options)));
+  return server;
+}
+
+}  // namespace nyala

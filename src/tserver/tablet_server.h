@@ -1,0 +1,28 @@
+// The tablet server. docs/tablet-server.md describes it.
+#pragma once
+
+#include <memory>
+
+#include "server/server.h"
+#include "storage/tablet_store.h"
+#include "tserver/maintenance_policy.h"
+
+namespace nyala {
+
+struct TabletServerOptions {
+  /// Covers write buffers, retry records, log entries, the block cache, scans and queues.
+  size_t memory_limit_bytes = size_t{1} << 30;
+  /// block_cache_bytes is ignored: the cache gets the memory that nothing else uses.
+  StorageOptions storage;
+  MaintenanceOptions maintenance;
+};
+
+/// Opens the data directory and starts listening; the rest of the start is asynchronous. It uses
+/// nothing but `environment`, so it also runs in simulation.
+/// Errors: kInvalidArgument for a memory limit below kMinMemoryLimitBytes, and those of
+/// ClusterMember::start_member.
+Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
+                                                    ServerOptions server_options,
+                                                    const TabletServerOptions& options);
+
+}  // namespace nyala

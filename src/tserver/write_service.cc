@@ -1,0 +1,256 @@
+#include "tserver/write_service.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+/// The longest time for which a request can hold server state.
+constexpr Duration kMaxTimeout = std::chrono::minutes(1);
+
+TabletWriteResult make_failed_result(TabletError failure) {
+  return {.status = WriteStatus::kFailed, .failure = std::move(failure)};
+}
+
+Result<void> validate_write(const TabletDescriptor& descriptor, const TabletWrite& write) {
+  if (write.schema_version > descriptor.schema.version) {
+    return make_error(ErrorCode::kReplicaLagging,
+                      "tablet {} has schema version {} and the write has version {}",
+                      write.tablet_id, descriptor.schema.version, write.schema_version);
+  }
+  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view()));
+  return {};
+}
+
+}  // namespace
+
+/// The commands of one request. It responds when each has a result, or at the timeout, so that a
+/// tablet without a majority does not withhold the results of the others.
+class WriteService::CommandBatch : public std::enable_shared_from_this<CommandBatch> {
+ public:
+  using ResultsCallback = std::move_only_function<void(std::vector<TabletWriteResult>)>;
+
+  CommandBatch(WriteService& service, size_t command_count, ResultsCallback on_results)
+      : service_(service), on_results_(std::move(on_results)) {
+    tablet_ids_.reserve(command_count);
+    results_.reserve(command_count);
+  }
+
+  /// Adds a command for `tablet_id`. If this server leads it, `make_payload` gets its descriptor
+  /// and returns a Result<SharedBytes>.
+  void propose_command(TabletId tablet_id, const auto& make_payload) {
+    const size_t index = results_.size();
+    tablet_ids_.push_back(tablet_id);
+    results_.emplace_back();
+    Tablet* tablet = service_.registry_.find_tablet(tablet_id);
+    if (tablet == nullptr) {
+      results_[index].failure = make_absent_tablet_error(service_.host_, tablet_id);
+      return;
+    }
+    if (!tablet->get_replica().is_leader()) {
+      set_error(index,
+                {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)});
+      return;
+    }
+    Result<void> proposed = make_payload(*tablet->get_descriptor()).and_then([&](auto payload) {
+      return tablet->propose_command(std::move(payload),
+                                     [self = shared_from_this(), index](CommandResult result) {
+                                       self->handle_result(index, std::move(result));
+                                     });
+    });
+    if (proposed) {
+      ++pending_count_;
+    } else {
+      set_error(index, std::move(proposed).error());
+    }
+  }
+
+  /// Call it after the last propose_command.
+  void wait_for_results(Duration timeout) {
+    if (pending_count_ == 0) return deliver_results();
+    timer_ = service_.environment_.get_loop().start_timer(
+        std::min(timeout, kMaxTimeout), [self = shared_from_this()] { self->handle_timeout(); });
+  }
+
+ private:
+  void set_error(size_t index, Error error) {
+    const Tablet* tablet = service_.registry_.find_tablet(tablet_ids_[index]);
+    results_[index].failure = make_tablet_error(
+        tablet_ids_[index], std::move(error),
+        tablet != nullptr ? tablet->get_replica().get_leader_hint() : LeaderHint{});
+  }
+
+  void handle_result(size_t index, CommandResult result) {
+    if (!on_results_) return;
+    if (result) {
+      results_[index] = *std::move(result);
+    } else {
+      set_error(index, std::move(result).error());
+    }
+    if (--pending_count_ != 0) return;
+    service_.environment_.get_loop().cancel_timer(timer_);
+    deliver_results();
+  }
+
+  void handle_timeout() {
+    for (size_t index = 0; index < results_.size(); ++index) {
+      if (results_[index].status != WriteStatus::kFailed || results_[index].failure) continue;
+      set_error(index, {ErrorCode::kTimedOut,
+                        fmt::format("tablet {} did not commit in time", tablet_ids_[index])});
+    }
+    deliver_results();
+  }
+
+  void deliver_results() { std::exchange(on_results_, nullptr)(std::move(results_)); }
+
+  WriteService& service_;
+  ResultsCallback on_results_;
+  std::vector<TabletId> tablet_ids_;
+  /// A pending command has the status kFailed and no failure.
+  std::vector<TabletWriteResult> results_;
+  size_t pending_count_ = 0;
+  TimerId timer_;
+};
+
+WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                           TabletRegistry& registry, const MaintenanceScheduler& scheduler,
+                           const MemoryBudget& budget, TabletServerMetrics& metrics)
+    : environment_(environment),
+      host_(host),
+      registry_(registry),
+      scheduler_(scheduler),
+      budget_(budget),
+      metrics_(metrics) {
+  rpc_server.register_handler(kWriteMethod, PeerRole::kReadWrite,
+                              std::bind_front(&WriteService::handle_write, this));
+  rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
+                              std::bind_front(&WriteService::handle_lease, this));
+}
+
+void WriteService::handle_write(const SharedBytes& encoded, RpcResponder responder) {
+  Result<WriteRequest> request = decode_message<WriteRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  ReceivedWrite write{.request = *std::move(request),
+                      .responder = std::move(responder),
+                      .size_bytes = encoded.get_size(),
+                      .arrival_time = environment_.get_loop().get_monotonic_time()};
+  if (const Result<void> admitted = admit_write(write); !admitted) {
+    return reject_write(write, admitted.error());
+  }
+  const Duration delay = write.admission_time - write.arrival_time;
+  if (throttled_writes_.empty()) {
+    if (delay == Duration::zero()) return propose_writes(std::move(write));
+    environment_.get_loop().start_timer(delay, [this] { release_throttled_writes(); });
+  }
+  metrics_.throttled_writes.Increment();
+  throttled_bytes_ += write.size_bytes;
+  throttled_writes_.push_back(std::move(write));
+}
+
+Result<void> WriteService::admit_write(ReceivedWrite& write) {
+  if (scheduler_.is_disk_full()) {
+    return make_error(ErrorCode::kDiskFull, "the tablet server's disk is full");
+  }
+  const double pressure = environment_.should_inject_fault("tserver.write_pressure")
+                              ? 0.8 + environment_.get_random().draw_fraction() / 4
+                              : registry_.get_write_pressure();
+  const std::optional<MonotonicTime> admission_time =
+      throttled_bytes_ < budget_.get_throttled_write_bytes()
+          ? throttle_.admit_request(write.size_bytes, pressure, write.arrival_time)
+          : std::nullopt;
+  if (!admission_time) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "writes exceed the flush rate: write_pressure={:.2f} memory_limit_bytes={}",
+                      pressure, budget_.get_limit_bytes());
+  }
+  write.admission_time = *admission_time;
+  return {};
+}
+
+void WriteService::reject_write(const ReceivedWrite& write, const Error& error) {
+  metrics_.rejected_writes.Increment();
+  WriteResponse response{.server_clock = host_.read_clock()};
+  for (const TabletWrite& tablet_write : write.request.writes) {
+    // With the hint, a client leaves this server as soon as it no longer leads the tablet.
+    const Tablet* tablet = registry_.find_tablet(tablet_write.tablet_id);
+    response.results.push_back(make_failed_result(
+        tablet == nullptr ? make_absent_tablet_error(host_, tablet_write.tablet_id)
+                          : make_tablet_error(tablet_write.tablet_id, error,
+                                              tablet->get_replica().get_leader_hint())));
+  }
+  write.responder.send_response(encode_message(response));
+}
+
+void WriteService::release_throttled_writes() {
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  while (!throttled_writes_.empty() && throttled_writes_.front().admission_time <= now) {
+    ReceivedWrite write = std::move(throttled_writes_.front());
+    throttled_writes_.pop_front();
+    throttled_bytes_ -= write.size_bytes;
+    propose_writes(std::move(write));
+  }
+  if (throttled_writes_.empty()) return;
+  environment_.get_loop().start_timer(throttled_writes_.front().admission_time - now,
+                                      [this] { release_throttled_writes(); });
+}
+
+void WriteService::propose_writes(ReceivedWrite write) {
+  auto send_response = [this, responder = std::move(write.responder),
+                        arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
+    size_t row_count = 0;
+    for (const TabletWriteResult& result : results) row_count += result.outcomes.size();
+    metrics_.written_rows.Increment(static_cast<double>(row_count));
+    metrics_.write_latency.Observe(
+        convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+    responder.send_response(encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
+  };
+  const std::vector<TabletWrite>& writes = write.request.writes;
+  const auto batch = std::make_shared<CommandBatch>(*this, writes.size(), std::move(send_response));
+
+  // One allocation holds every payload. It never grows, so the slices stay valid.
+  const auto payloads = std::make_shared<std::string>();
+  size_t payload_bytes = 0;
+  for (const TabletWrite& tablet_write : writes) {
+    payload_bytes += kMaxWriteHeaderBytes + tablet_write.operations.get_size();
+  }
+  payloads->reserve(payload_bytes);
+  for (const TabletWrite& tablet_write : writes) {
+    const auto make_payload = [&](const TabletDescriptor& descriptor) -> Result<SharedBytes> {
+      RETURN_IF_ERROR(validate_write(descriptor, tablet_write));
+      const size_t offset = payloads->size();
+      append_command(*payloads, WriteCommand{tablet_write.identity, descriptor.schema.version,
+                                             tablet_write.operations.get_view()});
+      return SharedBytes(payloads, std::string_view(*payloads).substr(offset));
+    };
+    batch->propose_command(tablet_write.tablet_id, make_payload);
+  }
+  batch->wait_for_results(write.request.timeout - (write.admission_time - write.arrival_time));
+}
+
+void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<SnapshotLeaseRequest> request = decode_message<SnapshotLeaseRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (request->duration > kMaxLeaseDuration) {
+    return responder.send_error(
+        {ErrorCode::kInvalidArgument, fmt::format("lease duration is {} s; the limit is {} s",
+                                                  convert_to_seconds(request->duration),
+                                                  convert_to_seconds(kMaxLeaseDuration))});
+  }
+  auto send_response = [this, responder = std::move(responder)](auto results) {
+    SnapshotLeaseResponse response{.server_clock = host_.read_clock()};
+    for (TabletWriteResult& result : results) {
+      if (result.failure) response.errors.push_back(*std::move(result.failure));
+    }
+    responder.send_response(encode_message(response));
+  };
+  const auto batch =
+      std::make_shared<CommandBatch>(*this, request->tablets.size(), std::move(send_response));
+  const Result<SharedBytes> payload =
+      encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
+  for (const TabletId tablet_id : request->tablets) {
+    batch->propose_command(tablet_id, [&](const TabletDescriptor&) { return payload; });
+  }
+  batch->wait_for_results(request->timeout);
+}
+
+}  // namespace nyala
