@@ -48,6 +48,9 @@ class Executor {
   virtual void submit_task(TaskPriority priority, Task task) = 0;
   /// The number of foreground tasks that can run at once. Threads start on demand.
   virtual size_t get_thread_count() const = 0;
+  /// The CPU time of the calling thread. Costs a system call. In simulation, every call adds 200
+  /// microseconds.
+  virtual Duration get_thread_cpu_time() const = 0;
 };
 
 }  // namespace nyala

@@ -1,6 +1,7 @@
 // create_real_environment of environment.h.
 #include <spdlog/spdlog.h>
 
+#include <ctime>
 #include <random>
 
 #include "io/asio_event_loop.h"
@@ -26,6 +27,11 @@ class PriorityExecutor final : public Executor {
     pools_[std::to_underlying(priority)].submit_task(std::move(task));
   }
   size_t get_thread_count() const override { return thread_count_; }
+  Duration get_thread_cpu_time() const override {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
   void stop_threads() {
     for (ThreadPool& pool : pools_) pool.stop_threads();
   }

@@ -112,10 +112,14 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   size_t get_thread_count() const override {
     return world_.scheduler.get_options().executor_thread_count;
   }
+  Duration get_thread_cpu_time() const override {
+    return cpu_time_ += std::chrono::microseconds(200);
+  }
 
   World& world_;
   Hardware& hardware_;
   Task on_abort_;
+  mutable Duration cpu_time_{};
   const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>();
   MetricRegistry metrics_;
   Random random_;
