@@ -17,7 +17,7 @@ test: unit-test
 	NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 demo: build
-	$(RUN) $(BUILD)/bin/nyala demo
+	$(RUN) $(BUILD)/bin/nyala demo --dir build/demo
 
 lint: build
 	$(RUN) scripts/lint $(BUILD)
