@@ -1,0 +1,168 @@
+#include "tablet/tablet_state.h"
+
+#include <gtest/gtest.h>
+
+#include "common/check.h"
+#include "sim/simulation.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ColumnId kKeyColumn{1};
+constexpr ColumnId kCountColumn{2};
+constexpr Duration kHistoryWindow = 10s;
+
+TabletDescriptor make_descriptor() {
+  const Schema schema{.columns = {{kKeyColumn, "key", {}, false}, {kCountColumn, "count"}},
+                      .key_columns = {kKeyColumn}};
+  return {.table_id = TableId{5},
+          .schema = schema,
+          .history_window = kHistoryWindow,
+          .key_types = schema.get_key_types()};
+}
+
+/// Returns an upsert that adds one to the count of `key`.
+std::string encode_increment(int64_t key) {
+  WriteBatch batch{.spec = {.assignments = {{kCountColumn, UpdateAction::kIncrement}}},
+                   .rows = {1, {Column({}), Column({})}}};
+  batch.rows.columns[0].append_int64(key);
+  batch.rows.columns[1].append_int64(1);
+  std::string operations;
+  OperationEncoder(batch).append_run(operations, std::array{uint32_t{0}});
+  return operations;
+}
+
+class TabletStateTest : public testing::Test {
+ protected:
+  TabletStateTest() {
+    check_ok(TabletState::create_state(*storage_, "/tablet", make_descriptor()));
+    reopen_state();
+  }
+
+  void reopen_state() {
+    state_.reset();
+    state_ = check_ok(TabletState::open_state(*storage_, "/tablet"));
+  }
+
+  void flush_and_reopen_state() {
+    check_ok(state_->begin_flush()->run_flush());
+    reopen_state();
+  }
+
+  CommandResult apply_command(const TabletCommand& command, Duration delay = 1ms) {
+    now_ = add_duration(now_, delay);
+    const LogEntry entry{Term{1}, state_->get_summary().applied_index + 1, now_,
+                         EntryKind::kCommand, encode_command(command)};
+    CommandResult result;
+    EXPECT_TRUE(check_ok(state_->apply_entry(entry, ApplyMode::kMayBlock, result)));
+    return result;
+  }
+
+  CommandResult apply_increment(uint64_t sequence, Duration delay = 1ms) {
+    const WriteIdentity identity{ClientId{1}, sequence, sequence, 0, now_};
+    return apply_command(WriteCommand{identity, 1, encode_increment(7)}, delay);
+  }
+
+  const std::unique_ptr<Simulation> simulation_ = Simulation::create_simulation({});
+  const std::unique_ptr<StorageContext> storage_ =
+      StorageContext::create_context(simulation_->get_machine("server").start_process([] {}), {});
+  std::optional<TabletState> state_;
+  Timestamp now_ = make_timestamp(1'800'000'000s);
+};
+
+TEST_F(TabletStateTest, detects_a_duplicate_after_a_flush_and_a_restart) {
+  const TabletWriteResult first = check_ok(apply_increment(1));
+  EXPECT_EQ(first.outcomes, RowOutcomes{RowOutcome::kInserted});
+  flush_and_reopen_state();
+  const TabletWriteResult retry = check_ok(apply_increment(1));
+  EXPECT_EQ(retry.commit_timestamp, first.commit_timestamp);
+  EXPECT_EQ(retry.outcomes, first.outcomes);
+  EXPECT_EQ(state_->get_summary().applied_row_count, 0);
+}
+
+TEST_F(TabletStateTest, loses_an_unflushed_write_together_with_its_retry_record) {
+  check_ok(apply_increment(1));
+  reopen_state();
+  EXPECT_EQ(state_->get_summary().applied_index, LogIndex{});
+  EXPECT_EQ(check_ok(apply_increment(1)).commit_timestamp, now_);
+}
+
+TEST_F(TabletStateTest, refuses_a_write_whose_column_was_dropped_after_its_validation) {
+  check_ok(apply_increment(1));
+  TabletDescriptor altered = make_descriptor();
+  altered.schema.version = 2;
+  altered.schema.columns.pop_back();
+  check_ok(apply_command(AlterCommand{altered}));
+  check_ok(apply_command(AlterCommand{make_descriptor()}));
+  flush_and_reopen_state();
+  EXPECT_EQ(*state_->get_descriptor(), altered);
+  EXPECT_EQ(check_ok(apply_increment(1)).status, WriteStatus::kApplied);
+  EXPECT_EQ(apply_increment(2).error().code, ErrorCode::kSchemaMismatch);
+}
+
+TEST_F(TabletStateTest, keeps_a_leased_snapshot_until_the_lease_expires) {
+  const Timestamp unleased = check_ok(apply_increment(1)).commit_timestamp;
+  const Timestamp leased = check_ok(apply_increment(2)).commit_timestamp;
+  check_ok(apply_increment(3));
+  check_ok(apply_command(LeaseCommand{1, leased, 60s}));
+  check_ok(apply_increment(4, 3 * kHistoryWindow));
+  flush_and_reopen_state();
+  EXPECT_TRUE(state_->get_store()->open_snapshot(leased));
+  EXPECT_EQ(state_->get_store()->open_snapshot(unleased).error().code, ErrorCode::kSnapshotTooOld);
+  EXPECT_EQ(apply_command(LeaseCommand{2, unleased, 60s}).error().code, ErrorCode::kSnapshotTooOld);
+
+  check_ok(apply_command(LeaseCommand{1, leased, 60s}));
+  check_ok(apply_command(AdvanceTimeCommand{}, 59s));
+  flush_and_reopen_state();
+  EXPECT_TRUE(state_->get_store()->open_snapshot(leased));
+
+  check_ok(apply_command(AdvanceTimeCommand{}, 2s));
+  flush_and_reopen_state();
+  EXPECT_EQ(state_->get_store()->open_snapshot(leased).error().code, ErrorCode::kSnapshotTooOld);
+  EXPECT_EQ(apply_command(LeaseCommand{1, leased, 60s}).error().code, ErrorCode::kSnapshotTooOld);
+}
+
+TEST_F(TabletStateTest, releases_a_lease_and_bounds_their_number) {
+  for (uint64_t lease_id = 0; lease_id < SnapshotLeases::kMaxLeaseCount; ++lease_id) {
+    check_ok(apply_command(LeaseCommand{lease_id, now_, 60s}));
+  }
+  EXPECT_EQ(apply_command(LeaseCommand{UINT64_MAX, now_, 60s}).error().code,
+            ErrorCode::kResourceExhausted);
+  check_ok(apply_command(LeaseCommand{.lease_id = 3}));
+  EXPECT_TRUE(apply_command(LeaseCommand{UINT64_MAX, now_, 60s}));
+}
+
+TEST(TabletDescriptor, refuses_a_key_of_another_tablet) {
+  TabletDescriptor descriptor = make_descriptor();
+  descriptor.partition_schema.bucket_count = 4;
+  for (int64_t key = 0; key < 20; ++key) {
+    int accepting_bucket_count = 0;
+    for (uint32_t bucket = 0; bucket < 4; ++bucket) {
+      descriptor.partition.bucket = bucket;
+      accepting_bucket_count +=
+          validate_tablet_operations(descriptor, encode_increment(key)) ? 1 : 0;
+    }
+    EXPECT_EQ(accepting_bucket_count, 1);
+  }
+}
+
+TEST(TabletCommand, accepts_a_mutation_only_if_it_is_a_valid_command) {
+  Random random(1);
+  const std::vector<TabletCommand> commands{WriteCommand{{ClientId{1}, 5, 4, 4}, 1, "operations"},
+                                            AlterCommand{make_descriptor()},
+                                            LeaseCommand{1, Timestamp{9}, 1s}};
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    std::string payload;
+    append_command(payload, commands[random.draw_below(commands.size())]);
+    payload[random.draw_below(payload.size())] = static_cast<char>(random.draw_uint64());
+    if (random.draw_bool(0.3)) payload.resize(random.draw_below(payload.size()));
+    if (const Result<TabletCommand> command = decode_command(payload)) {
+      EXPECT_TRUE(decode_command(encode_command(*command).get_view()));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace nyala

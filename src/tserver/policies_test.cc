@@ -1,0 +1,122 @@
+// Tests of the policies that need no server: the memory budget, the throttle and maintenance.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tserver/maintenance_policy.h"
+#include "tserver/memory_budget.h"
+#include "tserver/write_throttle.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMebibyte = 1 << 20;
+
+TEST(MemoryBudget, keeps_the_sum_of_all_maxima_below_the_limit) {
+  for (const size_t limit_bytes : {kMinMemoryLimitBytes, 512 * kMebibyte, 100'000 * kMebibyte}) {
+    const MemoryBudget budget(limit_bytes);
+    MemoryUsage usage{.log_bytes = budget.get_log_cache_bytes() + budget.get_unapplied_log_bytes(),
+                      .scan_bytes = budget.get_scan_bytes(),
+                      .throttled_write_bytes = budget.get_throttled_write_bytes()};
+    while (budget.get_write_pressure(usage.storage, 0) < kSuspendApplyPressure) {
+      usage.storage.buffer_bytes += limit_bytes / 1000;
+    }
+    usage.storage.block_cache_bytes = budget.get_block_cache_bytes(usage);
+    EXPECT_LT(usage.get_total_bytes(), limit_bytes);
+  }
+}
+
+TEST(MemoryBudget, gives_unused_memory_to_the_block_cache) {
+  const MemoryBudget budget(1000 * kMebibyte);
+  EXPECT_EQ(budget.get_block_cache_bytes({}) - budget.get_block_cache_bytes({.scan_bytes = 1000}),
+            1000);
+}
+
+TEST(WriteThrottle, does_not_delay_below_the_throttle_pressure) {
+  WriteThrottle throttle;
+  for (int request = 0; request < 100; ++request) {
+    EXPECT_EQ(throttle.admit_request(kMebibyte, kFlushPressure, {}), MonotonicTime{});
+  }
+  EXPECT_EQ(throttle.admit_request(1, kRejectPressure, {}), std::nullopt);
+}
+
+TEST(WriteThrottle, rejects_instead_of_delaying_for_long) {
+  WriteThrottle throttle;
+  MonotonicTime last_time;
+  while (const auto admission_time = throttle.admit_request(10'000, 0.95, {})) {
+    EXPECT_GE(*admission_time, last_time);
+    last_time = *admission_time;
+  }
+  EXPECT_GT(last_time.time_since_epoch(), WriteThrottle::kMaxDelay / 2);
+  EXPECT_LE(last_time.time_since_epoch(), WriteThrottle::kMaxDelay);
+}
+
+// A writer without a rate limit fills a 100 MB buffer, which flushes drain at a constant rate.
+TEST(WriteThrottle, settles_at_the_flush_rate_without_rejecting) {
+  for (const double flush_bytes_per_second : {2e6, 20e6, 200e6}) {
+    constexpr size_t kRequestBytes = 100'000;
+    WriteThrottle throttle;
+    MonotonicTime now;
+    double buffer_bytes = 0;
+    Duration interval{};
+    for (int request = 0; request < 20'000; ++request) {
+      const auto admission_time = throttle.admit_request(kRequestBytes, buffer_bytes / 100e6, now);
+      ASSERT_TRUE(admission_time);
+      interval = std::max<Duration>(*admission_time - now, 100us);
+      now += interval;
+      buffer_bytes += kRequestBytes - flush_bytes_per_second * (interval / 1.0s);
+    }
+    EXPECT_NEAR(kRequestBytes / (interval / 1.0s) / flush_bytes_per_second, 1, 0.05);
+  }
+}
+
+TEST(MaintenancePolicy, orders_flushes_by_pressure_then_log_trimming_then_thresholds) {
+  const MaintenanceOptions options;
+  std::vector<MaintenanceCandidate> candidates{
+      {.store = {.buffer_bytes = kMebibyte}},
+      {.unflushed_bytes = 1, .unflushed_age = options.max_unflushed_age},
+      {.store = {.cleanup_score = 50}},
+      {.is_flush_requested = true}};
+  const auto pressure_choice = choose_flush(candidates, kFlushPressure, options);
+  EXPECT_EQ(pressure_choice->candidate_index, 0);
+  EXPECT_TRUE(pressure_choice->is_urgent);
+  while (candidates.size() > 1) {
+    const auto choice = choose_flush(candidates, 0, options);
+    EXPECT_EQ(choice->candidate_index, candidates.size() - 1);
+    EXPECT_FALSE(choice->is_urgent);
+    candidates.pop_back();
+  }
+  EXPECT_FALSE(choose_flush(candidates, 0, options));
+}
+
+TEST(MaintenancePolicy, scales_the_flush_threshold_by_the_jitter) {
+  const MaintenanceOptions options;
+  MaintenanceCandidate candidate{.unflushed_bytes = options.flush_threshold_bytes,
+                                 .jitter_factor = 1.2};
+  EXPECT_FALSE(choose_flush({&candidate, 1}, 0, options));
+  candidate.jitter_factor = 0.8;
+  EXPECT_FALSE(choose_flush({&candidate, 1}, 0, options)->is_urgent);
+  candidate.unflushed_bytes *= 2;
+  EXPECT_TRUE(choose_flush({&candidate, 1}, 0, options)->is_urgent);
+}
+
+TEST(MaintenancePolicy, compacts_the_tablet_with_the_highest_score) {
+  std::vector<MaintenanceCandidate> candidates{{.store = {.compaction_score = 0.9}}};
+  EXPECT_EQ(choose_compaction(candidates), std::nullopt);
+  candidates.push_back({.store = {.compaction_score = 3}});
+  candidates.push_back({.store = {.compaction_score = 1}});
+  EXPECT_EQ(choose_compaction(candidates), 1);
+}
+
+TEST(MaintenancePolicy, advances_the_log_time_only_while_something_can_expire) {
+  StateSummary summary{.log_time = make_timestamp(1000s)};
+  EXPECT_EQ(get_time_advance_deadline(summary, 0, 60s), kMaxTimestamp);
+  EXPECT_EQ(get_time_advance_deadline(summary, 1, 60s), make_timestamp(1030s));
+  summary.next_lease_expiry = make_timestamp(1005s);
+  EXPECT_EQ(get_time_advance_deadline(summary, 1, 60s), summary.next_lease_expiry);
+}
+
+}  // namespace
+}  // namespace nyala
