@@ -49,7 +49,7 @@ struct Vector {
 
 /// Conservative facts about the visible values of a column in a block.
 struct BlockStatistics {
-  /// Inclusive bounds on the non-NULL values, or NULL where unknown.
+  /// Inclusive bounds on the non-NULL values, or NULL where unknown. NaN is the greatest double.
   ValueView min;
   ValueView max;
   bool may_have_nulls = true;

@@ -98,8 +98,10 @@ std::string encode_scan_plan(const ScanPlan& plan) {
     writer.write_fixed<uint8_t>(sort_key.is_descending);
     writer.write_fixed<uint8_t>(sort_key.has_nulls_first);
   }
-  writer.write_fixed<uint8_t>(plan.limit.has_value());
-  if (plan.limit) writer.write_varint(*plan.limit);
+  for (const std::optional<uint64_t>& count : {plan.limit, plan.max_group_count}) {
+    writer.write_fixed<uint8_t>(count.has_value());
+    if (count) writer.write_varint(*count);
+  }
   return encoded;
 }
 
@@ -124,6 +126,7 @@ Result<ScanPlan> decode_scan_plan(std::string_view encoded) {
   plan.sort_keys = read_list(
       reader, [&] { return SortKey{read_uint32(reader), read_flag(reader), read_flag(reader)}; });
   if (read_flag(reader)) plan.limit = reader.read_varint();
+  if (read_flag(reader)) plan.max_group_count = reader.read_varint();
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "

@@ -100,6 +100,8 @@ struct ScanPlan {
   /// Requires `limit`.
   std::vector<SortKey> sort_keys;
   std::optional<uint64_t> limit;
+  /// An executor or a merger that has more groups fails with kLimitExceeded.
+  std::optional<uint64_t> max_group_count;
 };
 
 }  // namespace nyala

@@ -1,0 +1,162 @@
+// The kernels of kernels.h that produce or apply row sets.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "exec/selection_kernels.cc"
+#include <hwy/foreach_target.h>
+
+#include "exec/kernel_support-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nyala::exec::HWY_NAMESPACE {
+
+size_t count_set_bits(const uint64_t* words, size_t word_count) {
+  size_t count = 0;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < word_count; ++index) count += hwy::PopCount(words[index]);
+  return count;
+}
+
+/// Requires a width above 0, and non-empty bounds within those of the encoding.
+void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows) {
+  visit_width(values.width, [&]<class Element>(Element) HWY_ATTR {
+    // value - min <= span as unsigned integers, with the sign bits flipped for a signed comparison.
+    using Lane = hwy::MakeSigned<Element>;
+    constexpr uint64_t kSignBit = hwy::SignMask<Element>();
+    const Tag<Lane> tag;
+    const auto* elements = static_cast<const Lane*>(values.data);
+    const uint64_t first = static_cast<uint64_t>(bounds.min) - static_cast<uint64_t>(values.base);
+    if (bounds.min == bounds.max) {
+      const auto expected = broadcast_integer(tag, first);
+      return keep_masked_rows(tag, rows, [&](size_t row) HWY_ATTR {
+        return hn::Eq(hn::LoadU(tag, elements + row), expected);
+      });
+    }
+    const auto offset = broadcast_integer(tag, first ^ kSignBit);
+    const auto limit = broadcast_integer(tag, (bounds.get_span() + 1) ^ kSignBit);
+    keep_masked_rows(tag, rows, [&](size_t row) HWY_ATTR {
+      return hn::Lt(hn::Sub(hn::LoadU(tag, elements + row), offset), limit);
+    });
+  });
+}
+
+void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows) {
+  visit_width(left.width, [&]<class Element>(Element) HWY_ATTR {
+    using Lane = hwy::MakeSigned<Element>;
+    const Tag<Lane> tag;
+    const auto make_loader = [&](const Operand& operand) HWY_ATTR {
+      return [tag, elements = static_cast<const Lane*>(operand.data),
+              base = broadcast_integer(tag, operand.base)](size_t row)
+                 HWY_ATTR { return hn::Add(hn::LoadU(tag, elements + row), base); };
+    };
+    const auto load_left = make_loader(left);
+    const auto load_right = make_loader(right);
+    if (is_equality) {
+      keep_masked_rows(
+          tag, rows, [&](size_t row) HWY_ATTR { return hn::Eq(load_left(row), load_right(row)); });
+    } else {
+      keep_masked_rows(
+          tag, rows, [&](size_t row) HWY_ATTR { return hn::Lt(load_left(row), load_right(row)); });
+    }
+  });
+}
+
+void keep_flagged_codes(const uint8_t* codes, const uint8_t* flags, RowSet& rows) {
+  constexpr size_t kCodeCount = 256;
+  const Tag<uint8_t> tag;
+  uint8_t flag_bits[kCodeCount / 8 + sizeof(uint64_t)];
+  for_each_vector(tag, kCodeCount, [&](size_t code) HWY_ATTR {
+    hn::StoreMaskBits(tag, hn::Ne(hn::LoadU(tag, flags + code), hn::Zero(tag)),
+                      flag_bits + code / 8);
+  });
+  // A byte shuffle indexes 16 bytes, so the 256 bits take two of them.
+  const auto low_table = hn::LoadDup128(tag, flag_bits);
+  const auto high_table = hn::LoadDup128(tag, flag_bits + 16);
+  const auto bit_table =
+      hn::Dup128VecFromValues(tag, 1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0);
+  keep_masked_rows(tag, rows, [&](size_t row) HWY_ATTR {
+    const auto code = hn::LoadU(tag, codes + row);
+    const auto byte_index = hn::And(hn::ShiftRight<3>(code), hn::Set(tag, 15));
+    const auto byte = hn::IfThenElse(hn::TestBit(code, hn::Set(tag, 128)),
+                                     hn::TableLookupBytes(high_table, byte_index),
+                                     hn::TableLookupBytes(low_table, byte_index));
+    return hn::TestBit(byte, hn::TableLookupBytes(bit_table, hn::And(code, hn::Set(tag, 7))));
+  });
+}
+
+void compress_elements(const Operand& values, const RowSet& rows, void* output) {
+  visit_width(values.width, [&]<class Element>(Element) HWY_ATTR {
+    // Without a byte or word compress instruction, one table lookup covers 8 lanes.
+    constexpr bool kIsNative = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL;
+    const hn::CappedTag<Element, kIsNative || sizeof(Element) >= 4 ? 64 : 8> tag;
+    const auto* elements = static_cast<const Element*>(values.data);
+    auto* next = static_cast<Element*>(output);
+    for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t) HWY_ATTR {
+      hn::StoreU(hn::Compress(hn::LoadU(tag, elements + row), mask), tag, next);
+      next += hn::CountTrue(tag, mask);
+    });
+  });
+}
+
+uint64_t extract_bits(uint64_t bits, uint64_t mask) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+  return _pext_u64(bits, mask);
+#else
+  uint64_t extracted = 0;
+  for (bits &= mask; bits != 0; bits &= bits - 1) {
+    extracted |= uint64_t{1} << hwy::PopCount(mask & (bits - 1) & ~bits);
+  }
+  return extracted;
+#endif
+}
+
+void compress_bits(const uint64_t* bits, const RowSet& rows, uint64_t* output) {
+  uint64_t pending = 0;
+  size_t bit_count = 0;
+  for (size_t index = 0; index < rows.get_word_count(); ++index) {
+    const uint64_t mask = rows.get_words()[index];
+    const size_t shift = bit_count % kWordBits;
+    const size_t added_count = hwy::PopCount(mask);
+    const UInt128 merged = (UInt128{extract_bits(bits[index], mask)} << shift) | pending;
+    output[bit_count / kWordBits] = static_cast<uint64_t>(merged);
+    pending =
+        static_cast<uint64_t>(shift + added_count >= kWordBits ? merged >> kWordBits : merged);
+    bit_count += added_count;
+  }
+  output[bit_count / kWordBits] = pending;
+}
+
+}  // namespace nyala::exec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nyala::exec {
+
+size_t count_set_bits(const uint64_t* words, size_t word_count) {
+  NYALA_DISPATCH(count_set_bits, words, word_count);
+}
+
+void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows) {
+  const Bounds possible = get_encoding_bounds(values);
+  if (bounds.contains_bounds(possible)) return;
+  bounds = bounds.intersect_bounds(possible);
+  if (bounds.is_empty()) return rows.clear_rows();
+  NYALA_DISPATCH(keep_within_bounds, values, bounds, rows);
+}
+
+void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows) {
+  NYALA_DISPATCH(keep_compared, left, right, is_equality, rows);
+}
+
+void keep_flagged_codes(const uint8_t* codes, std::span<const uint8_t, 256> flags, RowSet& rows) {
+  NYALA_DISPATCH(keep_flagged_codes, codes, flags.data(), rows);
+}
+
+void compress_elements(const Operand& values, const RowSet& rows, void* output) {
+  NYALA_DISPATCH(compress_elements, values, rows, output);
+}
+
+void compress_bits(const uint64_t* bits, const RowSet& rows, uint64_t* output) {
+  NYALA_DISPATCH(compress_bits, bits, rows, output);
+}
+
+}  // namespace nyala::exec
+#endif
