@@ -63,6 +63,8 @@ class BlockingClient {
                               std::span<const ColumnId> columns, ScanOptions options = {});
   Result<std::unique_ptr<SnapshotLease>> acquire_lease(std::vector<TableHandle> tables,
                                                        Timestamp timestamp);
+  std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,
+                                                Timestamp timestamp);
 
   /// For asynchronous calls, which make progress during any blocking call.
   Client& get_async_client();

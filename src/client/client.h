@@ -23,6 +23,7 @@
 namespace nyala {
 
 struct ClientOptions {
+  /// At least one.
   std::vector<Address> master_addresses;
   /// The timeout of every operation that does not set its own.
   Duration default_timeout = std::chrono::seconds(30);
@@ -34,12 +35,16 @@ struct ClientOptions {
   /// The size of a row stream's chunks, and the bytes that one scanner may read ahead.
   size_t scan_chunk_bytes = 1 << 20;
   size_t max_prefetch_bytes = 16 << 20;
+  /// An aggregation whose merged state is larger fails with kLimitExceeded.
+  size_t max_merge_bytes = 1 << 30;
   /// The time after its last renewal at which a snapshot lease expires.
   Duration lease_duration = std::chrono::seconds(60);
 };
 
-class ClientContext;
 class MasterClient;
+namespace client_internal {
+struct Context;
+}
 
 class Client {
  public:
@@ -94,11 +99,16 @@ class Client {
   /// loop runs. Completes once every tablet has committed the lease. kSnapshotTooOld if it is late.
   OperationId acquire_lease(std::vector<TableHandle> tables, Timestamp timestamp,
                             Callback<std::unique_ptr<SnapshotLease>> on_result);
+  /// The same without waiting. The lease is taken only once `timestamp` has aged by a quarter of
+  /// the history window, so a short transaction costs no message. A failure surfaces as
+  /// kSnapshotTooOld in a later scan.
+  std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,
+                                                Timestamp timestamp);
 
  private:
   friend class BlockingClient;
 
-  std::unique_ptr<ClientContext> context_;
+  std::unique_ptr<client_internal::Context> context_;
 };
 
 }  // namespace nyala

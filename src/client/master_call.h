@@ -10,7 +10,8 @@
 
 namespace nyala {
 
-/// Converts and validates a response of kGetTableMethod.
+/// Converts and validates a response of kGetTableMethod. kUnavailable if a tablet is not placed
+/// yet.
 Result<TableHandle> convert_table(const pb::GetTableResponse& response);
 
 /// Runs MasterClient::send_call to its end. After kCancelled, the request may still take effect.

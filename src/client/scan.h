@@ -39,8 +39,9 @@ struct ScanOptions {
   /// Applies to each read_batch call, not to the whole scan. If absent, a scan fails only once a
   /// tablet has been unavailable for ClientOptions::default_timeout.
   std::optional<Duration> timeout;
-  /// If set, the scan reads only these tablets. Sorted.
-  std::optional<std::vector<TabletId>> tablets;
+  /// The scan reads only the tablets with IDs in [first_tablet, end_tablet). See split_scan.
+  TabletId first_tablet;
+  TabletId end_tablet{UINT64_MAX};
 };
 
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan

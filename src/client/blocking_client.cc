@@ -1,0 +1,234 @@
+#include "client/blocking_client.h"
+
+#include "client/context.h"
+#include "client/lease_thread.h"
+#include "client/table_scanner.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInterruptInterval = 10ms;
+
+Result<std::unique_ptr<Environment>> create_environment(const ConnectOptions& options) {
+  return create_real_environment(
+      {.executor_thread_count = 1, .credentials_directory = options.credentials_directory});
+}
+
+}  // namespace
+
+class BlockingClient::Impl {
+ public:
+  Impl(ConnectOptions options, std::unique_ptr<Environment> environment)
+      : options_(std::move(options)),
+        environment_(std::move(environment)),
+        client_(*environment_, options_.client) {
+    get_context().scheduler.suspend_time();
+    get_context().start_lease = [this](client_internal::LeaseDescription lease) {
+      return start_lease(std::move(lease));
+    };
+  }
+  ~Impl() { environment_->stop_tasks(); }
+
+  Client& get_client() { return client_; }
+
+  bool run_loop(const std::function<bool()>& is_done, bool is_interruptible) {
+    const bool polls_interrupts = is_interruptible && options_.is_interrupted;
+    get_context().scheduler.resume_time();
+    bool has_finished = false;
+    do {
+      has_finished =
+          environment_->get_loop().run_until(is_done, polls_interrupts ? kInterruptInterval : 1h);
+    } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
+    get_context().scheduler.suspend_time();
+    return has_finished;
+  }
+
+  /// Runs the events that are ready, which sends the queued requests.
+  void poll_loop() {
+    bool has_run = false;
+    environment_->get_loop().post_task([&has_run] { has_run = true; });
+    run_loop([&] { return has_run; }, false);
+  }
+
+  /// Waits for `is_done`. After an interrupt, `cancel_work` must make it true.
+  void wait_or_cancel(const std::function<bool()>& is_done,
+                      const std::function<void()>& cancel_work) {
+    if (run_loop(is_done, true)) return;
+    cancel_work();
+    run_loop(is_done, false);
+  }
+
+  /// `start` receives the callback of an operation and returns its ID.
+  template <class T, class Start>
+  Result<T> run_operation(Start start) {
+    std::optional<Result<T>> result;
+    const OperationId id = start([&result](Result<T> value) { result = std::move(value); });
+    wait_or_cancel([&] { return result.has_value(); }, [&] { client_.cancel_operation(id); });
+    return *std::move(result);
+  }
+
+ private:
+  client_internal::Context& get_context() { return *client_.context_; }
+
+  std::unique_ptr<SnapshotLease> start_lease(client_internal::LeaseDescription lease) {
+    if (!lease_thread_) {
+      Result<std::unique_ptr<Environment>> environment = create_environment(options_);
+      // Without the thread, the lease is renewed only during calls. It may then expire, which
+      // gives kSnapshotTooOld.
+      if (!environment) {
+        return std::make_unique<client_internal::RenewedLease>(get_context(), std::move(lease));
+      }
+      lease_thread_.emplace(*std::move(environment), options_.client);
+    }
+    return lease_thread_->start_lease(std::move(lease));
+  }
+
+  ConnectOptions options_;
+  std::unique_ptr<Environment> environment_;
+  /// Outlives the client, whose operations may hold leases.
+  std::optional<client_internal::LeaseThread> lease_thread_;
+  Client client_;
+};
+
+Result<std::unique_ptr<BlockingClient>> BlockingClient::create_client(ConnectOptions options) {
+  if (options.client.master_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "create_client: master_addresses is empty");
+  }
+  ASSIGN_OR_RETURN(auto environment, create_environment(options));
+  return std::unique_ptr<BlockingClient>(
+      new BlockingClient(std::make_unique<Impl>(std::move(options), std::move(environment))));
+}
+
+BlockingClient::BlockingClient(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+BlockingClient::~BlockingClient() = default;
+
+Client& BlockingClient::get_async_client() { return impl_->get_client(); }
+
+bool BlockingClient::wait_until(const std::function<bool()>& is_done) {
+  return impl_->run_loop(is_done, true);
+}
+
+Result<TableHandle> BlockingClient::open_table(std::string name) {
+  return impl_->run_operation<TableHandle>(
+      [&](auto on_result) { return get_async_client().open_table(std::move(name), on_result); });
+}
+
+Result<TableHandle> BlockingClient::open_table(TableId id) {
+  return impl_->run_operation<TableHandle>(
+      [&](auto on_result) { return get_async_client().open_table(id, on_result); });
+}
+
+Result<std::vector<TableSummary>> BlockingClient::list_tables() {
+  return impl_->run_operation<std::vector<TableSummary>>(
+      [&](auto on_result) { return get_async_client().list_tables(on_result); });
+}
+
+Result<TableHandle> BlockingClient::create_table(CreateTable request) {
+  return impl_->run_operation<TableHandle>([&](auto on_result) {
+    return get_async_client().create_table(std::move(request), on_result);
+  });
+}
+
+Result<void> BlockingClient::drop_table(std::string name) {
+  return impl_->run_operation<void>(
+      [&](auto on_result) { return get_async_client().drop_table(std::move(name), on_result); });
+}
+
+std::unique_ptr<WriteSession> BlockingClient::create_session(ClientId client_id) {
+  return get_async_client().create_session(client_id);
+}
+
+Result<OperationId> BlockingClient::submit_write(WriteSession& session, const TableHandle& table,
+                                                 std::span<const WriteBatch> batches,
+                                                 const WriteOptions& options,
+                                                 WriteCallback on_result) {
+  // A rejected submission drops its callback, so both attempts refer to a shared one.
+  auto callback = std::make_shared<WriteCallback>(std::move(on_result));
+  const auto submit_batches = [&]() -> Result<OperationId> {
+    const auto has_capacity = [&] { return get_async_client().has_write_capacity(); };
+    if (!has_capacity() && !wait_until(has_capacity)) {
+      return make_error(ErrorCode::kCancelled, "submit_write: interrupted");
+    }
+    return session.submit_write(table, batches, options,
+                                [callback](WriteResult result) { (*callback)(std::move(result)); });
+  };
+  Result<OperationId> id = submit_batches();
+  if (!id && id.error().code == ErrorCode::kNotFound && table->partition_schema.range_key_index) {
+    RETURN_IF_ERROR(open_table(table->id));  // The range may be newer than the routes.
+    id = submit_batches();
+  }
+  if (id) impl_->poll_loop();
+  return id;
+}
+
+void BlockingClient::flush_session(WriteSession& session) {
+  impl_->wait_or_cancel([&] { return session.get_unfinished_count() == 0; },
+                        [&] { session.cancel_writes(); });
+}
+
+Result<WriteResult> BlockingClient::write_rows(WriteSession& session, const TableHandle& table,
+                                               std::span<const WriteBatch> batches,
+                                               const WriteOptions& options) {
+  std::optional<WriteResult> result;
+  ASSIGN_OR_RETURN(const OperationId id,
+                   submit_write(session, table, batches, options,
+                                [&result](WriteResult value) { result = std::move(value); }));
+  impl_->wait_or_cancel([&] { return result.has_value(); },
+                        [&] { get_async_client().cancel_operation(id); });
+  return *std::move(result);
+}
+
+Result<Snapshot> BlockingClient::get_latest_snapshot(std::span<const SnapshotTarget> targets) {
+  return impl_->run_operation<Snapshot>(
+      [&](auto on_result) { return get_async_client().get_latest_snapshot(targets, on_result); });
+}
+
+std::unique_ptr<Scanner> BlockingClient::open_scanner(TableHandle table, ScanPlan plan,
+                                                      ScanOptions options) {
+  return get_async_client().open_scanner(std::move(table), std::move(plan), std::move(options));
+}
+
+Result<std::optional<ColumnBatch>> BlockingClient::read_batch(Scanner& scanner) {
+  using client_internal::TableScanner;
+  auto& table_scanner = static_cast<TableScanner&>(scanner);
+  if (table_scanner.has_finished_reading()) return *table_scanner.poll_batch();
+  std::optional<TableScanner::BatchResult> batch;
+  scanner.read_batch([&batch](TableScanner::BatchResult value) { batch = std::move(value); });
+  impl_->wait_or_cancel([&] { return batch.has_value(); },
+                        [&] { table_scanner.fail_scan({ErrorCode::kCancelled, "interrupted"}); });
+  return *std::move(batch);
+}
+
+Result<ScanResult> BlockingClient::collect_rows(TableHandle table, ScanPlan plan,
+                                                ScanOptions options) {
+  return impl_->run_operation<ScanResult>([&](auto on_result) {
+    return get_async_client().collect_rows(std::move(table), std::move(plan), std::move(options),
+                                           on_result);
+  });
+}
+
+Result<ScanResult> BlockingClient::get_rows(TableHandle table, const ColumnBatch& keys,
+                                            std::span<const ColumnId> columns,
+                                            ScanOptions options) {
+  return impl_->run_operation<ScanResult>([&](auto on_result) {
+    return get_async_client().get_rows(std::move(table), keys, columns, std::move(options),
+                                       on_result);
+  });
+}
+
+Result<std::unique_ptr<SnapshotLease>> BlockingClient::acquire_lease(
+    std::vector<TableHandle> tables, Timestamp timestamp) {
+  return impl_->run_operation<std::unique_ptr<SnapshotLease>>([&](auto on_result) {
+    return get_async_client().acquire_lease(std::move(tables), timestamp, on_result);
+  });
+}
+
+std::unique_ptr<SnapshotLease> BlockingClient::schedule_lease(std::vector<TableHandle> tables,
+                                                              Timestamp timestamp) {
+  return get_async_client().schedule_lease(std::move(tables), timestamp);
+}
+
+}  // namespace nyala

@@ -1,0 +1,210 @@
+#include "client/client.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "client/latest_snapshot.h"
+#include "client/table_scanner.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+using client_internal::Context;
+
+uint32_t get_milliseconds(Duration duration) {
+  return static_cast<uint32_t>(
+      std::min<int64_t>(duration / std::chrono::milliseconds(1), INT32_MAX));
+}
+
+/// Registers calls to the master as an operation. They cannot be stopped, so a cancellation only
+/// discards their result.
+template <class T, class Start>
+OperationId start_master_operation(Context& context, Callback<T> on_result, Start start) {
+  return context.operations.start_operation(std::move(on_result), [&](Callback<T> on_done) {
+    start(std::move(on_done));
+    return nullptr;
+  });
+}
+
+OperationId fetch_table(Context& context, const pb::GetTableRequest& request,
+                        Callback<TableHandle> on_result) {
+  return start_master_operation(context, std::move(on_result), [&](Callback<TableHandle> on_done) {
+    context.router.fetch_table(request, context.options.default_timeout, std::move(on_done));
+  });
+}
+
+void change_table(Context& context, pb::TableChange change,
+                  Callback<pb::ChangeCatalogResponse> on_response) {
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(context.environment.get_random().draw_uint64() | 1);
+  *request.add_changes() = std::move(change);
+  context.master.send_call(kChangeCatalogMethod, request, context.options.default_timeout,
+                           std::move(on_response));
+}
+
+pb::TableChange make_creation(const CreateTable& request) {
+  pb::TableChange change;
+  change.set_table_name(request.name);
+  pb::CreateTable& creation = *change.mutable_create_table();
+  creation.set_schema(encode_schema(request.schema));
+  *creation.mutable_partition_schema() = convert_to_message(request.partition_schema);
+  for (const KeyRange& range : request.ranges) *creation.add_ranges() = convert_to_message(range);
+  creation.set_history_window_ms(request.history_window / std::chrono::milliseconds(1));
+  creation.set_replication_factor(request.replication_factor);
+  return change;
+}
+
+Result<ScanPlan> make_lookup_plan(const Schema& schema, const ColumnBatch& keys,
+                                  std::span<const ColumnId> columns) {
+  // A deletion consists of exactly the key columns, so its validation is that of a key list.
+  RETURN_IF_ERROR(validate_write_batch(schema, {{.kind = OperationKind::kDelete}, keys}));
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(schema, columns));
+  std::vector<std::string>& encoded_keys = plan.keys.emplace(keys.row_count);
+  for (size_t row = 0; row < keys.row_count; ++row) {
+    append_row_key(encoded_keys[row], keys, keys.columns.size(), row);
+  }
+  std::ranges::sort(encoded_keys);
+  encoded_keys.erase(std::ranges::unique(encoded_keys).begin(), encoded_keys.end());
+  return plan;
+}
+
+OperationId start_collection(Context& context, TableHandle table, Result<ScanPlan> plan,
+                             ScanOptions options, Callback<ScanResult> on_result) {
+  return context.operations.start_operation(
+      std::move(on_result), [&](Callback<ScanResult> on_done) {
+        return std::make_shared<client_internal::RowCollector>(
+            context, std::move(table), std::move(plan), std::move(options), std::move(on_done));
+      });
+}
+
+}  // namespace
+
+Client::Client(Environment& environment, ClientOptions options)
+    : context_(std::make_unique<Context>(environment, std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::cancel_operation(OperationId operation) {
+  if (!context_->operations.cancel_operation(operation)) {
+    context_->writes.cancel_submission(operation);
+  }
+}
+
+OperationId Client::open_table(std::string name, Callback<TableHandle> on_result) {
+  pb::GetTableRequest request;
+  request.set_name(std::move(name));
+  return fetch_table(*context_, request, std::move(on_result));
+}
+
+OperationId Client::open_table(TableId id, Callback<TableHandle> on_result) {
+  pb::GetTableRequest request;
+  request.set_table_id(id.value);
+  return fetch_table(*context_, request, std::move(on_result));
+}
+
+OperationId Client::list_tables(Callback<std::vector<TableSummary>> on_result) {
+  const auto summarize_tables = [](const pb::ListTablesResponse& response) {
+    std::vector<TableSummary> summaries;
+    for (const auto& entry : response.tables()) {
+      summaries.push_back({{entry.table().table_id()},
+                           entry.table().name(),
+                           entry.statistics().row_count(),
+                           entry.statistics().disk_bytes()});
+    }
+    return summaries;
+  };
+  return start_master_operation(*context_, std::move(on_result), [&](auto on_done) {
+    context_->master.send_call(
+        kListTablesMethod, {}, context_->options.default_timeout,
+        [summarize_tables, on_done = std::move(on_done)](const auto& response) mutable {
+          on_done(response.transform(summarize_tables));
+        });
+  });
+}
+
+OperationId Client::create_table(CreateTable request, Callback<TableHandle> on_result) {
+  Context& context = *context_;
+  return start_master_operation(context, std::move(on_result), [&](Callback<TableHandle> on_done) {
+    auto on_created = [&context, on_done = std::move(on_done)](
+                          const Result<pb::ChangeCatalogResponse>& response) mutable {
+      if (!response) return on_done(std::unexpected(response.error()));
+      pb::GetTableRequest lookup;
+      for (const auto& change : response->entry().changes()) {
+        lookup.set_table_id(change.table().table_id());
+      }
+      lookup.set_wait_ms(get_milliseconds(context.options.default_timeout / 2));
+      context.router.fetch_table(lookup, context.options.default_timeout, std::move(on_done));
+    };
+    change_table(context, make_creation(request), std::move(on_created));
+  });
+}
+
+OperationId Client::drop_table(std::string name, Callback<void> on_result) {
+  pb::TableChange change;
+  change.set_table_name(std::move(name));
+  change.mutable_drop_table();
+  return start_master_operation(*context_, std::move(on_result), [&](Callback<void> on_done) {
+    change_table(*context_, std::move(change),
+                 [on_done = std::move(on_done)](const auto& response) mutable {
+                   on_done(response.transform([](const auto&) {}));
+                 });
+  });
+}
+
+MasterClient& Client::get_master_client() { return context_->master; }
+
+TableHandle Client::get_current_routes(const TableHandle& table) {
+  return context_->router.get_current_routes(table);
+}
+
+uint64_t Client::get_route_version() const { return context_->router.get_version(); }
+
+std::unique_ptr<WriteSession> Client::create_session(ClientId client_id) {
+  return context_->writes.create_session(client_id);
+}
+
+bool Client::has_write_capacity() const { return context_->writes.has_capacity(); }
+
+OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
+                                        Callback<Snapshot> on_result) {
+  return context_->operations.start_operation(
+      std::move(on_result), [&](Callback<Snapshot> on_done) {
+        return std::make_shared<client_internal::LatestSnapshotOperation>(*context_, targets,
+                                                                          std::move(on_done));
+      });
+}
+
+std::unique_ptr<Scanner> Client::open_scanner(TableHandle table, ScanPlan plan,
+                                              ScanOptions options) {
+  return std::make_unique<client_internal::TableScanner>(*context_, std::move(table),
+                                                         std::move(plan), std::move(options));
+}
+
+OperationId Client::collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,
+                                 Callback<ScanResult> on_result) {
+  return start_collection(*context_, std::move(table), std::move(plan), std::move(options),
+                          std::move(on_result));
+}
+
+OperationId Client::get_rows(TableHandle table, const ColumnBatch& keys,
+                             std::span<const ColumnId> columns, ScanOptions options,
+                             Callback<ScanResult> on_result) {
+  Result<ScanPlan> plan = make_lookup_plan(table->schema, keys, columns);
+  return start_collection(*context_, std::move(table), std::move(plan), std::move(options),
+                          std::move(on_result));
+}
+
+OperationId Client::acquire_lease(std::vector<TableHandle> tables, Timestamp timestamp,
+                                  Callback<std::unique_ptr<SnapshotLease>> on_result) {
+  return client_internal::acquire_lease(*context_, std::move(tables), timestamp,
+                                        std::move(on_result));
+}
+
+std::unique_ptr<SnapshotLease> Client::schedule_lease(std::vector<TableHandle> tables,
+                                                      Timestamp timestamp) {
+  return context_->start_lease(
+      client_internal::describe_lease(*context_, std::move(tables), timestamp));
+}
+
+}  // namespace nyala

@@ -1,0 +1,55 @@
+#include "client/cluster_clock.h"
+
+#include <algorithm>
+
+#include "protocol/tserver_protocol.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxObservationAge = kRetryWindow / 6;
+/// After this long, an observation replaces the anchor even if it lowers the estimate.
+constexpr Duration kMaxAnchorAge = 100ms;
+/// Covers the time that a request spends in the network and in the server's queue.
+constexpr Duration kProposalMargin = 2ms;
+/// A wall clock that is further ahead of the estimate is not used.
+constexpr Duration kMaxWallClockLead = 20ms;
+
+}  // namespace
+
+void ClusterClock::observe_clock(Timestamp server_clock) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const Duration anchor_age = now - anchor_time_;
+  if (!anchor_clock_ || anchor_age > kMaxAnchorAge ||
+      server_clock > add_duration(anchor_clock_, anchor_age)) {
+    anchor_clock_ = server_clock;
+    anchor_time_ = now;
+  }
+  greatest_clock_ = std::max(greatest_clock_, server_clock);
+  last_observation_time_ = now;
+}
+
+std::optional<Timestamp> ClusterClock::find_recent_clock() const {
+  const Duration age = loop_.get_monotonic_time() - last_observation_time_;
+  if (!greatest_clock_ || age > kMaxObservationAge) return std::nullopt;
+  return greatest_clock_;
+}
+
+Timestamp ClusterClock::estimate_time() const {
+  return std::max(greatest_clock_,
+                  add_duration(anchor_clock_, loop_.get_monotonic_time() - anchor_time_));
+}
+
+std::optional<Timestamp> ClusterClock::propose_timestamp() const {
+  if (!find_recent_clock()) return std::nullopt;
+  // Servers adopt the proposal and report it back. A margin on top of the estimate would therefore
+  // accumulate with each query, so it is added to the wall clock, which has no such feedback.
+  const Timestamp estimate = estimate_time();
+  const Timestamp wall_clock = make_timestamp(std::max(loop_.get_wall_time(), 0us));
+  if (wall_clock > add_duration(estimate, kMaxWallClockLead)) return estimate;
+  return std::max(estimate, add_duration(wall_clock, kProposalMargin));
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,34 @@
+// What the client knows of cluster time. No promise depends on its accuracy.
+#pragma once
+
+#include <optional>
+
+#include "io/event_loop.h"
+
+namespace nyala::client_internal {
+
+class ClusterClock {
+ public:
+  explicit ClusterClock(const EventLoop& loop) : loop_(loop) {}
+
+  void observe_clock(Timestamp server_clock);
+
+  /// Returns the greatest server clock seen, if one was seen recently enough to leave a write most
+  /// of its retry window.
+  std::optional<Timestamp> find_recent_clock() const;
+  /// Extrapolates from a recent response. Requires an earlier observe_clock to be meaningful.
+  Timestamp estimate_time() const;
+  /// Returns a timestamp that probably exceeds every commit that precedes the arrival of a request
+  /// sent now, or nothing without a recent observation.
+  std::optional<Timestamp> propose_timestamp() const;
+
+ private:
+  const EventLoop& loop_;
+  Timestamp greatest_clock_;
+  MonotonicTime last_observation_time_;
+  /// The observation from which estimate_time extrapolates.
+  Timestamp anchor_clock_;
+  MonotonicTime anchor_time_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,97 @@
+// The state that all operations of one client share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "client/client.h"
+#include "client/cluster_clock.h"
+#include "client/lease.h"
+#include "client/router.h"
+#include "client/scheduler.h"
+#include "client/server_pool.h"
+#include "client/write_pipeline.h"
+#include "protocol/master_client.h"
+
+namespace nyala::client_internal {
+
+/// Owns the operations that a caller can cancel.
+class OperationTable {
+ public:
+  explicit OperationTable(EventLoop& loop) : loop_(loop) {}
+
+  OperationId allocate_id() { return ++last_id_; }
+
+  /// Calls `start` with the callback that completes the operation, which must not run inside
+  /// `start`. Keeps what `start` returns until then; destroying that must stop the work.
+  template <class T, class Start>
+  OperationId start_operation(Callback<T> on_result, Start start) {
+    const OperationId id = allocate_id();
+    auto callback = std::make_shared<Callback<T>>(std::move(on_result));
+    std::shared_ptr<void> state = start(Callback<T>([this, id, callback](Result<T> result) {
+      auto entry = entries_.extract(id);
+      if (entry) (*callback)(std::move(result));
+    }));
+    entries_[id] = {std::move(state), [callback] {
+                      (*callback)(make_error(ErrorCode::kCancelled, "the operation was cancelled"));
+                    }};
+    return id;
+  }
+
+  /// Returns false if `id` is not a running operation of this table.
+  bool cancel_operation(OperationId id) {
+    auto entry = entries_.extract(id);
+    if (!entry) return false;
+    loop_.post_task(lifetime_.guard_callback(std::move(entry.mapped().report_cancellation)));
+    return true;
+  }
+
+  size_t get_operation_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    std::shared_ptr<void> state;
+    Task report_cancellation;
+  };
+
+  EventLoop& loop_;
+  OperationId last_id_;
+  absl::flat_hash_map<OperationId, Entry> entries_;
+  Lifetime lifetime_;
+};
+
+struct Context {
+  Context(Environment& environment, ClientOptions client_options)
+      : environment(environment),
+        options(std::move(client_options)),
+        scheduler(environment.get_loop()),
+        clock(environment.get_loop()),
+        master(environment, options.master_addresses),
+        servers(environment, scheduler, clock),
+        router(scheduler, servers, master),
+        writes(*this),
+        start_lease([this](LeaseDescription lease) {
+          return std::make_unique<RenewedLease>(*this, std::move(lease));
+        }),
+        operations(environment.get_loop()) {}
+  ~Context() { is_closing = true; }
+
+  Environment& environment;
+  const ClientOptions options;
+  /// Set while the members are destroyed, when no operation may start.
+  bool is_closing = false;
+  Scheduler scheduler;
+  ClusterClock clock;
+  MasterClient master;
+  ServerPool servers;
+  Router router;
+  WritePipeline writes;
+  /// A blocking client replaces it, to renew leases on another thread.
+  std::function<std::unique_ptr<SnapshotLease>(LeaseDescription)> start_lease;
+  OperationTable operations;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,279 @@
+#include "client/fan_out.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Confirmations and leases take a round trip, so a leader that needs longer has lost its majority.
+constexpr Duration kLeaderCallTimeout = 2s;
+/// A call is slow once it has taken this multiple of the median latency.
+constexpr int kSlowCallFactor = 4;
+
+}  // namespace
+
+FanOut::FanOut(Context& context, TabletSet tablets, FanOutOptions options)
+    : context_(context),
+      tablets_(std::move(tablets)),
+      options_(options),
+      progress_(tablets_.tablets.size()),
+      unserved_count_(progress_.size()),
+      retry_timer_(context.scheduler) {}
+
+void FanOut::start_calls(Callback<void> on_done) {
+  on_done_ = std::move(on_done);
+  if (unserved_count_ == 0) {
+    return context_.scheduler.get_loop().post_task(
+        lifetime_.guard_callback([this] { finish_fan_out({}); }));
+  }
+  start_time_ = context_.scheduler.get_time();
+  ticker_.emplace(context_.scheduler, [this] { check_calls(); });
+  std::vector<uint32_t> positions(progress_.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  send_calls(positions);
+}
+
+RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded,
+                                    MonotonicTime now) {
+  const RemoteTablet& tablet = *tablets_.tablets[position];
+  if (options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce) {
+    return *tablet.leader;
+  }
+  const size_t replica_count = tablet.replicas.size();
+  const uint32_t attempt_count = progress_[position].attempt_count;
+  size_t first_index =
+      std::ranges::find(tablet.replicas, tablet.leader) - tablet.replicas.begin() + attempt_count;
+  if (options_.routing == Routing::kFollowerFirst && replica_count > 1) {
+    first_index += 1 + tablet.id.value % (replica_count - 1);
+  }
+  for (size_t step = 0; step < replica_count; ++step) {
+    RemoteServer& candidate = *tablet.replicas[(first_index + step) % replica_count];
+    // Once every replica could have been tried, a recent failure is no reason to skip one.
+    const bool is_skipped = attempt_count < replica_count
+                                ? context_.servers.is_avoided(candidate, now)
+                                : context_.servers.is_unresponsive(candidate);
+    if (&candidate != excluded && !is_skipped) return candidate;
+  }
+  return *tablet.replicas[first_index % replica_count];
+}
+
+void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const uint32_t first_call_id = last_call_id_ + 1;
+  absl::InlinedVector<std::pair<uint32_t, Call*>, 64> calls_by_server(
+      context_.servers.get_server_count());
+  for (const uint32_t position : positions) {
+    TabletProgress& progress = progress_[position];
+    if (progress.is_served) continue;
+    RemoteServer& server = choose_server(position, excluded, now);
+    auto& [call_id, call] = calls_by_server[server.index];
+    if (call == nullptr) {
+      call_id = ++last_call_id_;
+      call = &calls_.emplace_hint(calls_.end(), call_id, Call{&server, now})->second;
+      call->positions.reserve(std::min<size_t>(positions.size(), 64));
+    }
+    call->positions.push_back(position);
+    progress.call_id = call_id;
+    ++progress.attempt_count;
+  }
+  const Duration timeout = options_.routing == Routing::kLeader
+                               ? std::min(kLeaderCallTimeout, options_.retry_timeout)
+                               : ServerPool::kMaxCallDuration;
+  for (auto entry = calls_.lower_bound(first_call_id); entry != calls_.end(); ++entry) {
+    const Call& call = entry->second;
+    context_.servers.send_call(
+        *call.server, options_.method, encode_request(call.positions, timeout),
+        lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
+          finish_call(call_id, bytes);
+        }));
+  }
+}
+
+void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
+  if (!on_done_) return;
+  const Call call = std::move(calls_.extract(call_id).mapped());
+  current_call_ = &call;
+  cursor_ = 0;
+  current_positions_.clear();
+  const size_t previous_unserved_count = unserved_count_;
+  const Result<std::vector<TabletError>> failures = handle_response(response);
+  if (!failures && unserved_count_ != previous_unserved_count) {
+    return finish_fan_out(std::unexpected(failures.error()));
+  }
+  Result<void> result = account_for_tablets(call_id, call, failures);
+  if (!result || unserved_count_ == 0) return finish_fan_out(std::move(result));
+  if (!median_latency_ && unserved_count_ * 2 <= progress_.size()) {
+    median_latency_ = context_.scheduler.get_time() - start_time_;
+  }
+}
+
+Result<void> FanOut::account_for_tablets(uint32_t call_id, const Call& call,
+                                         const Result<std::vector<TabletError>>& failures) {
+  const auto is_awaited = [&](uint32_t position) {
+    return !progress_[position].is_served && progress_[position].call_id == call_id;
+  };
+  if (failures) {
+    for (const TabletError& failure : *failures) {
+      const std::optional<uint32_t> position = find_position(failure.tablet_id);
+      if (position && is_awaited(*position))
+        RETURN_IF_ERROR(handle_failure(*position, call, failure));
+    }
+  }
+  for (const uint32_t position : call.positions) {
+    if (!is_awaited(position)) continue;
+    // Without an error, the response overlapped that of a hedged call and was discarded.
+    const Error cause =
+        failures ? Error{ErrorCode::kReplicaLagging, "the response did not cover the tablet"}
+                 : failures.error();
+    RETURN_IF_ERROR(handle_failure(position, call, {.error = cause}));
+  }
+  return {};
+}
+
+Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
+                                    const TabletError& failure) {
+  RemoteTablet& tablet = *tablets_.tablets[position];
+  TabletProgress& progress = progress_[position];
+  const ErrorCode code = failure.error.code;
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (!progress.first_failure_time || now - call.start_time > 2 * options_.retry_timeout) {
+    progress.first_failure_time = now;
+  }
+  const Duration failure_duration = now - *progress.first_failure_time;
+  const bool needs_leader =
+      options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;
+
+  if (tablet.is_deleted) return std::unexpected(make_deletion_error(tablet));
+  if (is_transient(code)) {
+    context_.router.handle_failure(tablet, *call.server, failure, failure_duration);
+  } else {
+    // Replicas discard history independently, so another may still have it.
+    const bool has_other_replica = code == ErrorCode::kSnapshotTooOld && !needs_leader &&
+                                   ++progress.too_old_count < tablet.replicas.size();
+    if (!has_other_replica) return std::unexpected(failure.error);
+  }
+  if (options_.routing == Routing::kLeaderOnce) {
+    return make_error(ErrorCode::kSnapshotNotConfirmed, "{}", failure.error);
+  }
+  if (code == ErrorCode::kSchemaMismatch && options_.schema_version != 0 &&
+      tablet.table->get_schema().version > options_.schema_version) {
+    return std::unexpected(failure.error);
+  }
+  if (failure_duration >= options_.retry_timeout) {
+    return make_error(ErrorCode::kTimedOut, "tablet {} is unavailable: attempts={} server={}: {}",
+                      tablet.id, progress.attempt_count, call.server->address, failure.error);
+  }
+  const bool has_untried_replica = progress.attempt_count < tablet.replicas.size();
+  const Duration backoff = has_untried_replica ? 0s : get_retry_delay(failure_duration);
+  schedule_retry(position, needs_leader ? std::max(backoff, failure.retry_delay) : backoff);
+  return {};
+}
+
+void FanOut::schedule_retry(uint32_t position, Duration delay) {
+  progress_[position].call_id = 0;
+  retry_positions_.push_back(position);
+  if (retry_timer_.is_pending()) return;
+  retry_timer_.start_timer(delay, [this] {
+    std::ranges::sort(retry_positions_);
+    send_calls(std::exchange(retry_positions_, {}));
+  });
+}
+
+void FanOut::check_calls() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (const auto& [call_id, call] : calls_) {  // Calls added meanwhile are too young to matter.
+    if (now - call.start_time < ServerPool::kCheckDelay) break;
+    if (Result<void> result = check_call(call_id, call, now); !result) {
+      return finish_fan_out(std::move(result));
+    }
+  }
+}
+
+Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
+  RemoteServer& server = *call.server;
+  context_.servers.check_server(server);
+  const bool is_silent = context_.servers.is_unresponsive(server);
+  const bool is_slow = options_.routing != Routing::kLeader && median_latency_ &&
+                       now - call.start_time > *median_latency_ * kSlowCallFactor;
+  if (!is_silent && !is_slow) return {};
+  if (options_.routing == Routing::kLeaderOnce) {
+    context_.servers.avoid_server(server);
+    return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
+  }
+
+  std::vector<uint32_t> reissued_positions;
+  for (const uint32_t position : call.positions) {
+    TabletProgress& progress = progress_[position];
+    if (progress.is_served || progress.call_id != call_id) continue;
+    RemoteTablet& tablet = *tablets_.tablets[position];
+    if (is_silent &&
+        now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
+        context_.servers.get_silence_duration(server) * 2 >= options_.retry_timeout) {
+      return make_error(ErrorCode::kTimedOut,
+                        "tablet {} is unavailable: server {} does not respond", tablet.id,
+                        server.address);
+    }
+    if (is_silent && tablet.leader == &server) context_.router.probe_leader(tablet);
+    // A tablet that is slow on a second replica too has more work, which a third would not change.
+    if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
+    const RemoteServer& alternative = choose_server(position, &server, now);
+    if (&alternative != &server && !context_.servers.is_unresponsive(alternative)) {
+      reissued_positions.push_back(position);
+    }
+  }
+  if (reissued_positions.empty()) return {};
+  context_.servers.avoid_server(server);
+  send_calls(reissued_positions, &server);
+  return {};
+}
+
+std::optional<uint32_t> FanOut::find_position(TabletId id) {
+  const std::vector<uint32_t>& positions = current_call_->positions;
+  if (cursor_ == positions.size()) cursor_ = 0;
+  if (tablets_.tablets[positions[cursor_]]->id == id) return positions[cursor_++];
+  if (current_positions_.empty()) {
+    for (const uint32_t position : positions) {
+      current_positions_[tablets_.tablets[position]->id] = position;
+    }
+  }
+  const auto found = current_positions_.find(id);
+  if (found == current_positions_.end()) return std::nullopt;
+  return found->second;
+}
+
+Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
+  absl::InlinedVector<uint32_t, 64> claimed_positions;
+  for (const TabletId id : ids) {
+    const std::optional<uint32_t> position = find_position(id);
+    if (position && !progress_[*position].is_served) {
+      progress_[*position].is_served = true;
+      claimed_positions.push_back(*position);
+      continue;
+    }
+    for (const uint32_t claimed : claimed_positions) progress_[claimed].is_served = false;
+    if (position) return false;
+    return make_error(ErrorCode::kCorruption, "the response names a foreign tablet: tablet={}", id);
+  }
+  unserved_count_ -= ids.size();
+  return true;
+}
+
+std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions) const {
+  std::vector<TabletId> ids;
+  ids.reserve(positions.size());
+  for (const uint32_t position : positions) ids.push_back(tablets_.tablets[position]->id);
+  return ids;
+}
+
+void FanOut::finish_fan_out(Result<void> result) {
+  ticker_.reset();
+  retry_timer_.cancel_timer();
+  std::exchange(on_done_, nullptr)(std::move(result));
+}
+
+}  // namespace nyala::client_internal

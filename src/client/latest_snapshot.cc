@@ -1,0 +1,92 @@
+#include "client/latest_snapshot.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "client/tablet_selection.h"
+
+namespace nyala::client_internal {
+namespace {
+
+Timestamp get_earliest_snapshot(const TabletSet& tablets) {
+  Timestamp earliest;
+  for (const RoutesHandle& routes : tablets.owners) {
+    earliest = std::max(earliest, routes->table->earliest_snapshot);
+  }
+  return earliest;
+}
+
+}  // namespace
+
+LeaderConfirmation::LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout)
+    : FanOut(context, std::move(tablets),
+             {.method = kLatestSnapshotMethod, .retry_timeout = retry_timeout}),
+      timestamp_(get_earliest_snapshot(get_tablet_set())) {}
+
+Snapshot LeaderConfirmation::make_snapshot() const {
+  auto ids = std::make_shared<std::vector<TabletId>>();
+  for (const RemoteTablet* tablet : get_tablet_set().tablets) ids->push_back(tablet->id);
+  std::ranges::sort(*ids);
+  return {timestamp_, std::move(ids)};
+}
+
+std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
+                                               Duration timeout) {
+  return encode_message(LatestSnapshotRequest{timeout, get_tablet_ids(positions)});
+}
+
+Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
+    const Result<SharedBytes>& bytes) {
+  ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<LatestSnapshotResponse>(bytes));
+  ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.confirmed_tablets));
+  if (is_claimed && !response.confirmed_tablets.empty()) {
+    timestamp_ = std::max(timestamp_, response.server_clock);
+  }
+  return std::move(response.errors);
+}
+
+LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
+                                                 std::span<const SnapshotTarget> targets,
+                                                 Callback<Snapshot> on_result)
+    : context_(context), on_result_(std::move(on_result)) {
+  for (const SnapshotTarget& target : targets) {
+    targets_.emplace_back(target.table, target.plan ? std::optional(*target.plan) : std::nullopt);
+  }
+  start_confirmation();
+}
+
+Result<TabletSet> LatestSnapshotOperation::select_all_tablets() {
+  TabletSet selection;
+  for (const Target& target : targets_) {
+    const RoutesHandle& routes = context_.router.resolve_table(target.table);
+    ASSIGN_OR_RETURN(const auto tablets,
+                     select_tablets(*routes, target.plan ? &*target.plan : nullptr));
+    selection.owners.push_back(routes);
+    selection.tablets.append_range(tablets);
+  }
+  if (targets_.size() > 1) {
+    std::ranges::sort(selection.tablets, {}, &RemoteTablet::id);
+    selection.tablets.erase(std::ranges::unique(selection.tablets).begin(),
+                            selection.tablets.end());
+  }
+  return selection;
+}
+
+void LatestSnapshotOperation::start_confirmation() {
+  Result<TabletSet> tablets = select_all_tablets();
+  if (!tablets) {
+    return context_.scheduler.get_loop().post_task(
+        lifetime_.guard_callback([this, error = tablets.error()] {
+          std::exchange(on_result_, nullptr)(std::unexpected(error));
+        }));
+  }
+  confirmation_ = std::make_unique<LeaderConfirmation>(context_, *std::move(tablets),
+                                                       context_.options.default_timeout);
+  confirmation_->start_calls([this](const Result<void>& result) {
+    if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_confirmation();
+    std::exchange(on_result_,
+                  nullptr)(result.transform([this] { return confirmation_->make_snapshot(); }));
+  });
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,133 @@
+#include "client/lease.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Spares a short read of an old snapshot one log entry per tablet.
+constexpr Duration kMinLeaseDelay = 100ms;
+constexpr Duration kReleaseTimeout = 2s;
+
+Duration get_lease_duration(const Context& context) {
+  return std::min(context.options.lease_duration, kMaxLeaseDuration);
+}
+
+Duration get_renewal_interval(const Context& context) { return get_lease_duration(context) / 4; }
+
+TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease) {
+  TabletSet selection;
+  for (const TableHandle& table : lease.tables) {
+    const RoutesHandle& routes = context.router.resolve_table(table);
+    if (std::ranges::contains(selection.owners, routes)) continue;
+    selection.owners.push_back(routes);
+    for (const auto& tablet : routes->tablets) {
+      if (tablet->is_deleted) continue;
+      if (!lease.tablets || std::ranges::binary_search(*lease.tablets, tablet->id)) {
+        selection.tablets.push_back(tablet.get());
+      }
+    }
+  }
+  return selection;
+}
+
+}  // namespace
+
+LeaseDescription describe_lease(Context& context, std::vector<TableHandle> tables,
+                                Timestamp timestamp) {
+  Duration delay = ServerPool::kMaxCallDuration;
+  for (const TableHandle& table : tables) {
+    delay = std::min(delay, context.router.resolve_table(table)->table->history_window / 4);
+  }
+  if (context.clock.find_recent_clock()) {
+    const auto age =
+        get_physical_time(context.clock.estimate_time()) - get_physical_time(timestamp);
+    delay -= std::clamp<std::chrono::microseconds>(age, 0s, 24h);
+  } else {
+    delay = {};
+  }
+  return {.tables = std::move(tables),
+          .timestamp = timestamp,
+          .lease_id = context.environment.get_random().draw_uint64() | 1,
+          .delay = std::max(delay, kMinLeaseDelay)};
+}
+
+LeaseRequest::LeaseRequest(Context& context, const LeaseDescription& lease, Duration duration,
+                           Duration retry_timeout)
+    : FanOut(context, select_leased_tablets(context, lease),
+             {.method = kSnapshotLeaseMethod, .retry_timeout = retry_timeout}),
+      request_{.lease_id = lease.lease_id, .timestamp = lease.timestamp, .duration = duration} {}
+
+std::string LeaseRequest::encode_request(std::span<const uint32_t> positions, Duration timeout) {
+  request_.timeout = timeout;
+  request_.tablets = get_tablet_ids(positions);
+  return encode_message(request_);
+}
+
+Result<std::vector<TabletError>> LeaseRequest::handle_response(const Result<SharedBytes>& bytes) {
+  ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<SnapshotLeaseResponse>(bytes));
+  absl::flat_hash_set<TabletId> failed_ids;
+  for (const TabletError& failure : response.errors) {
+    if (failure.error.code == ErrorCode::kSnapshotTooOld) {
+      too_old_error_ = failure.error;
+    } else {
+      failed_ids.insert(failure.tablet_id);
+    }
+  }
+  for (const TabletId id : get_tablet_ids(get_current_positions())) {
+    if (!failed_ids.contains(id)) RETURN_IF_ERROR(claim_tablets({&id, 1}));
+  }
+  return std::move(response.errors);
+}
+
+RenewedLease::RenewedLease(Context& context, LeaseDescription lease)
+    : context_(context), lease_(std::move(lease)), renewal_timer_(context.scheduler) {
+  renewal_timer_.start_timer(lease_.delay, [this] { renew_lease(); });
+}
+
+RenewedLease::~RenewedLease() {
+  if (!lease_.is_requested || context_.is_closing) return;
+  context_.operations.start_operation<void>(
+      [](const Result<void>&) {},  // A lease that is not released expires.
+      [&](Callback<void> on_done) {
+        auto request = std::make_unique<LeaseRequest>(context_, lease_, 0s, kReleaseTimeout);
+        request->start_calls(std::move(on_done));
+        return request;
+      });
+}
+
+void RenewedLease::renew_lease() {
+  lease_.is_requested = true;
+  const Duration duration = get_lease_duration(context_);
+  request_ = std::make_unique<LeaseRequest>(context_, lease_, duration, duration);
+  request_->start_calls([](const Result<void>&) {});  // The next renewal is the retry.
+  renewal_timer_.start_timer(get_renewal_interval(context_), [this] { renew_lease(); });
+}
+
+OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Timestamp timestamp,
+                          Callback<std::unique_ptr<SnapshotLease>> on_result) {
+  using LeaseCallback = Callback<std::unique_ptr<SnapshotLease>>;
+  LeaseDescription lease = describe_lease(context, std::move(tables), timestamp);
+  lease.is_requested = true;
+  lease.delay = get_renewal_interval(context);
+  return context.operations.start_operation(std::move(on_result), [&](LeaseCallback on_done) {
+    auto request = std::make_unique<LeaseRequest>(context, lease, get_lease_duration(context),
+                                                  context.options.default_timeout);
+    // Renewal starts now, because some tablets may take longer than the lease lasts on the others.
+    request->start_calls([&request = *request, holder = context.start_lease(std::move(lease)),
+                          on_done = std::move(on_done)](const Result<void>& result) mutable {
+      if (!result) return on_done(std::unexpected(result.error()));
+      if (const auto& error = request.get_too_old_error()) return on_done(std::unexpected(*error));
+      on_done(std::move(holder));
+    });
+    return request;
+  });
+}
+
+}  // namespace nyala::client_internal

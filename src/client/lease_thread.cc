@@ -1,0 +1,58 @@
+#include "client/lease_thread.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace nyala::client_internal {
+
+using namespace std::chrono_literals;
+
+class LeaseThread::Handle : public SnapshotLease {
+ public:
+  Handle(LeaseThread& owner, uint64_t lease_id) : owner_(owner), lease_id_(lease_id) {}
+  ~Handle() override {
+    owner_.environment_->get_loop().post_task(
+        [&owner = owner_, lease_id = lease_id_] { owner.leases_.erase(lease_id); });
+  }
+
+ private:
+  LeaseThread& owner_;
+  uint64_t lease_id_;
+};
+
+LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientOptions& options)
+    : environment_(std::move(environment)) {
+  // The thread inherits the mask. A host such as PostgreSQL requires its signals on its own thread.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  thread_ = std::thread([this, options] { run_loop(options); });
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+}
+
+LeaseThread::~LeaseThread() {
+  environment_->get_loop().post_task([this] { is_stopping_ = true; });
+  thread_.join();
+}
+
+std::unique_ptr<SnapshotLease> LeaseThread::start_lease(LeaseDescription lease) {
+  const uint64_t lease_id = lease.lease_id;
+  environment_->get_loop().post_task([this, lease_id, lease = std::move(lease)]() mutable {
+    leases_[lease_id] = std::make_unique<RenewedLease>(*context_, std::move(lease));
+  });
+  return std::make_unique<Handle>(*this, lease_id);
+}
+
+void LeaseThread::run_loop(const ClientOptions& options) {
+  context_ = std::make_unique<Context>(*environment_, options);
+  EventLoop& loop = environment_->get_loop();
+  while (!is_stopping_) loop.run_until([this] { return is_stopping_; }, 1h);
+  leases_.clear();
+  loop.run_until([this] { return context_->operations.get_operation_count() == 0; }, 200ms);
+  environment_->stop_tasks();
+  context_.reset();
+}
+
+}  // namespace nyala::client_internal

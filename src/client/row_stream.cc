@@ -1,0 +1,110 @@
+#include "client/row_stream.h"
+
+#include <algorithm>
+#include <map>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+/// Bounds the tablets that a server prepares for a request that one of them may fill.
+constexpr size_t kMaxGroupSize = 64;
+
+}  // namespace
+
+void RowStream::start_reading(const ReadSettings& settings,
+                              const std::vector<RemoteTablet*>& tablets) {
+  settings_ = settings;
+  is_paused_ = false;
+  CursorGroup cursors;
+  absl::flat_hash_set<const RemoteServer*> leaders;
+  for (RemoteTablet* tablet : tablets) {
+    if (known_tablets_.insert(tablet->id).second) cursors.emplace_back(tablet->shared_from_this());
+    leaders.insert(tablet->leader);
+  }
+  if (settings.snapshot_mode == SnapshotMode::kAtTimestamp) {
+    add_groups(std::move(cursors));
+    return fill_pipeline();
+  }
+  const size_t share_bytes = context_.options.max_prefetch_bytes / leaders.size();
+  start_read(std::move(cursors), std::min(share_bytes, context_.options.scan_chunk_bytes));
+}
+
+size_t RowStream::get_max_read_count() const {
+  const ClientOptions& options = context_.options;
+  return std::max<size_t>(options.max_prefetch_bytes / options.scan_chunk_bytes, 1);
+}
+
+void RowStream::add_groups(CursorGroup cursors) {
+  const size_t group_size =
+      std::clamp<size_t>(cursors.size() / get_max_read_count(), 1, kMaxGroupSize);
+  std::map<size_t, CursorGroup> groups_by_server;
+  for (TabletCursor& cursor : cursors) {
+    CursorGroup& group = groups_by_server[cursor.tablet->leader->index];
+    group.push_back(std::move(cursor));
+    if (group.size() == group_size) idle_groups_.push_back(std::exchange(group, {}));
+  }
+  for (auto& [server_index, group] : groups_by_server) {
+    if (!group.empty()) idle_groups_.push_back(std::move(group));
+  }
+}
+
+void RowStream::fill_pipeline() {
+  const size_t chunk_bytes = context_.options.scan_chunk_bytes;
+  while (!is_paused_ && !idle_groups_.empty() &&
+         reads_.size() + buffered_bytes_ / chunk_bytes < get_max_read_count()) {
+    start_read(std::move(idle_groups_.front()), chunk_bytes);
+    idle_groups_.pop_front();
+  }
+}
+
+void RowStream::start_read(CursorGroup cursors, size_t target_bytes) {
+  const auto read = reads_.emplace(reads_.end(), context_, std::move(cursors), settings_,
+                                   std::max<size_t>(target_bytes, 1));
+  read->start_calls([this, read](Result<void> result) { finish_read(read, std::move(result)); });
+}
+
+void RowStream::finish_read(std::list<ChunkRead>::iterator read, Result<void> result) {
+  CursorGroup unfinished;
+  if (result) {
+    for (size_t index = 0; index < read->get_chunks().size(); ++index) {
+      TabletChunk& chunk = read->get_chunks()[index];
+      for (SharedBytes& batch : chunk.batches) {
+        buffered_bytes_ += batch.get_size();
+        batches_.push_back(std::move(batch));
+      }
+      if (!chunk.next_key) continue;
+      unfinished.emplace_back(std::move(read->get_cursors()[index].tablet),
+                              *std::move(chunk.next_key));
+      has_resumed_ = true;
+    }
+  } else {
+    unfinished = std::move(read->get_cursors());
+    is_paused_ = true;
+  }
+  if (result && settings_.snapshot_mode != SnapshotMode::kAtTimestamp) {
+    settings_.snapshot_mode = SnapshotMode::kAtTimestamp;
+    settings_.timestamp = read->get_timestamp();
+    add_groups(std::move(unfinished));
+  } else if (!unfinished.empty()) {
+    // A started group goes first, so that the servers hold state for few tablets at a time.
+    idle_groups_.push_front(std::move(unfinished));
+  }
+  reads_.erase(read);
+  fill_pipeline();
+  const auto on_progress = on_progress_;  // The call may destroy the stream.
+  on_progress(std::move(result));
+}
+
+Result<std::optional<ColumnBatch>> RowStream::take_batch() {
+  if (batches_.empty()) return std::nullopt;
+  const SharedBytes encoded = std::move(batches_.front());
+  batches_.pop_front();
+  buffered_bytes_ -= encoded.get_size();
+  fill_pipeline();
+  ByteReader reader(encoded.get_view());
+  return read_column_batch(reader);
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,102 @@
+#include "client/scan.h"
+
+#include <algorithm>
+
+#include "exec/expression_builder.h"
+#include "exec/key_selection.h"
+#include "exec/plan_codec.h"
+#include "exec/plan_validation.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint64_t kScanPartFormatVersion = 1;
+
+Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPlan& plan,
+                                                const Snapshot& snapshot) {
+  const PartitionPruner pruner(plan, table.schema, table.partition_schema);
+  std::vector<TabletId> ids;
+  for (const TabletRoute& tablet : table.tablets) {
+    if (!pruner.can_match_partition(tablet.partition)) continue;
+    if (snapshot.confirmed_tablets &&
+        !std::ranges::binary_search(*snapshot.confirmed_tablets, tablet.id)) {
+      return make_error(ErrorCode::kSnapshotNotConfirmed,
+                        "split_scan: the snapshot does not cover tablet {}", tablet.id);
+    }
+    ids.push_back(tablet.id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+}  // namespace
+
+// The parts' intervals cover every tablet ID, even that of a range which `table` is too old to
+// have.
+Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& plan,
+                                            const Snapshot& snapshot, size_t part_count) {
+  RETURN_IF_ERROR(validate_scan_plan(plan, table.schema));
+  if (plan.is_aggregation || plan.limit) {
+    return make_error(ErrorCode::kUnsupported, "split_scan: the plan aggregates or has a limit");
+  }
+  ASSIGN_OR_RETURN(const std::vector<TabletId> ids, select_tablet_ids(table, plan, snapshot));
+  std::string prefix;
+  ByteWriter prefix_writer(prefix);
+  prefix_writer.write_varint(kScanPartFormatVersion);
+  prefix_writer.write_string(encode_table(table));
+  prefix_writer.write_string(encode_scan_plan(plan));
+  prefix_writer.write_fixed(snapshot.timestamp.value);
+
+  part_count = std::max<size_t>(std::min(part_count, ids.size()), 1);
+  const auto get_boundary = [&](size_t part_index) {
+    if (part_index == 0) return TabletId{};
+    return part_index == part_count ? TabletId{UINT64_MAX}
+                                    : ids[ids.size() * part_index / part_count];
+  };
+  std::vector<std::string> parts(part_count, prefix);
+  for (size_t index = 0; index < part_count; ++index) {
+    ByteWriter writer(parts[index]);
+    writer.write_varint(get_boundary(index).value);
+    writer.write_varint(get_boundary(index + 1).value);
+  }
+  return parts;
+}
+
+Result<ScanPart> decode_scan_part(std::string_view encoded) {
+  ByteReader reader(encoded);
+  if (const uint64_t version = reader.read_varint(); version != kScanPartFormatVersion) {
+    return make_error(ErrorCode::kUnsupported,
+                      "decode_scan_part: format version: expected={} actual={}",
+                      kScanPartFormatVersion, version);
+  }
+  ScanPart part;
+  ASSIGN_OR_RETURN(part.table, decode_table(reader.read_string()));
+  ASSIGN_OR_RETURN(part.plan, decode_scan_plan(reader.read_string()));
+  part.options.snapshot = Snapshot{{reader.read_fixed<uint64_t>()}};
+  part.options.first_tablet = {reader.read_varint()};
+  part.options.end_tablet = {reader.read_varint()};
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "decode_scan_part: malformed input: size={}",
+                      encoded.size());
+  }
+  return part;
+}
+
+Result<ScanPlan> make_projection_plan(const Schema& schema, std::span<const ColumnId> columns) {
+  ScanPlan plan;
+  if (columns.empty()) {
+    for (const ColumnSchema& column : schema.columns) {
+      plan.projections.push_back(make_column_reference(column));
+    }
+  }
+  for (const ColumnId id : columns) {
+    const ColumnSchema* column = schema.find_column(id);
+    if (column == nullptr) {
+      return make_error(ErrorCode::kNotFound, "the table has no such column: column_id={}", id);
+    }
+    plan.projections.push_back(make_column_reference(*column));
+  }
+  return plan;
+}
+
+}  // namespace nyala

@@ -1,0 +1,73 @@
+#include "client/scheduler.h"
+
+#include <algorithm>
+
+namespace nyala::client_internal {
+
+using namespace std::chrono_literals;
+
+Scheduler::~Scheduler() {
+  if (tick_timer_) loop_.cancel_timer(tick_timer_);
+}
+
+MonotonicTime Scheduler::get_time() const {
+  return (suspension_time_ ? *suspension_time_ : loop_.get_monotonic_time()) - suspended_duration_;
+}
+
+void Scheduler::suspend_time() {
+  if (!suspension_time_) suspension_time_ = loop_.get_monotonic_time();
+}
+
+void Scheduler::resume_time() {
+  if (!suspension_time_) return;
+  suspended_duration_ += loop_.get_monotonic_time() - *suspension_time_;
+  suspension_time_.reset();
+}
+
+void Scheduler::schedule_tick() {
+  if (tick_timer_ || tickers_.empty()) return;
+  tick_timer_ = loop_.start_timer(kTickInterval, [this] { run_tick(); });
+}
+
+void Scheduler::run_tick() {
+  tick_timer_ = {};
+  const uint64_t last_id = last_ticker_id_;
+  for (auto next = tickers_.begin(); next != tickers_.end() && next->first <= last_id;) {
+    const uint64_t id = next->first;
+    const auto on_tick = next->second->on_tick_;  // The call may destroy the ticker.
+    on_tick();
+    next = tickers_.upper_bound(id);
+  }
+  schedule_tick();
+}
+
+void Timer::start_timer(Duration delay, Task task) {
+  cancel_timer();
+  deadline_ = scheduler_.get_time() + delay;
+  task_ = std::move(task);
+  timer_ = scheduler_.get_loop().start_timer(delay, [this] { handle_expiry(); });
+}
+
+void Timer::cancel_timer() {
+  if (timer_) scheduler_.get_loop().cancel_timer(std::exchange(timer_, {}));
+}
+
+void Timer::handle_expiry() {
+  timer_ = {};
+  Task task = std::move(task_);
+  const Duration remaining = deadline_ - scheduler_.get_time();
+  if (remaining > 0s) return start_timer(remaining, std::move(task));
+  task();
+}
+
+Ticker::Ticker(Scheduler& scheduler, std::function<void()> on_tick)
+    : scheduler_(scheduler), id_(++scheduler.last_ticker_id_), on_tick_(std::move(on_tick)) {
+  scheduler_.tickers_.emplace_hint(scheduler_.tickers_.end(), id_, this);
+  scheduler_.schedule_tick();
+}
+
+Ticker::~Ticker() { scheduler_.tickers_.erase(id_); }
+
+Duration get_retry_delay(Duration elapsed) { return std::clamp<Duration>(elapsed / 8, 2ms, 100ms); }
+
+}  // namespace nyala::client_internal

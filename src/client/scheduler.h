@@ -1,0 +1,108 @@
+// The client's time, and timers and callbacks that end with their owner.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "io/event_loop.h"
+
+namespace nyala::client_internal {
+
+class Ticker;
+
+/// A member that disables its owner's pending callbacks when the owner is destroyed.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class Function>
+  auto guard_callback(Function function) const {
+    return [token = std::weak_ptr(token_),
+            function = std::move(function)]<class... Args>(Args&&... arguments) mutable {
+      if (!token.expired()) function(std::forward<Args>(arguments)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<char> token_ = std::make_shared<char>();
+};
+
+/// Measures time while the loop can run. A blocking client suspends it between calls, so that no
+/// timeout expires while a response waits unread in a socket.
+class Scheduler {
+ public:
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(25);
+
+  explicit Scheduler(EventLoop& loop) : loop_(loop) {}
+  ~Scheduler();
+
+  EventLoop& get_loop() const { return loop_; }
+  MonotonicTime get_time() const;
+  void suspend_time();
+  void resume_time();
+
+ private:
+  friend class Ticker;
+
+  void schedule_tick();
+  void run_tick();
+
+  EventLoop& loop_;
+  Duration suspended_duration_{};
+  std::optional<MonotonicTime> suspension_time_;
+  std::map<uint64_t, Ticker*> tickers_;
+  uint64_t last_ticker_id_ = 0;
+  TimerId tick_timer_;
+};
+
+/// A one-shot timer in the scheduler's time. Its task may destroy it.
+class Timer {
+ public:
+  explicit Timer(Scheduler& scheduler) : scheduler_(scheduler) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel_timer(); }
+
+  /// Replaces a pending task.
+  void start_timer(Duration delay, Task task);
+  void cancel_timer();
+  bool is_pending() const { return static_cast<bool>(timer_); }
+  MonotonicTime get_deadline() const { return deadline_; }
+
+ private:
+  void handle_expiry();
+
+  Scheduler& scheduler_;
+  TimerId timer_;
+  MonotonicTime deadline_;
+  Task task_;
+};
+
+/// Calls `on_tick`, which may destroy the ticker, every kTickInterval. All tickers share one timer,
+/// so a short request costs no timer operation.
+class Ticker {
+ public:
+  Ticker(Scheduler& scheduler, std::function<void()> on_tick);
+  Ticker(const Ticker&) = delete;
+  Ticker& operator=(const Ticker&) = delete;
+  ~Ticker();
+
+ private:
+  friend class Scheduler;
+
+  Scheduler& scheduler_;
+  uint64_t id_;
+  std::function<void()> on_tick_;
+};
+
+/// Returns the delay before the next attempt of a request that has been failing for `elapsed`.
+/// It is a small fraction of `elapsed`, so it adds little to any outage.
+Duration get_retry_delay(Duration elapsed);
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,95 @@
+#include "client/server_pool.h"
+
+#include <algorithm>
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kUnresponsiveSilence = 150ms;
+/// Long enough for the largest request to pass a slow link ahead of the ping.
+constexpr Duration kMaxSilence = 10s;
+constexpr Duration kAvoidanceDuration = 2s;
+
+}  // namespace
+
+RemoteServer& ServerPool::get_server(const Address& address) {
+  RemoteServer*& server = servers_by_address_[address];
+  if (server == nullptr) server = &servers_.emplace_back(address, servers_.size(), scheduler_);
+  return *server;
+}
+
+void ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                           RpcCallback on_response) {
+  rpc_client_.send_call(
+      server.address, method, request, kMaxCallDuration,
+      [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        if (response) {
+          server.last_response_time = scheduler_.get_time();
+        } else if (is_transient(response.error().code)) {
+          avoid_server(server);
+        }
+        on_response(std::move(response));
+      });
+}
+
+void ServerPool::check_server(RemoteServer& server) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (server.ping_time || now - server.last_response_time < kCheckDelay) return;
+  server.ping_time = now;
+  enforce_silence_limit(server);
+  send_call(server, kLatestSnapshotMethod,
+            encode_message(LatestSnapshotRequest{.timeout = kMaxSilence}),
+            [&server](const Result<SharedBytes>&) {
+              server.ping_time.reset();
+              server.ping_timer.cancel_timer();
+            });
+}
+
+void ServerPool::enforce_silence_limit(RemoteServer& server) {
+  const Duration remaining = kMaxSilence - get_silence_duration(server);
+  if (remaining <= 0s) return rpc_client_.close_connection(server.address);
+  server.ping_timer.start_timer(remaining, [this, &server] { enforce_silence_limit(server); });
+}
+
+Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
+  if (!server.ping_time) return {};
+  return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
+}
+
+bool ServerPool::is_unresponsive(const RemoteServer& server) const {
+  return get_silence_duration(server) > kUnresponsiveSilence;
+}
+
+void ServerPool::avoid_server(RemoteServer& server) {
+  server.avoidance_end_time = scheduler_.get_time() + kAvoidanceDuration;
+}
+
+bool is_transient(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotFound:
+    case ErrorCode::kResourceExhausted:
+    case ErrorCode::kDiskFull:
+    case ErrorCode::kIoError:
+    case ErrorCode::kCorruption:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kConnectionLost:
+    case ErrorCode::kTimedOut:
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kCancelled:
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kReplicaLagging:
+    case ErrorCode::kSchemaMismatch:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool is_ambiguous(ErrorCode code) {
+  return code == ErrorCode::kConnectionLost || code == ErrorCode::kTimedOut ||
+         code == ErrorCode::kOutcomeUnknown;
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,83 @@
+// The connections to tablet servers, and the client's opinion of each server's health.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "client/cluster_clock.h"
+#include "client/scheduler.h"
+#include "io/rpc.h"
+#include "protocol/tserver_protocol.h"
+
+namespace nyala::client_internal {
+
+struct RemoteServer {
+  RemoteServer(Address address, size_t index, Scheduler& scheduler)
+      : address(std::move(address)), index(index), ping_timer(scheduler) {}
+
+  const Address address;
+  /// Dense, for arrays with one element per server.
+  const size_t index;
+  MonotonicTime last_response_time;
+  /// Set while a ping is unanswered.
+  std::optional<MonotonicTime> ping_time;
+  Timer ping_timer;
+  MonotonicTime avoidance_end_time;
+};
+
+/// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
+/// answers pings. Whoever waits for a call passes its server to check_server on each tick.
+class ServerPool {
+ public:
+  /// The age from which a call's server is checked.
+  static constexpr Duration kCheckDelay = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
+
+  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock)
+      : scheduler_(scheduler), clock_(clock), rpc_client_(environment) {}
+
+  /// The result lives as long as the pool.
+  RemoteServer& get_server(const Address& address);
+  size_t get_server_count() const { return servers_.size(); }
+
+  void send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                 RpcCallback on_response);
+  /// Decodes a response and observes its clock.
+  template <class Response>
+  Result<Response> decode_response(const Result<SharedBytes>& bytes) {
+    if (!bytes) return std::unexpected(bytes.error());
+    Result<Response> response = decode_message<Response>(*bytes);
+    if (response) clock_.observe_clock(response->server_clock);
+    return response;
+  }
+
+  /// Pings `server` if it has been silent. A long silence fails its calls with kConnectionLost.
+  void check_server(RemoteServer& server);
+  /// The time for which a ping has been unanswered without any other response.
+  Duration get_silence_duration(const RemoteServer& server) const;
+  bool is_unresponsive(const RemoteServer& server) const;
+  /// Makes other replicas preferable for a while.
+  void avoid_server(RemoteServer& server);
+  bool is_avoided(const RemoteServer& server, MonotonicTime now) const {
+    return now < server.avoidance_end_time || is_unresponsive(server);
+  }
+
+ private:
+  void enforce_silence_limit(RemoteServer& server);
+
+  Scheduler& scheduler_;
+  ClusterClock& clock_;
+  std::deque<RemoteServer> servers_;
+  absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
+  RpcClient rpc_client_;
+};
+
+/// True if another attempt, perhaps on another replica, may succeed.
+bool is_transient(ErrorCode code);
+/// True if the failed attempt may have had an effect.
+bool is_ambiguous(ErrorCode code);
+
+}  // namespace nyala::client_internal

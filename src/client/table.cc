@@ -1,0 +1,164 @@
+#include "client/table.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/master_call.h"
+#include "common/limits.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint64_t kTableFormatVersion = 1;
+
+Result<void> validate_partitioning(const Table& table) {
+  const PartitionSchema& partitioning = table.partition_schema;
+  const size_t key_column_count = table.schema.key_columns.size();
+  if (partitioning.bucket_count == 0 || partitioning.bucket_count > kMaxTabletsPerTable ||
+      partitioning.hash_column_count == 0 || partitioning.hash_column_count > key_column_count ||
+      partitioning.range_key_index.value_or(0) >= key_column_count ||
+      (!partitioning.range_key_index && table.tablets.size() != partitioning.bucket_count)) {
+    return make_error(ErrorCode::kCorruption,
+                      "invalid partitioning: table={} bucket_count={} tablet_count={}", table.name,
+                      partitioning.bucket_count, table.tablets.size());
+  }
+  return {};
+}
+
+bool is_ordered(const Partition& first, const Partition& second) {
+  if (first.bucket != second.bucket) return first.bucket < second.bucket;
+  return !first.range.upper.empty() && first.range.upper <= second.range.lower;
+}
+
+Result<TableHandle> validate_table(Table table) {
+  RETURN_IF_ERROR(validate_partitioning(table));
+  absl::flat_hash_set<TabletId> ids(table.tablets.size());
+  for (size_t index = 0; index < table.tablets.size(); ++index) {
+    const TabletRoute& tablet = table.tablets[index];
+    if (tablet.replicas.empty() || !ids.insert(tablet.id).second ||
+        tablet.partition.bucket >= table.partition_schema.bucket_count ||
+        (!table.partition_schema.range_key_index && tablet.partition.bucket != index) ||
+        (index > 0 && !is_ordered(table.tablets[index - 1].partition, tablet.partition))) {
+      return make_error(ErrorCode::kCorruption, "invalid tablet route: table={} tablet={}",
+                        table.name, tablet.id);
+    }
+  }
+  return std::make_shared<const Table>(std::move(table));
+}
+
+/// Writes each distinct address once, since a large table repeats few of them.
+void write_tablets(ByteWriter& writer, const std::vector<TabletRoute>& tablets) {
+  absl::flat_hash_map<std::string_view, size_t> address_indexes;
+  writer.write_varint(tablets.size());
+  for (const TabletRoute& tablet : tablets) {
+    writer.write_varint(tablet.id.value);
+    writer.write_varint(tablet.partition.bucket);
+    writer.write_string(tablet.partition.range.lower);
+    writer.write_string(tablet.partition.range.upper);
+    writer.write_varint(tablet.replicas.size());
+    for (const Address& address : tablet.replicas) {
+      const auto [entry, is_new] = address_indexes.try_emplace(address, address_indexes.size());
+      writer.write_varint(entry->second);
+      if (is_new) writer.write_string(address);
+    }
+  }
+}
+
+std::vector<TabletRoute> read_tablets(ByteReader& reader) {
+  std::vector<std::string_view> addresses;
+  std::vector<TabletRoute> tablets;
+  for (size_t remaining = reader.read_count(); remaining > 0 && !reader.has_failed(); --remaining) {
+    TabletRoute& tablet = tablets.emplace_back();
+    tablet.id = {reader.read_varint()};
+    tablet.partition.bucket = static_cast<uint32_t>(reader.read_varint());
+    tablet.partition.range.lower = reader.read_string();
+    tablet.partition.range.upper = reader.read_string();
+    for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
+      const uint64_t index = reader.read_varint();
+      if (index == addresses.size()) addresses.push_back(reader.read_string());
+      if (index < addresses.size()) {
+        tablet.replicas.emplace_back(addresses[index]);
+      } else {
+        reader.mark_failed();
+      }
+    }
+  }
+  return tablets;
+}
+
+}  // namespace
+
+std::string encode_table(const Table& table) {
+  std::string encoded;
+  ByteWriter writer(encoded);
+  writer.write_varint(kTableFormatVersion);
+  writer.write_varint(table.id.value);
+  writer.write_string(table.name);
+  writer.write_string(encode_schema(table.schema));
+  writer.write_varint(table.partition_schema.bucket_count);
+  writer.write_varint(table.partition_schema.hash_column_count);
+  const auto& range_key_index = table.partition_schema.range_key_index;
+  writer.write_varint(range_key_index ? *range_key_index + 1 : 0);
+  writer.write_fixed(table.history_window.count());
+  writer.write_fixed(table.earliest_snapshot.value);
+  write_tablets(writer, table.tablets);
+  return encoded;
+}
+
+Result<TableHandle> decode_table(std::string_view encoded) {
+  ByteReader reader(encoded);
+  if (const uint64_t version = reader.read_varint(); version != kTableFormatVersion) {
+    return make_error(ErrorCode::kUnsupported,
+                      "decode_table: format version: expected={} actual={}", kTableFormatVersion,
+                      version);
+  }
+  Table table;
+  table.id = {reader.read_varint()};
+  table.name = reader.read_string();
+  ASSIGN_OR_RETURN(table.schema, decode_schema(reader.read_string()));
+  table.partition_schema.bucket_count = static_cast<uint32_t>(reader.read_varint());
+  table.partition_schema.hash_column_count = static_cast<uint32_t>(reader.read_varint());
+  if (const uint64_t index = reader.read_varint(); index > 0) {
+    table.partition_schema.range_key_index = static_cast<uint32_t>(index - 1);
+  }
+  table.history_window = Duration(reader.read_fixed<Duration::rep>());
+  table.earliest_snapshot = {reader.read_fixed<uint64_t>()};
+  table.tablets = read_tablets(reader);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
+                      encoded.size());
+  }
+  return validate_table(std::move(table));
+}
+
+Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
+  const pb::TableDefinition& definition = response.table();
+  Table table{.id = {definition.table_id()},
+              .name = definition.name(),
+              .partition_schema = convert_from_message(definition.partition_schema()),
+              .history_window = std::chrono::milliseconds(definition.history_window_ms()),
+              .earliest_snapshot = {definition.earliest_snapshot()}};
+  ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
+  table.tablets.reserve(response.tablets_size());
+  for (const pb::TabletLocation& location : response.tablets()) {
+    TabletRoute& tablet = table.tablets.emplace_back(TabletId{location.tablet_id()},
+                                                     convert_from_message(location.partition()));
+    if (location.replicas().empty()) {
+      return make_error(ErrorCode::kUnavailable, "tablet {} of table {} is not placed yet",
+                        tablet.id, table.name);
+    }
+    for (const pb::Member& member : location.replicas()) {
+      if (member.is_learner()) continue;
+      tablet.replicas.push_back(member.address());
+      if (member.server_id() == location.leader_id()) {
+        std::swap(tablet.replicas.front(), tablet.replicas.back());
+      }
+    }
+  }
+  return validate_table(std::move(table));
+}
+
+}  // namespace nyala

@@ -1,0 +1,91 @@
+// Chooses a scan's snapshot and its way of reading, and hands out the rows.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/latest_snapshot.h"
+#include "client/row_stream.h"
+#include "client/scan.h"
+#include "client/scan_calls.h"
+
+namespace nyala::client_internal {
+
+/// A read of the latest snapshot first tries a single round: the one leader chooses the timestamp,
+/// or all leaders verify a proposed one. If that fails, it confirms the leaders and then reads at
+/// the greatest of their clocks, which any replica can serve.
+class TableScanner : public Scanner {
+ public:
+  using BatchResult = Result<std::optional<ColumnBatch>>;
+
+  /// An error in `plan` becomes the result of read_batch.
+  TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options);
+
+  void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
+  Timestamp get_timestamp() const override { return timestamp_; }
+
+  /// Returns what read_batch would deliver, if that needs no waiting.
+  std::optional<BatchResult> poll_batch();
+  /// True once the scan sends no more requests.
+  bool has_finished_reading() const { return !stream_ && !merged_read_ && !is_preparing_; }
+  /// Ends the scan. A pending read_batch gets `error`.
+  void fail_scan(Error error);
+
+ private:
+  Result<void> bind_plan();
+  Result<void> check_snapshot(const Snapshot& snapshot) const;
+  void start_scan();
+  void verify_empty_table();
+  void choose_snapshot();
+  void confirm_leaders();
+  void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
+  void handle_merged_read(const Result<void>& result);
+  void handle_stream_progress(const Result<void>& result);
+  void handle_read_failure(const Error& error);
+  std::optional<BatchResult> poll_stream();
+  void schedule_lease();
+  void stop_reading();
+  void deliver_batch();
+  Duration get_retry_timeout() const;
+
+  Context& context_;
+  TableHandle table_;
+  ScanPlan plan_;
+  ScanOptions options_;
+  std::shared_ptr<const BoundPlan> bound_plan_;
+  std::vector<RemoteTablet*> tablets_;
+  bool uses_stream_ = false;
+  Timestamp timestamp_;
+
+  /// Waiting for the master or for the leaders' confirmation.
+  bool is_preparing_ = false;
+  std::unique_ptr<LeaderConfirmation> confirmation_;
+  std::unique_ptr<MergedRead> merged_read_;
+  std::unique_ptr<RowStream> stream_;
+  std::unique_ptr<SnapshotLease> lease_;
+  Timer lease_timer_;
+
+  std::optional<ColumnBatch> merged_result_;
+  std::optional<Error> error_;
+  uint64_t delivered_row_count_ = 0;
+  Callback<std::optional<ColumnBatch>> on_batch_;
+  Timer timeout_timer_;
+  Lifetime lifetime_;
+};
+
+/// Client::collect_rows.
+class RowCollector {
+ public:
+  RowCollector(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options,
+               Callback<ScanResult> on_result);
+
+ private:
+  void read_batch();
+
+  TableScanner scanner_;
+  ScanResult result_;
+  Callback<ScanResult> on_result_;
+};
+
+}  // namespace nyala::client_internal

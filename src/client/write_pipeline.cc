@@ -1,0 +1,463 @@
+#include "client/write_pipeline.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxRequestBytes = 4 << 20;
+/// The longest that a newly stalled tablet delays the others in its request.
+constexpr Duration kHealthyCallTimeout = 250ms;
+constexpr Duration kIsolatedCallTimeout = 5s;
+constexpr Duration kIsolationDuration = 2s;
+/// Enough to try every replica and follow a hint.
+constexpr uint32_t kImmediateRetryCount = 2;
+
+class Session : public WriteSession {
+ public:
+  Session(WritePipeline& pipeline, std::shared_ptr<SessionState> state)
+      : pipeline_(pipeline), state_(std::move(state)) {}
+
+  Result<OperationId> submit_write(const TableHandle& table, std::span<const WriteBatch> batches,
+                                   const WriteOptions& options, WriteCallback on_result) override {
+    return pipeline_.submit_write(state_, table, batches, options, std::move(on_result));
+  }
+  void cancel_writes() override {
+    // Newest first, so that no waiting write is sent because its predecessor was cancelled.
+    while (!state_->submissions.empty()) {
+      pipeline_.cancel_submission(state_->submissions.rbegin()->second->id);
+    }
+  }
+  ClientId get_client_id() const override { return state_->client_id; }
+  size_t get_unfinished_count() const override { return state_->unreported_count; }
+
+ private:
+  WritePipeline& pipeline_;
+  std::shared_ptr<SessionState> state_;
+};
+
+uint64_t get_sequence(const PendingWrite& write) {
+  return write.submission->first_sequence + write.part_index;
+}
+
+WriteQueue& get_queue(const PendingWrite& write) {
+  return write.submission->session->queues.find(write.tablet->id)->second;
+}
+
+bool is_in_call(const PendingWrite& write, uint64_t call_id) {
+  return write.call_id == call_id &&
+         (write.state == WriteState::kInFlight || write.state == WriteState::kFetchingClock);
+}
+
+size_t get_buffered_bytes(const Submission& submission) {
+  return sizeof(Submission) + submission.operations.get_size() +
+         submission.writes.size() * sizeof(PendingWrite);
+}
+
+std::span<const uint32_t> get_rows(const PendingWrite& write) {
+  return std::span(write.submission->row_indexes).subspan(write.first_row, write.row_count);
+}
+
+void set_outcomes(PendingWrite& write, RowOutcome outcome) {
+  for (const uint32_t row : get_rows(write)) write.submission->result.outcomes[row] = outcome;
+}
+
+void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
+  WriteResult& result = write.submission->result;
+  for (size_t index = 0; const uint32_t row : get_rows(write)) {
+    result.outcomes[row] = commit.outcomes[index++];
+    result.commit_timestamps[row] = commit.commit_timestamp;
+  }
+  result.max_commit_timestamp = std::max(result.max_commit_timestamp, commit.commit_timestamp);
+}
+
+TabletWrite make_tablet_write(const PendingWrite& write) {
+  const Submission& submission = *write.submission;
+  const SessionState& session = *submission.session;
+  return {.tablet_id = write.tablet->id,
+          .identity = {.client_id = session.client_id,
+                       .sequence = get_sequence(write),
+                       .lowest_unfinished_sequence = session.submissions.begin()->first,
+                       .predecessor_sequence = write.previous ? get_sequence(*write.previous) : 0,
+                       .first_attempt = write.first_attempt,
+                       .is_restartable = session.is_restartable},
+          .schema_version = write.tablet->table->get_schema().version,
+          // Without an owner: the request is encoded while the call holds the submission.
+          .operations = SharedBytes(nullptr, submission.get_operations(write))};
+}
+
+}  // namespace
+
+WritePipeline::WritePipeline(Context& context)
+    : context_(context), retry_timer_(context.scheduler) {}
+
+std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) {
+  auto state = std::make_shared<SessionState>();
+  state->is_restartable = static_cast<bool>(client_id);
+  state->client_id = client_id;
+  while (!state->client_id) state->client_id = {context_.environment.get_random().draw_uint64()};
+  return std::make_unique<Session>(*this, std::move(state));
+}
+
+bool WritePipeline::has_capacity() const {
+  return buffered_bytes_ < context_.options.max_buffered_write_bytes;
+}
+
+// A restartable session reserves kMaxPartCount numbers per submission, so that a number on the wire
+// does not depend on the submissions before it.
+Result<uint64_t> WritePipeline::choose_sequence(const SessionState& session,
+                                                const WriteOptions& options) const {
+  if (!session.is_restartable) {
+    if (!options.sequence) return session.next_sequence;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a sequence number requires a session with a caller-supplied client ID");
+  }
+  const uint64_t min_sequence = (session.next_sequence + kMaxPartCount - 1) / kMaxPartCount;
+  const uint64_t sequence = options.sequence.value_or(min_sequence);
+  if (sequence >= min_sequence && sequence <= kMaxWriteSequence) return sequence * kMaxPartCount;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the sequence number is out of range: sequence={} min={} max={}", sequence,
+                    min_sequence, kMaxWriteSequence);
+}
+
+Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionState>& session,
+                                                const TableHandle& table,
+                                                std::span<const WriteBatch> batches,
+                                                const WriteOptions& options,
+                                                WriteCallback on_result) {
+  if (!has_capacity()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the write buffer is full: max_buffered_write_bytes={}",
+                      context_.options.max_buffered_write_bytes);
+  }
+  auto submission = std::make_shared<Submission>(context_.scheduler);
+  ASSIGN_OR_RETURN(submission->first_sequence, choose_sequence(*session, options));
+  submission->routes = context_.router.resolve_table(table);
+  RETURN_IF_ERROR(
+      encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
+
+  const OperationId id = submission->id = context_.operations.allocate_id();
+  submission->session = session;
+  submission->on_result = std::move(on_result);
+  submission->unfinished_write_count = submission->writes.size();
+  submission->result.outcomes.resize(submission->row_indexes.size());
+  submission->result.commit_timestamps.resize(submission->row_indexes.size());
+  submission->timeout_timer.start_timer(
+      options.timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
+        const auto& cause = timed_out.last_transient_error;
+        abandon_submission(timed_out, {ErrorCode::kTimedOut,
+                                       "the write timed out: " +
+                                           (cause ? format_as(*cause) : "no server responded")});
+      });
+  session->next_sequence = submission->first_sequence + submission->part_count;
+  session->submissions[submission->first_sequence] = submission.get();
+  ++session->unreported_count;
+  submissions_[id] = submission;
+  buffered_bytes_ += get_buffered_bytes(*submission);
+
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (PendingWrite& write : submission->writes) enqueue_write(write, now);
+  if (submission->writes.empty()) finish_submission(*submission);
+  return id;
+}
+
+void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
+  WriteQueue& queue = write.submission->session->queues[write.tablet->id];
+  write.previous = std::exchange(queue.last, &write);
+  (write.previous ? write.previous->next : queue.first) = &write;
+  if (!queue.is_recovering) dispatch_write(write, queue, now);
+}
+
+void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now) {
+  write.state = WriteState::kQueued;
+  ++queue.active_count;
+  RemoteServer& server = *write.tablet->leader;
+  if (server.index >= outboxes_.size()) outboxes_.resize(server.index + 1);
+  Outbox& outbox = outboxes_[server.index];
+  if (outbox.server == nullptr) {
+    outbox.server = &server;
+    if (used_outboxes_.empty()) {
+      context_.scheduler.get_loop().defer_task(
+          lifetime_.guard_callback([this] { flush_outboxes(); }));
+    }
+    used_outboxes_.push_back(server.index);
+  }
+  const bool is_isolated = now < write.tablet->isolation_end_time;
+  (is_isolated ? outbox.isolated_writes : outbox.healthy_writes)
+      .emplace_back(write.submission->shared_from_this(), &write);
+}
+
+void WritePipeline::flush_outboxes() {
+  for (const size_t index : used_outboxes_) {
+    Outbox& outbox = outboxes_[index];
+    RemoteServer& server = *std::exchange(outbox.server, nullptr);
+    send_writes(server, outbox.isolated_writes, true);
+    send_writes(server, outbox.healthy_writes, false);
+  }
+  used_outboxes_.clear();
+}
+
+void WritePipeline::send_writes(RemoteServer& server, std::vector<WriteReference>& writes,
+                                bool is_isolated) {
+  if (writes.empty()) return;
+  const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
+  request_.timeout = is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout;
+  for (size_t index = 0; index < writes.size();) {
+    Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
+    call.writes.reserve(writes.size() - index);
+    request_.writes.clear();
+    for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
+      PendingWrite& write = *writes[index].write;
+      if (write.state != WriteState::kQueued) continue;
+      write.call_id = last_call_id_ + 1;
+      call.writes.push_back(std::move(writes[index]));
+      write.state = clock ? WriteState::kInFlight : WriteState::kFetchingClock;
+      if (!clock) continue;
+      // A retry record is needed only from the first attempt that may have had an effect.
+      if (!write.is_ambiguous) write.first_attempt = *clock;
+      request_.writes.push_back(make_tablet_write(write));
+      size_bytes += write.operations_size + sizeof(WriteIdentity);
+    }
+    if (call.writes.empty()) break;
+    start_call(std::move(call), clock ? encode_message(request_)
+                                      : encode_message(LatestSnapshotRequest{request_.timeout}));
+  }
+  writes.clear();
+}
+
+void WritePipeline::start_call(Call call, const std::string& request) {
+  const uint64_t call_id = ++last_call_id_;
+  context_.servers.send_call(
+      *call.server, call.is_clock_request ? kLatestSnapshotMethod : kWriteMethod, request,
+      [this, call_id](const Result<SharedBytes>& bytes) { finish_call(call_id, bytes); });
+  calls_.emplace_hint(calls_.end(), call_id, std::move(call));
+  if (!ticker_) ticker_.emplace(context_.scheduler, [this] { check_calls(); });
+}
+
+void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& bytes) {
+  const Call call = std::move(calls_.extract(call_id).mapped());
+  if (call.is_clock_request) return finish_clock_request(call_id, call, bytes);
+  Result<WriteResponse> response = context_.servers.decode_response<WriteResponse>(bytes);
+  if (bytes && (!response || response->results.size() != call.writes.size())) {
+    response = make_error(ErrorCode::kOutcomeUnknown, "malformed write response: server={}",
+                          call.server->address);
+  }
+  const MonotonicTime now = context_.scheduler.get_time();
+  const bool is_slow = call.is_isolated && now - call.start_time > kHealthyCallTimeout / 2;
+  for (size_t index = 0; index < call.writes.size(); ++index) {
+    PendingWrite& write = *call.writes[index].write;
+    if (!is_in_call(write, call_id)) continue;
+    if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
+    if (response) {
+      handle_result(write, *call.server, response->results[index]);
+    } else {
+      handle_failure(write, *call.server, {.error = response.error()});
+    }
+  }
+}
+
+void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
+                                         const Result<SharedBytes>& bytes) {
+  const auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (const WriteReference& reference : call.writes) {
+    PendingWrite& write = *reference.write;
+    if (!is_in_call(write, call_id)) continue;
+    if (!response) {
+      handle_failure(write, *call.server, {.error = response.error()});
+    } else {
+      WriteQueue& queue = get_queue(write);
+      --queue.active_count;
+      dispatch_write(write, queue, now);
+    }
+  }
+}
+
+void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
+                                  const TabletWriteResult& result) {
+  switch (result.status) {
+    case WriteStatus::kApplied:
+      if (result.outcomes.size() != write.row_count) {
+        write.is_ambiguous = true;
+        return abandon_write(write, {ErrorCode::kInvalidArgument,
+                                     "the sequence number was used before for other rows"});
+      }
+      record_commit(write, result);
+      return finish_write(write);
+    case WriteStatus::kAlreadyFinished:
+      set_outcomes(write, RowOutcome::kSkipped);
+      write.submission->result.was_already_delivered = true;
+      return finish_write(write);
+    case WriteStatus::kFenced:
+      write.is_ambiguous = false;
+      return abandon_write(write, {ErrorCode::kConflict,
+                                   "a higher sequence number of this client ID was applied first"});
+    case WriteStatus::kExpired:
+      if (!write.is_ambiguous) return retry_write(write, 0s);
+      return abandon_write(write, {ErrorCode::kOutcomeUnknown,
+                                   "the retry is older than the tablet's retry records"});
+    case WriteStatus::kOutOfOrder:
+      return retry_write(write, 0s);
+    case WriteStatus::kFailed:
+      return handle_failure(write, server, *result.failure);
+  }
+}
+
+void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
+                                   const TabletError& failure) {
+  RemoteTablet& tablet = *write.tablet;
+  const ErrorCode code = failure.error.code;
+  write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code);
+  if (tablet.is_deleted) return abandon_write(write, make_deletion_error(tablet));
+  if (!is_transient(code)) return abandon_write(write, failure.error);
+  if (code == ErrorCode::kSchemaMismatch) {
+    const Result<size_t> row_count =
+        validate_operations(tablet.table->get_schema(), write.submission->get_operations(write));
+    if (!row_count) return abandon_write(write, {code, row_count.error().message});
+  }
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (code == ErrorCode::kTimedOut) tablet.isolation_end_time = now + kIsolationDuration;
+  const WriteQueue& queue = get_queue(write);
+  context_.router.handle_failure(tablet, server, failure,
+                                 queue.failure_count > 0 ? now - queue.first_failure_time : 0s);
+  write.submission->last_transient_error = failure.error;
+  retry_write(write, failure.retry_delay);
+}
+
+// A silent leader's writes move as soon as another replica has taken over.
+void WritePipeline::check_calls() {
+  if (calls_.empty()) return ticker_.reset();
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (const auto& [call_id, call] : calls_) {
+    RemoteServer& server = *call.server;
+    if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
+    if (!context_.servers.is_unresponsive(server)) continue;
+    for (const WriteReference& reference : call.writes) {
+      PendingWrite& write = *reference.write;
+      if (!is_in_call(write, call_id)) continue;
+      if (write.tablet->leader == &server && !write.tablet->is_deleted) {
+        context_.router.probe_leader(*write.tablet);
+      } else {
+        handle_failure(write, server,
+                       {.error = {ErrorCode::kConnectionLost, server.address + " is silent"}});
+      }
+    }
+  }
+}
+
+void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  WriteQueue& queue = get_queue(write);
+  write.state = WriteState::kWaiting;
+  --queue.active_count;
+  queue.is_recovering = true;
+  if (!std::exchange(queue.has_failed, true) && queue.failure_count++ == 0) {
+    queue.first_failure_time = now;
+  }
+  const Duration backoff = queue.failure_count <= kImmediateRetryCount
+                               ? 0s
+                               : get_retry_delay(now - queue.first_failure_time);
+  queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
+  advance_queue(write.submission->session, write.tablet->id);
+}
+
+// Requires a recovering queue that is not empty.
+void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
+                                  TabletId tablet_id) {
+  WriteQueue& queue = session->queues.find(tablet_id)->second;
+  if (queue.active_count > 0) return;
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (!queue.has_failed) {
+    queue.is_recovering = false;
+    queue.failure_count = 0;
+    for (PendingWrite* write = queue.first; write; write = write->next) {
+      dispatch_write(*write, queue, now);
+    }
+  } else if (queue.retry_time <= now) {
+    queue.has_failed = false;
+    dispatch_write(*queue.first, queue, now);
+  } else if (!std::exchange(queue.is_retry_scheduled, true)) {
+    retries_.emplace(queue.retry_time, std::pair(session, tablet_id));
+    if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
+      retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
+    }
+  }
+}
+
+void WritePipeline::run_retries() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  while (!retries_.empty() && retries_.begin()->first <= now) {
+    const auto [session, tablet_id] = std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(tablet_id);
+    if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
+        queue->second.is_recovering) {
+      advance_queue(session, tablet_id);
+    }
+  }
+  if (retries_.empty()) return;
+  retry_timer_.start_timer(retries_.begin()->first - now, [this] { run_retries(); });
+}
+
+void WritePipeline::cancel_submission(OperationId id) {
+  if (const auto found = submissions_.find(id); found != submissions_.end()) {
+    abandon_submission(*found->second, {ErrorCode::kCancelled, "the write was cancelled"});
+  }
+}
+
+void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
+  for (PendingWrite& write : submission.writes | std::views::reverse) {
+    if (write.state == WriteState::kFinished) continue;
+    write.is_ambiguous |= write.state == WriteState::kInFlight;
+    abandon_write(write, cause);
+  }
+}
+
+void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
+  set_outcomes(write, write.is_ambiguous ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
+  std::optional<Error>& error = write.submission->result.error;
+  if (!error) error = cause;
+  finish_write(write);
+}
+
+void WritePipeline::finish_write(PendingWrite& write) {
+  Submission& submission = *write.submission;
+  auto& queues = submission.session->queues;
+  const auto entry = queues.find(write.tablet->id);
+  WriteQueue& queue = entry->second;
+  if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
+    --queue.active_count;
+  }
+  (write.previous ? write.previous->next : queue.first) = write.next;
+  (write.next ? write.next->previous : queue.last) = write.previous;
+  if (queue.first == nullptr) {
+    queues.erase(entry);
+  } else if (queue.is_recovering) {
+    advance_queue(submission.session, write.tablet->id);
+  }
+  if (--submission.unfinished_write_count == 0) finish_submission(submission);
+}
+
+void WritePipeline::finish_submission(Submission& submission) {
+  submission.timeout_timer.cancel_timer();
+  submission.session->submissions.erase(submission.first_sequence);
+  buffered_bytes_ -= get_buffered_bytes(submission);
+  if (finished_submissions_.empty()) {
+    context_.scheduler.get_loop().defer_task(
+        lifetime_.guard_callback([this] { report_results(); }));
+  }
+  finished_submissions_.push_back(std::move(submissions_.extract(submission.id).mapped()));
+}
+
+void WritePipeline::report_results() {
+  for (const auto& submission : std::exchange(finished_submissions_, {})) {
+    --submission->session->unreported_count;
+    std::exchange(submission->on_result, nullptr)(std::move(submission->result));
+  }
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,125 @@
+// Sends the writes of all sessions, and retries them in order until each has an outcome.
+//
+// The unfinished writes of one session to one tablet form a queue. Normally all of them are in
+// flight at once, each naming its predecessor. After a failure the queue waits for its attempts to
+// end, retries only its first write, and sends the rest once that has finished.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/submission.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+struct WriteQueue {
+  PendingWrite* first = nullptr;
+  PendingWrite* last = nullptr;
+  /// The writes that are not kWaiting.
+  uint32_t active_count = 0;
+  /// The failed rounds since a write last applied.
+  uint32_t failure_count = 0;
+  /// New writes wait.
+  bool is_recovering = false;
+  /// An attempt of the current round has failed.
+  bool has_failed = false;
+  bool is_retry_scheduled = false;
+  MonotonicTime first_failure_time;
+  MonotonicTime retry_time;
+};
+
+struct SessionState {
+  ClientId client_id;
+  bool is_restartable = false;
+  /// The lowest sequence number that the next submission may have on the wire.
+  uint64_t next_sequence = 1;
+  /// The submissions with unfinished writes, by first sequence number.
+  absl::btree_map<uint64_t, Submission*> submissions;
+  size_t unreported_count = 0;
+  absl::flat_hash_map<TabletId, WriteQueue> queues;
+};
+
+class WritePipeline {
+ public:
+  explicit WritePipeline(Context& context);
+
+  std::unique_ptr<WriteSession> create_session(ClientId client_id);
+  Result<OperationId> submit_write(const std::shared_ptr<SessionState>& session,
+                                   const TableHandle& table, std::span<const WriteBatch> batches,
+                                   const WriteOptions& options, WriteCallback on_result);
+  /// Does nothing unless `id` is an unfinished submission.
+  void cancel_submission(OperationId id);
+  bool has_capacity() const;
+
+ private:
+  /// Keeps a write alive while a queue or a call refers to it.
+  struct WriteReference {
+    std::shared_ptr<Submission> submission;
+    PendingWrite* write = nullptr;
+  };
+
+  struct Outbox {
+    RemoteServer* server = nullptr;
+    std::vector<WriteReference> healthy_writes;
+    /// To tablets that were slow recently. A request ends with its slowest write.
+    std::vector<WriteReference> isolated_writes;
+  };
+
+  struct Call {
+    RemoteServer* server = nullptr;
+    MonotonicTime start_time;
+    bool is_isolated = false;
+    /// The call only fetches the server's clock, which its writes need before their first attempt.
+    bool is_clock_request = false;
+    std::vector<WriteReference> writes;
+  };
+
+  Result<uint64_t> choose_sequence(const SessionState& session, const WriteOptions& options) const;
+  void enqueue_write(PendingWrite& write, MonotonicTime now);
+  void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
+  void flush_outboxes();
+  void send_writes(RemoteServer& server, std::vector<WriteReference>& writes, bool is_isolated);
+  void start_call(Call call, const std::string& request);
+
+  void finish_call(uint64_t call_id, const Result<SharedBytes>& bytes);
+  void finish_clock_request(uint64_t call_id, const Call& call, const Result<SharedBytes>& bytes);
+  void handle_result(PendingWrite& write, RemoteServer& server, const TabletWriteResult& result);
+  void handle_failure(PendingWrite& write, RemoteServer& server, const TabletError& failure);
+  void check_calls();
+
+  void retry_write(PendingWrite& write, Duration min_delay);
+  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId tablet_id);
+  void run_retries();
+  void abandon_write(PendingWrite& write, const Error& cause);
+  void abandon_submission(Submission& submission, const Error& cause);
+  void finish_write(PendingWrite& write);
+  void finish_submission(Submission& submission);
+  void report_results();
+
+  Context& context_;
+  SubmissionEncoder encoder_;
+  absl::flat_hash_map<OperationId, std::shared_ptr<Submission>> submissions_;
+  size_t buffered_bytes_ = 0;
+
+  /// Indexed by RemoteServer::index.
+  std::vector<Outbox> outboxes_;
+  std::vector<size_t> used_outboxes_;
+  WriteRequest request_;
+  std::map<uint64_t, Call> calls_;
+  uint64_t last_call_id_ = 0;
+  std::optional<Ticker> ticker_;
+
+  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, TabletId>> retries_;
+  Timer retry_timer_;
+  std::vector<std::shared_ptr<Submission>> finished_submissions_;
+  Lifetime lifetime_;
+};
+
+}  // namespace nyala::client_internal
