@@ -25,6 +25,14 @@ struct LogEntry {
 };
 
 /// Identifies an entry. Ordered as Raft compares the ends of logs: by term, then by index.
+struct EntryId {
+  Term term;
+  LogIndex index;
+
+  friend auto operator<=>(const EntryId&, const EntryId&) = default;
+};
+
+/// Where and when a leader appended an entry.
 struct LogPosition {
   Term term;
   LogIndex index;
@@ -33,8 +41,9 @@ struct LogPosition {
   friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
 };
 
-inline LogPosition get_position(const LogEntry& entry) {
-  return {entry.term, entry.index, entry.timestamp};
+/// The size that an entry counts for in memory limits and flow control.
+inline size_t get_charged_bytes(const LogEntry& entry) {
+  return sizeof entry + entry.payload.get_size();
 }
 
 }  // namespace nyala

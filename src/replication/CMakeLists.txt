@@ -1,1 +1,1 @@
-nyala_add_component(replication DEPENDS nyala_io nyala_raft)
+nyala_add_component(replication DEPENDS nyala_io nyala_raft nyala_wal TEST_DEPENDS nyala_sim)

@@ -1,1 +1,301 @@
 #include "replication/replica_host.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "replication/log_trimmer.h"
+#include "replication/read_coordinator.h"
+
+namespace nyala {
+namespace {
+
+/// Above this many bytes in the WAL's queue, peers are told to send no more entries.
+constexpr uint64_t kCongestedWalBytes = 32 << 20;
+/// Leaderships return to a server only after it has been healthy for this long, a few per tick.
+constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
+constexpr size_t kLeadershipRequestsPerTick = 2;
+constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
+
+class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler {
+ public:
+  ReplicaHostImpl(std::unique_ptr<HostContext> context, RpcServer& rpc_server,
+                  std::vector<RecoveredReplica> recovered_replicas)
+      : context_(std::move(context)),
+        rpc_server_(rpc_server),
+        copy_source_(*context_, std::bind_front(&ReplicaHostImpl::create_checkpoint, this)),
+        copy_target_(*context_),
+        log_trimmer_(*context_, replicas_),
+        read_coordinator_(*context_, std::bind_front(&ReplicaHostImpl::find_running_replica, this)),
+        copy_rate_(get_gauge(context_->environment.get_metrics(),
+                             "nyala_copy_limit_bytes_per_second",
+                             "The current limit on replica copy traffic.")) {
+    context_->attach_handler(*this, [this] { prepare_frames(); });
+    for (RecoveredReplica& recovered : recovered_replicas) add_replica(std::move(recovered));
+    update_group_members();
+  }
+
+  /// Finds the directories that no replica uses. Returns kCorruption if the WAL is missing.
+  Result<void> find_unused_directories() {
+    FileSystem& file_system = context_->environment.get_file_system();
+    const std::string parent = context_->get_replicas_directory();
+    RETURN_IF_ERROR(file_system.create_directories(parent));
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(parent));
+    if (!names.empty() && !get_wal_position()) {
+      return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty", parent,
+                        names.size());
+    }
+    for (const std::string& name : names) {
+      unused_directories_.insert(fmt::format("{}/{}", parent, name));
+    }
+    for (const auto& [tablet_id, replica] : replicas_) {
+      unused_directories_.erase(
+          context_->get_replica_directory(tablet_id, replica->get_directory_id()));
+    }
+    return {};
+  }
+
+  void start_replication() override {
+    for (const std::string& path : std::exchange(unused_directories_, {})) {
+      context_->remove_directory(path);
+    }
+    // The WAL is written before any directory is, so that a missing WAL is recognized.
+    first_record_position_ = context_->clock->rewrite_ceiling();
+    context_->run_when_durable(first_record_position_, [this] {
+      context_->loop.start_timer(context_->clock->get_restart_delay(), [this] { join_groups(); });
+    });
+    for (const auto& replica : get_replicas()) replica->open_replica();
+  }
+
+  void resign_leaderships(Duration timeout, Task on_done) override {
+    context_->is_resigning = true;
+    bool has_leadership = false;
+    for (const auto& replica : get_replicas()) {
+      has_leadership = replica->resign_leadership() || has_leadership;
+    }
+    if (!has_leadership || timeout <= Duration()) {
+      return context_->loop.post_task(std::move(on_done));
+    }
+    context_->loop.start_timer(
+        kResignationPollInterval, [this, deadline = context_->loop.get_monotonic_time() + timeout,
+                                   on_done = std::move(on_done)]() mutable {
+          resign_leaderships(deadline - context_->loop.get_monotonic_time(), std::move(on_done));
+        });
+  }
+
+  void create_replica(TabletId tablet_id, Configuration configuration, std::string metadata,
+                      CompletionCallback on_done) override {
+    context_->run_when_durable(
+        first_record_position_,
+        [this, tablet_id, configuration = std::move(configuration), metadata = std::move(metadata),
+         on_done = std::move(on_done)]() mutable {
+          configuration.index = {};
+          Result<void> validated = validate_configuration(configuration);
+          if (!validated) return on_done(std::move(validated));
+          get_or_add_replica(tablet_id).create_replica(std::move(configuration),
+                                                       std::move(metadata), std::move(on_done));
+        });
+  }
+
+  void remove_replica(TabletId tablet_id, LogIndex configuration_index,
+                      CompletionCallback on_done) override {
+    get_or_add_replica(tablet_id).remove_replica(configuration_index, std::move(on_done));
+  }
+
+  void drop_replica(TabletId tablet_id, CompletionCallback on_done) override {
+    get_or_add_replica(tablet_id).drop_replica(std::move(on_done));
+  }
+
+  Replica* find_replica(TabletId tablet_id) override { return find_running_replica(tablet_id); }
+
+  std::vector<ReplicaStatus> get_replica_statuses() const override {
+    std::vector<ReplicaStatus> statuses;
+    for (const auto& [tablet_id, replica] : replicas_) {
+      if (replica->get_state() != ReplicaState::kDropped) statuses.push_back(replica->get_status());
+    }
+    return statuses;
+  }
+
+  std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const override {
+    const HostedReplica* replica = find_hosted_replica(tablet_id);
+    return replica == nullptr ? std::nullopt : std::optional(replica->get_status());
+  }
+
+  void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
+                          ReadCallback on_done) override {
+    read_coordinator_.confirm_leadership(tablet_ids, timeout, std::move(on_done));
+  }
+
+  void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
+                       ReadCallback on_done) override {
+    read_coordinator_.wait_until_safe(tablet_ids, timestamp, timeout, std::move(on_done));
+  }
+
+  void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
+                         Duration timeout, ReadCallback on_done) override {
+    read_coordinator_.wait_until_latest(tablet_ids, proposed_timestamp, timeout,
+                                        std::move(on_done));
+  }
+
+  Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
+
+  void observe_server_timestamp(Timestamp timestamp) override {
+    if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);
+  }
+
+  Result<void> observe_client_timestamp(Timestamp timestamp) override {
+    return read_coordinator_.observe_client_timestamp(timestamp);
+  }
+
+  WalPosition get_wal_position() const override { return context_->wal->get_durable_position(); }
+
+  std::vector<PeerStatus> get_peers() const override { return context_->transport->get_peers(); }
+
+  size_t get_log_memory_bytes() const override {
+    return context_->cached_bytes + context_->applying_bytes + context_->wal->get_queued_bytes() +
+           context_->stored_entry_count * sizeof(WalPosition);
+  }
+
+ private:
+  std::ranges::values_view<std::ranges::ref_view<ReplicaMap>> get_replicas() {
+    return std::views::values(replicas_);
+  }
+
+  HostedReplica& add_replica(RecoveredReplica recovered) {
+    const TabletId tablet_id = recovered.record.tablet_id;
+    auto& replica = replicas_[tablet_id];
+    replica = std::make_unique<HostedReplica>(*context_, copy_target_, std::move(recovered));
+    return *(replica_index_[tablet_id] = replica.get());
+  }
+
+  HostedReplica* find_hosted_replica(TabletId tablet_id) const {
+    const auto found = replica_index_.find(tablet_id);
+    return found == replica_index_.end() ? nullptr : found->second;
+  }
+
+  HostedReplica* find_running_replica(TabletId tablet_id) const {
+    HostedReplica* replica = find_hosted_replica(tablet_id);
+    return replica != nullptr && replica->is_running() ? replica : nullptr;
+  }
+
+  HostedReplica& get_or_add_replica(TabletId tablet_id) {
+    HostedReplica* replica = find_hosted_replica(tablet_id);
+    return replica != nullptr ? *replica : add_replica({.record = {.tablet_id = tablet_id}});
+  }
+
+  void create_checkpoint(TabletId tablet_id, CheckpointCallback on_done) {
+    if (HostedReplica* replica = find_hosted_replica(tablet_id)) {
+      return replica->create_checkpoint(std::move(on_done));
+    }
+    on_done(make_error(ErrorCode::kNotFound, "this server has no tablet_id={}", tablet_id));
+  }
+
+  void join_groups() {
+    context_->transport->start_transport(rpc_server_);
+    copy_source_.register_handlers(rpc_server_);
+    handle_tick();
+  }
+
+  void handle_message(ServerId sender, TabletId tablet_id, const RaftMessage& message) override {
+    if (HostedReplica* replica = find_hosted_replica(tablet_id)) [[likely]] {
+      replica->handle_message(sender, message);
+    } else if (message.kind == MessageKind::kCopyOffer) {
+      get_or_add_replica(tablet_id).handle_message(sender, message);
+    } else if (message.kind == MessageKind::kAppend) {
+      context_->transport->send_message(sender, tablet_id,
+                                        {.kind = MessageKind::kCopyNeeded, .term = message.term});
+    }
+  }
+
+  void handle_peer_down(ServerId server_id) override {
+    for (const auto& replica : get_replicas()) replica->handle_peer_down(server_id);
+  }
+
+  void handle_peer_up(ServerId server_id) override {
+    for (const auto& replica : get_replicas()) replica->handle_peer_up(server_id);
+  }
+
+  void schedule_flush() override { context_->schedule_flush(); }
+
+  void update_group_members() {
+    std::vector<const Member*> members;
+    for (const auto& replica : get_replicas()) {
+      for (const Member& member : replica->get_group().get_configuration().members) {
+        if (member.server_id != context_->options.server_id) members.push_back(&member);
+      }
+    }
+    context_->transport->set_group_members(members);
+  }
+
+  ServerHealth get_health() const {
+    const WriteAheadLog& wal = *context_->wal;
+    const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
+    return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
+            .is_disk_full = wal.is_disk_full(),
+            .is_congested = wal.get_queued_bytes() > kCongestedWalBytes};
+  }
+
+  void prepare_frames() {
+    if (std::exchange(context_->are_members_changed, false)) update_group_members();
+    context_->transport->set_health(get_health());
+  }
+
+  void handle_tick() {
+    context_->loop.start_timer(context_->get_tick_period(), [this] { handle_tick(); });
+    ++context_->tick_count;
+    context_->wal->handle_tick();
+    context_->transport->handle_tick();
+    for (const auto& replica : get_replicas()) replica->handle_tick();
+    request_preferred_leaderships();
+    log_trimmer_.handle_tick();
+    copy_source_.handle_tick();
+    context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
+    copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
+    context_->schedule_flush();
+  }
+
+  void request_preferred_leaderships() {
+    const bool is_healthy = get_health() == ServerHealth{};
+    stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
+    if (stable_tick_count_ < kStableTicksBeforeLeading) return;
+    size_t request_count = 0;
+    for (const auto& replica : get_replicas()) {
+      if (replica->request_preferred_leadership() &&
+          ++request_count == kLeadershipRequestsPerTick) {
+        return;
+      }
+    }
+  }
+
+  const std::unique_ptr<HostContext> context_;
+  RpcServer& rpc_server_;
+  CopySource copy_source_;
+  CopyTarget copy_target_;
+  ReplicaMap replicas_;
+  absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
+  LogTrimmer log_trimmer_;
+  ReadCoordinator read_coordinator_;
+  std::set<std::string> unused_directories_;
+  WalPosition first_record_position_;
+  uint64_t stable_tick_count_ = 0;
+  prometheus::Gauge& copy_rate_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicaHost>> ReplicaHost::open_host(Environment& environment,
+                                                            RpcServer& rpc_server,
+                                                            StateMachineFactory& factory,
+                                                            ReplicaHostOptions options) {
+  std::vector<RecoveredReplica> replicas;
+  ASSIGN_OR_RETURN(std::unique_ptr<HostContext> context,
+                   HostContext::open_context(environment, factory, std::move(options), replicas));
+  auto host =
+      std::make_unique<ReplicaHostImpl>(std::move(context), rpc_server, std::move(replicas));
+  RETURN_IF_ERROR(host->find_unused_directories());
+  return host;
+}
+
+}  // namespace nyala

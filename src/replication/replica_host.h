@@ -16,12 +16,9 @@
 #include "io/rpc.h"
 #include "raft/configuration.h"
 #include "replication/state_machine.h"
+#include "wal/wal_position.h"
 
 namespace nyala {
-
-/// The number of writes made to a server's WAL since its directory was initialized. It never
-/// decreases, unless the disk is replaced by an older image.
-using WalPosition = TaggedInteger<struct WalPositionTag>;
 
 using CompletionCallback = std::move_only_function<void(Result<void>)>;
 

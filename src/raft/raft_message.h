@@ -1,0 +1,60 @@
+// The messages between the replicas of one group, and their encoding.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raft/log_entry.h"
+
+namespace nyala {
+
+/// The values are part of the wire format. Each comment names the fields that the kind uses.
+enum class MessageKind : uint8_t {
+  kPreVoteRequest = 1,  ///< `term` is the term that the sender would start; `id` its last entry.
+  kPreVoteGrant,        ///< `term` is that of the request.
+  kVoteRequest,         ///< `id` is the sender's last entry.
+  kVoteGrant,
+  kTermNotice,     ///< Tells the sender of a stale message the current term.
+  kAppend,         ///< `entries` follow `id`; `index` is the commit index.
+  kAppendAck,      ///< The sender's durable log matches through `index`.
+  kAppendReject,   ///< Nothing matched at `index`; `id` is the last entry that might.
+  kHeartbeat,      ///< `index` is the commit index. A nonzero `round` asks for kHeartbeatAck.
+  kHeartbeatAck,   ///< `round`.
+  kCopyNeeded,     ///< The sender has no data.
+  kCopyOffer,      ///< The leader's log starts after `id`; `configuration` is its latest.
+  kRetainLog,      ///< A member is being copied, and will need the entries after `index`.
+  kStepDown,       ///< The sender no longer leads in `term`.
+  kCampaignNow,    ///< Completes a leadership transfer; `index` is the commit index.
+  kTransferQuery,  ///< The preferred leader is ready to take over.
+  kCloseRequest,   ///< Asks the leader to close `timestamp`.
+  kCloseGrant,     ///< No entry after `index` will commit at or below `timestamp`.
+  kCloseRefusal,   ///< `timestamp`.
+};
+
+inline constexpr MessageKind kLastMessageKind = MessageKind::kCloseRefusal;
+
+/// A view: it does not own `entries` or `configuration`.
+struct RaftMessage {
+  MessageKind kind = MessageKind::kTermNotice;
+  Term term;
+  EntryId id;
+  LogIndex index;
+  uint64_t round = 0;
+  Timestamp timestamp;
+  std::span<const LogEntry> entries;
+  std::string_view configuration;
+};
+
+std::string_view get_kind_name(MessageKind kind);
+
+/// Appends `message` to `output`.
+void encode_message(const RaftMessage& message, std::string& output);
+
+/// Reads one message, or marks `reader` as failed. `reader` must read from `buffer`, which the
+/// payloads then share. The message's entries are stored in `entry_storage`.
+RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
+                           std::vector<LogEntry>& entry_storage);
+
+}  // namespace nyala

@@ -1,0 +1,45 @@
+// Limits a server's copy traffic to what foreground latency tolerates. It reads no clock itself.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/ids.h"
+
+namespace nyala {
+
+/// Raises the rate while foreground latency stays near what it was without copies, and cuts it when
+/// latency rises. journal/copy-throttling.md compares this with fixed rates.
+class CopyThrottle {
+ public:
+  enum class Direction : uint8_t { kSend, kReceive };
+  /// Commits show a saturated network. WAL writes show a saturated disk, even without leaderships.
+  enum class Signal : uint8_t { kCommit, kWalWrite };
+
+  CopyThrottle(uint64_t min_bytes_per_second, uint64_t max_bytes_per_second);
+
+  void record_latency(Signal signal, Duration latency);
+  /// Returns how long to wait before transferring `size_bytes`.
+  Duration reserve_bytes(Direction direction, uint64_t size_bytes, MonotonicTime now);
+  /// Ends a measurement window. To be called about eight times a second.
+  void adjust_rate(MonotonicTime now);
+  uint64_t get_bytes_per_second() const { return static_cast<uint64_t>(rate_); }
+
+ private:
+  struct LatencyWindow {
+    Duration total{};
+    int64_t sample_count = 0;
+    std::optional<Duration> baseline;
+  };
+
+  const double min_rate_;
+  const double max_rate_;
+  double rate_;
+  std::array<LatencyWindow, 2> windows_;
+  /// Per direction, when the bytes reserved so far will have been paid for.
+  std::array<MonotonicTime, 2> next_transfer_times_;
+  bool has_transferred_ = false;
+  bool has_delayed_ = false;
+};
+
+}  // namespace nyala

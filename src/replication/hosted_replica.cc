@@ -1,0 +1,332 @@
+// The data path and the periodic work of a replica.
+#include "replication/hosted_replica.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+
+namespace nyala {
+namespace {
+
+/// A frame holds one entry of this size and a few megabytes of others.
+constexpr size_t kMaxEntryBytes = kMaxMessageBytes / 2;
+/// A connection that is only reset is back sooner, and then costs no election.
+constexpr size_t kMaxQuorumlessTicks = 2;
+constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
+constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
+/// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
+constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
+constexpr uint64_t kLogRetentionTicks = 10 * kTicksPerFailureTimeout;
+
+RaftOptions choose_raft_options(Environment& environment) {
+  if (!environment.should_inject_fault("replication.small_appends")) return {};
+  return {.max_append_bytes = 1, .max_unacknowledged_bytes = 256};
+}
+
+}  // namespace
+
+HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
+                             RecoveredReplica recovered)
+    : context_(context),
+      copy_target_(copy_target),
+      tablet_id_(recovered.record.tablet_id),
+      stored_state_(recovered.record.state),
+      directory_id_(recovered.record.directory_id),
+      record_position_(recovered.record_position),
+      store_(context, tablet_id_, recovered.record.base.index,
+             std::move(recovered.entry_positions)),
+      group_(*this, context.options.server_id, recovered.record.hard_state,
+             std::move(recovered.log), stored_state_ == StoredState::kPresent,
+             choose_raft_options(context.environment)),
+      election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }) {
+  group_.set_may_campaign(false);
+}
+
+ReplicaState HostedReplica::get_state() const {
+  if (stored_state_ == StoredState::kDropped) return ReplicaState::kDropped;
+  if (is_running()) return ReplicaState::kRunning;
+  if (is_copying_) return ReplicaState::kCopying;
+  if (stored_state_ == StoredState::kTombstone) return ReplicaState::kTombstone;
+  const bool is_opening = is_creating_ || (stored_state_ == StoredState::kPresent && !has_failed_);
+  return is_opening ? ReplicaState::kOpening : ReplicaState::kFailed;
+}
+
+LeaderHint HostedReplica::get_leader_hint() const {
+  const ServerId leader_id = is_leader() && group_.get_transfer_target()
+                                 ? group_.get_transfer_target()
+                                 : group_.get_leader_id();
+  return {leader_id,
+          leader_id == context_.options.server_id ? context_.options.address
+                                                  : context_.transport->get_peer_address(leader_id),
+          get_term()};
+}
+
+ReplicaStatus HostedReplica::get_status() const {
+  ReplicaStatus status{.tablet_id = tablet_id_,
+                       .state = get_state(),
+                       .term = get_term(),
+                       .is_leader = is_leader(),
+                       .leader_id = group_.get_leader_id(),
+                       .last_index = group_.get_log().get_last_index(),
+                       .commit_index = group_.get_commit_index(),
+                       .applied_index = applier_ ? applier_->get_applied_index() : LogIndex{}};
+  if (group_.has_data()) {
+    status.configuration = group_.get_log().get_configuration_at(status.commit_index);
+    status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
+  }
+  if (!is_leader()) return status;
+  for (const Progress& progress : group_.get_progress()) {
+    status.progress.push_back(
+        {progress.server_id, progress.match_index, group_.is_caught_up(progress)});
+  }
+  return status;
+}
+
+Result<void> HostedReplica::check_leadership() const {
+  if (is_running() && is_leader() && !group_.get_transfer_target()) return {};
+  return make_error(ErrorCode::kNotLeader, "this replica of tablet_id={} does not lead: term={}",
+                    tablet_id_, get_term());
+}
+
+Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done) {
+  RETURN_IF_ERROR(check_leadership());
+  const size_t size_bytes = payload.get_size();
+  if (size_bytes > kMaxEntryBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
+                      size_bytes, kMaxEntryBytes);
+  }
+  if (context_.wal->is_disk_full()) {
+    return make_error(ErrorCode::kDiskFull, "the WAL's disk is full: server={}",
+                      context_.options.address);
+  }
+  RETURN_IF_ERROR(applier_->check_proposal_capacity());
+  const LogPosition position = group_.append_command(std::move(payload));
+  applier_->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
+  context_.schedule_worker(*this);
+  return position;
+}
+
+void HostedReplica::change_configuration(const ConfigurationChange& change,
+                                         CompletionCallback on_done) {
+  const Result<LogIndex> index =
+      check_leadership().and_then([&] { return group_.change_configuration(change); });
+  context_.schedule_worker(*this);
+  if (index) return applier_->add_proposal(*index, 0, std::move(on_done));
+  context_.loop.defer_task([error = index.error(), on_done = std::move(on_done)]() mutable {
+    if (on_done) on_done(std::unexpected(error));
+  });
+}
+
+Result<void> HostedReplica::transfer_leadership(ServerId target) {
+  RETURN_IF_ERROR(check_leadership());
+  context_.schedule_worker(*this);
+  return group_.start_transfer(target);
+}
+
+void HostedReplica::report_applied(LogIndex index) {
+  if (applier_) applier_->report_applied(index);
+}
+
+void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) {
+  if (stored_state_ == StoredState::kDropped) return;
+  group_.handle_message(sender, message);
+  context_.schedule_worker(*this);
+  switch (message.kind) {
+    case MessageKind::kCopyOffer:
+      if (message.term == get_term()) handle_copy_offer(sender, message);
+      return;
+    case MessageKind::kRetainLog:
+      retained_index_ = message.index;
+      retention_end_tick_ = context_.tick_count + kLogRetentionTicks;
+      return;
+    case MessageKind::kCloseRequest:
+    case MessageKind::kCloseGrant:
+    case MessageKind::kCloseRefusal:
+      if (read_waiters_) read_waiters_->handle_message(sender, message);
+      return;
+    default:
+      return;
+  }
+}
+
+void HostedReplica::handle_peer_down(ServerId server_id) {
+  if (group_.get_leader_id() != server_id) return;
+  group_.handle_peer_down(server_id);
+  context_.schedule_worker(*this);
+}
+
+void HostedReplica::handle_peer_up(ServerId server_id) {
+  if (group_.get_configuration().find_member(server_id) == nullptr) return;
+  group_.handle_peer_up(server_id);
+  context_.schedule_worker(*this);
+}
+
+void HostedReplica::process_work() {
+  const LogIndex durable_index = store_.get_durable_index();
+  if (durable_index != group_.get_durable_index()) group_.set_durable_index(durable_index);
+  if (durable_index < group_.get_log().get_last_index()) context_.schedule_after_sync(*this);
+  if (is_running()) applier_->process_entries();
+  group_.flush_messages();
+  if (is_running()) read_waiters_->process_waiters();
+  election_timer_.cancel_if_led();
+  evict_entries();
+  report_status_change();
+}
+
+void HostedReplica::evict_entries() {
+  const ReplicaHostOptions& options = context_.options;
+  const RaftLog& log = group_.get_log();
+  LogIndex index = applier_ ? applier_->get_delivered_index() : log.get_last_index();
+  if (context_.cached_bytes > options.log_cache_bytes + options.max_unapplied_bytes) {
+    index = log.get_last_index();
+  } else if (is_leader() && context_.cached_bytes <= options.log_cache_bytes) {
+    for (const Progress& progress : group_.get_progress()) {
+      if (progress.next_index <= index && progress.server_id != options.server_id &&
+          progress.mode == Progress::Mode::kReplicating && is_peer_up(progress.server_id)) {
+        index = progress.next_index - 1;
+      }
+    }
+  }
+  group_.evict_through(index);
+  context_.cached_bytes += log.get_cached_bytes() - accounted_cached_bytes_;
+  accounted_cached_bytes_ = log.get_cached_bytes();
+}
+
+void HostedReplica::report_status_change() {
+  const auto is_caught_up_learner = [&](const Progress& progress) {
+    return !progress.is_voter && group_.is_caught_up(progress);
+  };
+  const StatusSummary status{
+      get_state(),
+      get_term(),
+      group_.get_leader_id(),
+      group_.get_log().get_configuration_at(group_.get_commit_index()).index,
+      group_.get_configuration().index,
+      is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner)};
+  if (status == reported_status_) return;
+  const StatusSummary previous = std::exchange(reported_status_, status);
+  if (status.latest_configuration_index != previous.latest_configuration_index ||
+      status.term != previous.term) {
+    context_.are_members_changed = true;
+  }
+  if (is_leader() && (status.term != previous.term || status.leader_id != previous.leader_id)) {
+    context_.elections_won.Increment();
+  }
+  if (context_.options.on_status_change) context_.options.on_status_change(tablet_id_);
+}
+
+void HostedReplica::handle_tick() {
+  if (read_waiters_ && read_waiters_->has_waiters()) read_waiters_->handle_tick();
+  if (is_leader()) {
+    handle_leader_tick();
+  } else {
+    quorumless_tick_count_ = transfer_tick_count_ = 0;
+  }
+}
+
+void HostedReplica::handle_leader_tick() {
+  quorumless_tick_count_ = group_.has_quorum() ? 0 : quorumless_tick_count_ + 1;
+  if (quorumless_tick_count_ >= kMaxQuorumlessTicks) {
+    group_.step_down();
+    return context_.schedule_worker(*this);
+  }
+  transfer_tick_count_ = group_.get_transfer_target() ? transfer_tick_count_ + 1 : 0;
+  if (transfer_tick_count_ > kMaxTransferTicks) {
+    group_.abort_transfer();
+    transfer_tick_count_ = 0;
+  }
+  group_.send_commit_index();
+  if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
+  if (context_.wal->is_disk_full() && context_.tick_count >= next_transfer_tick_) {
+    next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
+    for (const Progress& progress : group_.get_progress()) {
+      if (!context_.transport->is_peer_disk_full(progress.server_id) &&
+          transfer_leadership(progress.server_id)) {
+        break;
+      }
+    }
+  }
+}
+
+bool HostedReplica::request_preferred_leadership() {
+  if (group_.get_configuration().preferred_leader != context_.options.server_id || is_leader() ||
+      !is_running() || !group_.get_leader_id() || applier_->is_replaying() ||
+      context_.tick_count < next_transfer_tick_) {
+    return false;
+  }
+  next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
+  group_.request_leadership();
+  return true;
+}
+
+bool HostedReplica::resign_leadership() {
+  group_.set_may_campaign(false);
+  if (!is_leader()) return false;
+  std::ignore = transfer_leadership({});
+  return std::ranges::any_of(group_.get_progress(), [&](const Progress& progress) {
+    return progress.is_voter && is_peer_up(progress.server_id);
+  });
+}
+
+bool HostedReplica::is_record_durable() const {
+  return !record_position_ || *record_position_ < context_.wal->get_durable_position();
+}
+
+void HostedReplica::start_campaign() {
+  // While the last vote is being synced, a new term would only void an election that is slow.
+  if (!is_record_durable()) return;
+  group_.start_campaign();
+  context_.schedule_worker(*this);
+}
+
+void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
+  std::optional<WalPosition> awaited_position;
+  if (!is_sent_before_sync(message.kind)) {
+    awaited_position = context_.clock->find_pending_ceiling(context_.clock->get_last_timestamp());
+    if (!is_record_durable()) awaited_position = std::max(awaited_position, record_position_);
+  }
+  if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
+  context_.run_when_durable(*awaited_position, [this, target, message] {
+    context_.transport->send_message(target, tablet_id_, message);
+  });
+}
+
+void HostedReplica::persist_state() {
+  const RaftLog& log = group_.get_log();
+  record_position_ = context_.wal->append_record(encode_replica_record(
+      {tablet_id_, stored_state_, directory_id_, group_.get_hard_state(), log.get_base(),
+       log.get_last_index(), log.get_configuration_at(log.get_base().index)}));
+  context_.schedule_flush();
+}
+
+void HostedReplica::persist_entry(const LogEntry& entry) { store_.append_entry(entry); }
+
+void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
+  store_.fetch_entries(first_index, group_.get_log().get_first_cached_index() - 1,
+                       [this, target, term = get_term()](Result<std::vector<LogEntry>> entries) {
+                         if (!is_leader() || get_term() != term) return;
+                         if (!entries) return report_failure(entries.error());
+                         group_.send_fetched_entries(target, *entries);
+                         context_.schedule_worker(*this);
+                       });
+}
+
+bool HostedReplica::is_peer_up(ServerId server_id) const {
+  return context_.transport->is_peer_up(server_id);
+}
+
+bool HostedReplica::can_send_entries(ServerId server_id) {
+  if (context_.transport->has_send_capacity(server_id)) return true;
+  if (is_peer_up(server_id)) context_.schedule_send_retry(*this);
+  return false;
+}
+
+void HostedReplica::schedule_election(ElectionTrigger trigger) {
+  election_timer_.schedule_election(trigger);
+}
+
+void HostedReplica::handle_leadership_loss() {
+  if (applier_) applier_->abandon_proposals(group_.get_commit_index());
+}
+
+}  // namespace nyala

@@ -1,0 +1,155 @@
+// One replica on a host: connects its Raft group to the WAL, the peers and the state machine.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/copy_source.h"
+#include "replication/copy_target.h"
+#include "replication/election_timer.h"
+#include "replication/read_waiters.h"
+
+namespace nyala {
+
+/// Lives as long as its host, since even a deleted replica has durable state.
+/// Thread ownership: the event loop.
+class HostedReplica final : public Replica, public BatchedWorker, private RaftDriver {
+ public:
+  /// A new replica is a RecoveredReplica with only a tablet ID.
+  HostedReplica(HostContext& context, CopyTarget& copy_target, RecoveredReplica recovered);
+
+  TabletId get_tablet_id() const override { return tablet_id_; }
+  StateMachine& get_state_machine() override { return *state_machine_; }
+  Term get_term() const override { return group_.get_term(); }
+  bool is_leader() const override { return group_.is_leader(); }
+  LeaderHint get_leader_hint() const override;
+  ReplicaStatus get_status() const override;
+  Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done) override;
+  void report_applied(LogIndex index) override;
+  void report_failure(const Error& reason) override;
+  void change_configuration(const ConfigurationChange& change, CompletionCallback on_done) override;
+  Result<void> transfer_leadership(ServerId target) override;
+
+  ReplicaState get_state() const;
+  bool is_running() const { return applier_ && !has_failed_; }
+  const RaftGroup& get_group() const { return group_; }
+  const LogStore& get_log_store() const { return store_; }
+  DirectoryId get_directory_id() const { return directory_id_; }
+  /// Null unless a state machine runs.
+  ReadWaiters* get_read_waiters() { return read_waiters_ ? &*read_waiters_ : nullptr; }
+
+  // Events, in hosted_replica.cc.
+  void handle_message(ServerId sender, const RaftMessage& message);
+  void handle_peer_down(ServerId server_id);
+  void handle_peer_up(ServerId server_id);
+  void handle_tick();
+  void process_work() override;
+  /// Asks for leadership if this is the preferred leader and is ready. Returns whether it asked.
+  bool request_preferred_leadership();
+  /// Starts a transfer to any suitable voter. Returns false if it leads no longer, or if no other
+  /// voter is up.
+  bool resign_leadership();
+
+  // Log trimming, in replica_retention.cc.
+  /// Discards the entries before `position` that nothing needs. With `honors_anchors` false, those
+  /// that only other replicas need are discarded too.
+  void discard_entries_before(WalPosition position, bool honors_anchors);
+  /// Returns true if a flush would release entries before `position`, and asks for one.
+  bool request_flush_before(WalPosition position);
+  /// Appends the replica's record again if the latest one is before `position`.
+  void rewrite_record_before(WalPosition position);
+  void create_checkpoint(CheckpointCallback on_done);
+
+  // Changes of the replica's data, in replica_lifecycle.cc. They run one at a time, in order.
+  void open_replica();
+  void create_replica(Configuration configuration, std::string metadata,
+                      CompletionCallback on_done);
+  void remove_replica(LogIndex configuration_index, CompletionCallback on_done);
+  void drop_replica(CompletionCallback on_done);
+
+ private:
+  /// The parts of ReplicaStatus whose changes are reported.
+  struct StatusSummary {
+    ReplicaState state = ReplicaState::kOpening;
+    Term term;
+    ServerId leader_id;
+    LogIndex committed_configuration_index;
+    LogIndex latest_configuration_index;
+    bool has_caught_up_learner = false;
+
+    bool operator==(const StatusSummary&) const = default;
+  };
+
+  void send_message(ServerId target, const RaftMessage& message) override;
+  void persist_state() override;
+  void persist_entry(const LogEntry& entry) override;
+  void fetch_entries(ServerId target, LogIndex first_index) override;
+  Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
+  bool is_peer_up(ServerId server_id) const override;
+  bool can_send_entries(ServerId server_id) override;
+  void schedule_election(ElectionTrigger trigger) override;
+  void handle_leadership_loss() override;
+
+  bool is_record_durable() const;
+  Result<void> check_leadership() const;
+  void start_campaign();
+  void handle_leader_tick();
+  void evict_entries();
+  void report_status_change();
+  LogIndex get_anchored_index() const;
+
+  /// Queues `operation`, which must lead to one call of finish_operation.
+  void enqueue_operation(Task operation);
+  /// The same for a request, which is refused if many are queued.
+  void enqueue_request(std::move_only_function<void(CompletionCallback)> operation,
+                       CompletionCallback on_done);
+  void finish_operation();
+  void open_state_machine(Task on_done);
+  Result<void> start_state_machine(Result<std::unique_ptr<StateMachine>> opened);
+  void stop_state_machine(Task on_stopped);
+  /// Switches durably to new data, or none, and then removes the old directory.
+  void replace_data(StoredState state, CopiedReplica data, Task on_durable);
+  void delete_data(StoredState state, CompletionCallback on_done);
+  void handle_copy_offer(ServerId leader_id, const RaftMessage& offer);
+  void install_copy(CopiedReplica copied, uint64_t deletion_count);
+
+  HostContext& context_;
+  CopyTarget& copy_target_;
+  const TabletId tablet_id_;
+  StoredState stored_state_;
+  DirectoryId directory_id_;
+  /// Of the latest ReplicaRecord.
+  std::optional<WalPosition> record_position_;
+  LogStore store_;
+  RaftGroup group_;
+  ElectionTimer election_timer_;
+  std::unique_ptr<StateMachine> state_machine_;
+  /// Set between StateMachine::start_replica and stop_replica.
+  std::optional<LogApplier> applier_;
+  std::optional<ReadWaiters> read_waiters_;
+
+  size_t accounted_cached_bytes_ = 0;
+  StatusSummary reported_status_;
+  size_t quorumless_tick_count_ = 0;
+  size_t transfer_tick_count_ = 0;
+  uint64_t next_transfer_tick_ = 0;
+
+  /// A failure is not stored, so that a restart tries the same files again.
+  bool has_failed_ = false;
+  bool is_creating_ = false;
+  bool is_copying_ = false;
+  SlidingVector<Task> operations_;
+  /// Counts removals, each of which cancels a copy.
+  uint64_t deletion_count_ = 0;
+  /// The index of the latest configuration that an offer or a removal has named.
+  LogIndex membership_index_;
+
+  uint64_t next_flush_request_tick_ = 0;
+  /// From kRetainLog.
+  LogIndex retained_index_;
+  uint64_t retention_end_tick_ = 0;
+  /// Each pending checkpoint holds a copy, and keeps the log's base where it is.
+  std::shared_ptr<bool> checkpoint_token_;
+};
+
+}  // namespace nyala

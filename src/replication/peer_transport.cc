@@ -1,0 +1,318 @@
+#include "replication/peer_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/rpc_methods.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint8_t kFrameFormatVersion = 1;
+constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
+/// TCP backs off for minutes, so a connection across a partition is replaced instead.
+constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
+/// A server that shares no group with this one is forgotten after this much silence.
+constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
+/// Also bounds the time for which a frame delays the next, and so looks like silence.
+constexpr size_t kMaxQueuedBytes = 4 << 20;
+constexpr size_t kRetainedFrameCapacity = 2 * kMaxQueuedBytes;
+constexpr auto kMaxWallTime = get_physical_time(kMaxTimestamp) / 2;
+
+enum FrameFlag : uint8_t {
+  kHearsTarget = 1,
+  kWantsPings = 2,
+  kDiskHung = 4,
+  kDiskFull = 8,
+  kCongested = 16,
+  /// The body is the sender's address, instead of messages.
+  kPing = 32,
+};
+
+}  // namespace
+
+/// Each message in the body is a varint tablet ID and an encoded RaftMessage.
+struct [[gnu::packed]] PeerTransport::FrameHeader {
+  uint8_t format_version;
+  uint8_t flags;
+  uint32_t session;
+  uint64_t boot_id;
+  uint64_t sender;
+  uint64_t target;
+  uint64_t wal_position;
+  uint64_t timestamp;
+  int64_t wall_time_microseconds;
+};
+
+PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions& options,
+                             ServerClock& clock, const WriteAheadLog& wal, Handler& handler)
+    : environment_(environment),
+      options_(options),
+      clock_(clock),
+      wal_(wal),
+      handler_(handler),
+      rpc_client_(environment),
+      boot_id_(environment.get_random().draw_uint64() | 1),
+      sent_frames_(get_counter(environment.get_metrics(), "nyala_raft_sent_frames_total",
+                               "Frames sent to Raft peers, pings included.")),
+      peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
+                                 "Times that a Raft peer went down.")) {
+  rpc_client_.set_disconnect_callback(
+      [this](const Address& address, const Error&) { handle_disconnect(address); });
+}
+
+void PeerTransport::start_transport(RpcServer& rpc_server) {
+  rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
+                              [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
+  is_started_ = true;
+  for (auto& [server_id, peer] : peers_) open_frame(peer);
+}
+
+PeerTransport::Peer* PeerTransport::find_peer(ServerId server_id) const {
+  const auto found = peer_index_.find(server_id);
+  return found == peer_index_.end() ? nullptr : found->second;
+}
+
+PeerTransport::Peer& PeerTransport::get_or_add_peer(ServerId server_id) {
+  Peer*& peer = peer_index_[server_id];
+  if (peer == nullptr) peer = &(peers_[server_id] = {.server_id = server_id});
+  return *peer;
+}
+
+void PeerTransport::set_group_members(std::span<const Member* const> members) {
+  std::vector<ServerId> monitored_ids;
+  for (auto& [server_id, peer] : peers_) {
+    if (std::exchange(peer.shares_group, false)) monitored_ids.push_back(server_id);
+  }
+  for (const Member* member : members) {
+    Peer& peer = get_or_add_peer(member->server_id);
+    if (std::exchange(peer.shares_group, true)) continue;
+    if (!peer.has_told_address) peer.address = member->address;
+    if (!std::ranges::binary_search(monitored_ids, peer.server_id)) open_frame(peer);
+  }
+}
+
+void PeerTransport::set_health(ServerHealth health) {
+  if (health == health_) return;
+  if (health.is_disk_hung != health_.is_disk_hung) {
+    spdlog::warn("the WAL {} progress", health.is_disk_hung ? "makes no" : "again makes");
+  }
+  health_ = health;
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.is_heard) open_frame(peer);
+    update_peer_state(peer);
+  }
+}
+
+void PeerTransport::open_frame(Peer& peer) {
+  if (!peer.frame.empty() || !is_started_) return;
+  peer.frame.resize(sizeof(FrameHeader));
+  peers_with_frames_.push_back(&peer);
+  handler_.schedule_flush();
+}
+
+void PeerTransport::send_message(ServerId target, TabletId tablet_id, const RaftMessage& message) {
+  Peer* peer = find_peer(target);
+  if (peer == nullptr || !peer->is_up) return;
+  open_frame(*peer);
+  ByteWriter(peer->frame).write_varint(tablet_id.value);
+  encode_message(message, peer->frame);
+}
+
+void PeerTransport::send_frames() {
+  if (peers_with_frames_.empty()) return;
+  sent_frames_.Increment(static_cast<double>(peers_with_frames_.size()));
+  for (Peer* peer : peers_with_frames_) send_frame(*peer);
+  peers_with_frames_.clear();
+}
+
+void PeerTransport::send_frame(Peer& peer) {
+  const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
+  if (is_ping) peer.frame += options_.address;
+  const FrameHeader header{
+      .format_version = kFrameFormatVersion,
+      .flags =
+          static_cast<uint8_t>(peer.is_heard * kHearsTarget | peer.shares_group * kWantsPings |
+                               health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
+                               health_.is_congested * kCongested | is_ping * kPing),
+      .session = peer.outgoing_session,
+      .boot_id = boot_id_,
+      .sender = options_.server_id.value,
+      .target = peer.server_id.value,
+      .wal_position = wal_.get_durable_position().value,
+      .timestamp = clock_.get_last_timestamp().value,
+      .wall_time_microseconds = environment_.get_loop().get_wall_time().count()};
+  std::memcpy(peer.frame.data(), &header, sizeof header);
+  rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
+  peer.queued_bytes += peer.frame.size();
+  peer.ticks_since_send = 0;
+  peer.frame.clear();
+  if (is_ping || peer.frame.capacity() > kRetainedFrameCapacity) peer.frame.shrink_to_fit();
+}
+
+void PeerTransport::handle_frame(const SharedBytes& frame) {
+  ByteReader reader(frame.get_view());
+  const auto header = reader.read_fixed<FrameHeader>();
+  const ServerId sender{header.sender};
+  const bool is_ping = (header.flags & kPing) != 0;
+  // The target differs when this server has replaced another one, or its own earlier identity.
+  if (header.format_version != kFrameFormatVersion || header.target != options_.server_id.value ||
+      sender == options_.server_id || !sender || header.timestamp > kMaxTimestamp.value ||
+      (!is_ping && find_peer(sender) == nullptr)) {
+    return;
+  }
+  Peer& peer = get_or_add_peer(sender);
+  if (is_ping) {
+    peer.address = reader.read_raw(reader.get_remaining().size());
+    peer.has_told_address = true;
+  }
+  if (!accept_header(peer, header) || !peer.is_up || is_ping) return;
+
+  clock_.extend_ceiling();
+  handler_.schedule_flush();
+  while (!reader.is_at_end()) {
+    const TabletId tablet_id{reader.read_varint()};
+    const RaftMessage message = decode_message(reader, frame, received_entries_);
+    if (!reader.has_failed()) handler_.handle_message(sender, tablet_id, message);
+  }
+  received_entries_.clear();
+  if (reader.has_failed()) {
+    spdlog::warn("malformed Raft frame: sender={} size={}", sender, frame.get_size());
+    peer.is_heard = false;
+    update_peer_state(peer);
+  }
+}
+
+bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
+  if (header.boot_id == peer.boot_id && header.session < peer.incoming_session) return false;
+  const bool is_new_session =
+      header.boot_id != peer.boot_id || header.session != peer.incoming_session;
+  const bool was_heard = std::exchange(peer.is_heard, true);
+  peer.boot_id = header.boot_id;
+  peer.incoming_session = header.session;
+  peer.silent_tick_count = 0;
+  peer.hears_us = (header.flags & kHearsTarget) != 0;
+  peer.wants_pings = (header.flags & kWantsPings) != 0;
+  peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
+                 .is_disk_full = (header.flags & kDiskFull) != 0,
+                 .is_congested = (header.flags & kCongested) != 0};
+  peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
+
+  clock_.observe_timestamp({header.timestamp});
+  const auto wall_time = std::clamp(std::chrono::microseconds(header.wall_time_microseconds),
+                                    std::chrono::microseconds(0), kMaxWallTime);
+  peer.clock_offset =
+      ClockReading{wall_time, environment_.get_loop().get_monotonic_time()}.get_offset();
+  if (!was_heard) update_clock_reference();
+
+  if (!was_heard || !peer.hears_us) open_frame(peer);
+  const bool was_up = peer.is_up;
+  update_peer_state(peer);
+  if (is_new_session && was_up && peer.is_up) {
+    handler_.handle_peer_down(peer.server_id);
+    handler_.handle_peer_up(peer.server_id);
+  }
+  return true;
+}
+
+void PeerTransport::update_peer_state(Peer& peer) {
+  const bool is_up =
+      peer.is_heard && peer.hears_us && !peer.health.is_disk_hung && !health_.is_disk_hung;
+  if (is_up == std::exchange(peer.is_up, is_up)) return;
+  spdlog::debug("peer is {}: server_id={} address={}", is_up ? "up" : "down", peer.server_id,
+                peer.address);
+  open_frame(peer);
+  if (is_up) {
+    ++peer.outgoing_session;
+    peer.down_tick_count = 0;
+    handler_.handle_peer_up(peer.server_id);
+  } else {
+    peer.frame.resize(sizeof(FrameHeader));
+    peer_failures_.Increment();
+    handler_.handle_peer_down(peer.server_id);
+  }
+}
+
+void PeerTransport::handle_disconnect(const Address& address) {
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.address != address) continue;
+    peer.is_heard = false;
+    update_peer_state(peer);
+  }
+}
+
+void PeerTransport::reconnect_peer(const Peer& peer) {
+  // A wiped server's old and new identities have one address, and so one connection.
+  const bool is_address_in_use = std::ranges::any_of(peers_, [&](const auto& other) {
+    return other.second.is_up && other.second.address == peer.address;
+  });
+  if (!is_address_in_use) rpc_client_.close_connection(peer.address);
+}
+
+void PeerTransport::handle_tick() {
+  for (auto& [server_id, peer] : peers_) {
+    if (++peer.silent_tick_count > kTicksPerFailureTimeout) peer.is_heard = false;
+    update_peer_state(peer);
+    if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
+      reconnect_peer(peer);
+      // A peer that moved while this server could not hear it is found through a configuration.
+      peer.has_told_address = peer.has_told_address && peer.is_heard;
+    }
+    const bool needs_pings = peer.shares_group || (peer.is_heard && peer.wants_pings);
+    if (++peer.ticks_since_send >= kTicksPerPing && needs_pings) open_frame(peer);
+  }
+  std::erase_if(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return !peer.shares_group && peer.silent_tick_count > kTicksBeforeForgetting &&
+           peer.frame.empty() && peer_index_.erase(peer.server_id) != 0;
+  });
+  update_clock_reference();
+}
+
+void PeerTransport::update_clock_reference() {
+  std::vector<Duration> offsets;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.clock_offset) offsets.push_back(*peer.clock_offset);
+  }
+  clock_.set_peer_offsets(std::move(offsets));
+}
+
+bool PeerTransport::is_peer_up(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_up;
+}
+
+bool PeerTransport::has_send_capacity(ServerId server_id) {
+  Peer* peer = find_peer(server_id);
+  if (peer == nullptr || !peer->is_up || peer->health.is_congested) return false;
+  if (peer->queued_bytes + peer->frame.size() >= kMaxQueuedBytes) {
+    peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
+  }
+  return peer->queued_bytes + peer->frame.size() < kMaxQueuedBytes;
+}
+
+bool PeerTransport::is_peer_disk_full(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->health.is_disk_full;
+}
+
+size_t PeerTransport::get_down_tick_count(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer == nullptr ? 0 : peer->down_tick_count;
+}
+
+Address PeerTransport::get_peer_address(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer == nullptr ? Address() : peer->address;
+}
+
+std::vector<PeerStatus> PeerTransport::get_peers() const {
+  std::vector<PeerStatus> statuses;
+  for (const auto& [server_id, peer] : peers_) {
+    statuses.push_back({server_id, peer.address, peer.is_up, peer.wal_position});
+  }
+  return statuses;
+}
+
+}  // namespace nyala

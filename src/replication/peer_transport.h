@@ -1,0 +1,139 @@
+// Batches the Raft messages of all groups into one frame per peer, and detects failed peers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "io/rpc.h"
+#include "raft/raft_message.h"
+#include "replication/replica_host.h"
+#include "replication/server_clock.h"
+
+namespace nyala {
+
+/// The host's periodic work runs this many times per ReplicaHostOptions::failure_timeout. Timeouts
+/// count ticks, not time, so a server that was itself paused or starved suspects nobody.
+inline constexpr size_t kTicksPerFailureTimeout = 8;
+
+/// What a server says about itself in every frame.
+struct ServerHealth {
+  bool is_disk_hung = false;
+  bool is_disk_full = false;
+  /// Its WAL queue is long, so peers send no more entries.
+  bool is_congested = false;
+
+  bool operator==(const ServerHealth&) const = default;
+};
+
+/// A peer is up while frames flow in both directions and neither disk is hung. Messages to and from
+/// a peer that is down are dropped. Whenever a message between two servers is lost, both get
+/// handle_peer_down (unless the peer already is down) and later handle_peer_up, and receive in
+/// order everything that is sent from then on.
+///
+/// Thread ownership: the event loop.
+class PeerTransport {
+ public:
+  class Handler {
+   public:
+    virtual void handle_message(ServerId sender, TabletId tablet_id,
+                                const RaftMessage& message) = 0;
+    virtual void handle_peer_down(ServerId server_id) = 0;
+    virtual void handle_peer_up(ServerId server_id) = 0;
+    /// Asks for a call of send_frames at the end of the loop iteration.
+    virtual void schedule_flush() = 0;
+
+   protected:
+    ~Handler() = default;
+  };
+
+  PeerTransport(Environment& environment, const ReplicaHostOptions& options, ServerClock& clock,
+                const WriteAheadLog& wal, Handler& handler);
+
+  /// No frame is sent or received before this call.
+  void start_transport(RpcServer& rpc_server);
+  /// Sets the servers to monitor: the other members of all groups, with repetitions.
+  void set_group_members(std::span<const Member* const> members);
+  void set_health(ServerHealth health);
+
+  /// Queues `message` for the next frame.
+  void send_message(ServerId target, TabletId tablet_id, const RaftMessage& message);
+  void send_frames();
+  /// Sends pings and detects silence.
+  void handle_tick();
+
+  bool is_peer_up(ServerId server_id) const;
+  /// False while the peer is congested or has not received enough of what was sent.
+  bool has_send_capacity(ServerId server_id);
+  bool is_peer_disk_full(ServerId server_id) const;
+  /// Returns the ticks since the peer was last up, which is zero if it is up.
+  size_t get_down_tick_count(ServerId server_id) const;
+  /// Returns the empty string for an unknown server.
+  Address get_peer_address(ServerId server_id) const;
+  std::vector<PeerStatus> get_peers() const;
+
+ private:
+  struct FrameHeader;
+
+  struct Peer {
+    ServerId server_id;
+    Address address;
+    /// The peer has told its address, which then outranks those in configurations.
+    bool has_told_address = false;
+    bool shares_group = false;
+    bool is_up = false;
+    /// A frame has arrived within the failure timeout, and no connection has been reset since.
+    bool is_heard = false;
+    size_t silent_tick_count = 0;
+    size_t down_tick_count = 0;
+
+    // From the peer's latest frame.
+    bool hears_us = false;
+    bool wants_pings = false;
+    ServerHealth health;
+    uint64_t boot_id = 0;
+    uint32_t incoming_session = 0;
+    WalPosition wal_position;
+    std::optional<Duration> clock_offset;
+
+    /// Increases each time the peer comes up, to tell it that messages may have been lost.
+    uint32_t outgoing_session = 0;
+    /// Empty, or space for a header and then the queued messages.
+    std::string frame;
+    size_t ticks_since_send = 0;
+    /// An upper bound on RpcClient::get_queued_bytes.
+    size_t queued_bytes = 0;
+  };
+
+  Peer* find_peer(ServerId server_id) const;
+  Peer& get_or_add_peer(ServerId server_id);
+  /// Makes send_frames send a frame to `peer`, even if it has no messages.
+  void open_frame(Peer& peer);
+  void send_frame(Peer& peer);
+  void handle_frame(const SharedBytes& frame);
+  /// Returns false for a frame of an earlier session.
+  bool accept_header(Peer& peer, const FrameHeader& header);
+  void handle_disconnect(const Address& address);
+  void update_peer_state(Peer& peer);
+  void update_clock_reference();
+  void reconnect_peer(const Peer& peer);
+
+  Environment& environment_;
+  const ReplicaHostOptions& options_;
+  ServerClock& clock_;
+  const WriteAheadLog& wal_;
+  Handler& handler_;
+  RpcClient rpc_client_;
+  const uint64_t boot_id_;
+  bool is_started_ = false;
+  ServerHealth health_;
+  std::map<ServerId, Peer> peers_;
+  absl::flat_hash_map<ServerId, Peer*> peer_index_;
+  std::vector<Peer*> peers_with_frames_;
+  std::vector<LogEntry> received_entries_;
+  prometheus::Counter& sent_frames_;
+  prometheus::Counter& peer_failures_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,123 @@
+#include "replication/read_coordinator.h"
+
+#include <algorithm>
+
+namespace nyala {
+
+ReadCoordinator::ReadCoordinator(HostContext& context,
+                                 std::function<HostedReplica*(TabletId)> find_replica)
+    : context_(context), find_replica_(std::move(find_replica)) {}
+
+Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
+  ServerClock& clock = *context_.clock;
+  if (timestamp <= clock.get_last_timestamp()) return {};
+  const Timestamp limit =
+      add_duration(clock.peek_timestamp(), context_.options.max_client_clock_lead);
+  if (timestamp > limit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "timestamp is too far in the future: timestamp={} limit={}", timestamp,
+                      limit);
+  }
+  clock.observe_timestamp(timestamp);
+  return {};
+}
+
+ReadCoordinator::PendingRead ReadCoordinator::prepare_read(
+    std::span<const TabletId> tablet_ids) const {
+  PendingRead read;
+  read.replicas.reserve(tablet_ids.size());
+  for (const TabletId tablet_id : tablet_ids) {
+    if (HostedReplica* replica = find_replica_(tablet_id)) {
+      read.replicas.push_back(replica);
+    } else {
+      read.request.grant.refusals.push_back({tablet_id, ErrorCode::kNotFound});
+    }
+  }
+  return read;
+}
+
+Timestamp ReadCoordinator::choose_timestamp(std::span<HostedReplica* const> replicas) {
+  // A server that leads nothing may not have compared its wall clock with any peer's.
+  if (std::ranges::none_of(replicas, &HostedReplica::is_leader)) {
+    return context_.clock->peek_timestamp();
+  }
+  return context_.clock->issue_timestamp();
+}
+
+void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
+                                         ReadCallback on_done) {
+  PendingRead read = prepare_read(tablet_ids);
+  read.request.needs_confirmation = true;
+  read.request.grant.timestamp = choose_timestamp(read.replicas);
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+void ReadCoordinator::wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                                      Duration timeout, ReadCallback on_done) {
+  if (const Result<void> observed = observe_client_timestamp(timestamp); !observed) {
+    return complete_read(std::unexpected(observed.error()), std::move(on_done));
+  }
+  PendingRead read = prepare_read(tablet_ids);
+  read.request.needs_safe_time = true;
+  read.request.grant.timestamp = timestamp;
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids,
+                                        Timestamp proposed_timestamp, Duration timeout,
+                                        ReadCallback on_done) {
+  if (const Result<void> observed = observe_client_timestamp(proposed_timestamp); !observed) {
+    return complete_read(std::unexpected(observed.error()), std::move(on_done));
+  }
+  PendingRead read = prepare_read(tablet_ids);
+  const auto has_later_commit = [&](const HostedReplica* replica) {
+    return replica->is_leader() &&
+           replica->get_group().get_commit_timestamp_bound() > proposed_timestamp;
+  };
+  if (proposed_timestamp && std::ranges::any_of(read.replicas, has_later_commit)) {
+    ReadGrant refusal{.timestamp = context_.clock->peek_timestamp()};
+    for (const TabletId tablet_id : tablet_ids) {
+      refusal.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
+    }
+    return complete_read(std::move(refusal), std::move(on_done));
+  }
+  read.request.needs_confirmation = read.request.needs_safe_time = true;
+  read.request.grant.timestamp =
+      proposed_timestamp ? proposed_timestamp : choose_timestamp(read.replicas);
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCallback on_done) {
+  const auto read = pending_reads_.insert(pending_reads_.end(), std::move(prepared));
+  read->request.on_complete = [this, read, on_done = std::move(on_done)]() mutable {
+    if (read->timer) context_.loop.cancel_timer(read->timer);
+    context_.loop.defer_task([this, read, on_done = std::move(on_done)]() mutable {
+      ReadGrant grant = std::move(read->request.grant);
+      pending_reads_.erase(read);
+      on_done(std::move(grant));
+    });
+  };
+  // The extra count keeps the request from completing before every replica has seen it.
+  read->request.pending_tablet_count = read->replicas.size() + 1;
+  for (HostedReplica* replica : read->replicas) {
+    replica->get_read_waiters()->add_request(read->request);
+  }
+  if (read->request.pending_tablet_count > 1) {
+    read->timer = context_.loop.start_timer(timeout, [read] {
+      for (HostedReplica* replica : read->replicas) {
+        if (ReadWaiters* waiters = replica->get_read_waiters()) {
+          waiters->expire_request(read->request);
+        }
+      }
+    });
+  }
+  read->request.finish_tablet();
+}
+
+void ReadCoordinator::complete_read(Result<ReadGrant> result, ReadCallback on_done) {
+  context_.loop.defer_task([result = std::move(result), on_done = std::move(on_done)]() mutable {
+    on_done(std::move(result));
+  });
+}
+
+}  // namespace nyala

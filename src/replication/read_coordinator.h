@@ -1,0 +1,43 @@
+// Spreads a read request over the replicas that it names, and completes it.
+#pragma once
+
+#include <list>
+
+#include "replication/hosted_replica.h"
+
+namespace nyala {
+
+/// Implements the read methods of ReplicaHost. Thread ownership: the event loop.
+class ReadCoordinator {
+ public:
+  /// `find_replica` returns null unless the replica is running.
+  ReadCoordinator(HostContext& context, std::function<HostedReplica*(TabletId)> find_replica);
+
+  void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
+                          ReadCallback on_done);
+  void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
+                       ReadCallback on_done);
+  void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
+                         Duration timeout, ReadCallback on_done);
+  Result<void> observe_client_timestamp(Timestamp timestamp);
+
+ private:
+  struct PendingRead {
+    ReadRequest request;
+    std::vector<HostedReplica*> replicas;
+    TimerId timer;
+  };
+
+  /// Looks the replicas up, and refuses the tablets that have none.
+  PendingRead prepare_read(std::span<const TabletId> tablet_ids) const;
+  /// Returns the clock, which it advances only if this server leads one of `replicas`.
+  Timestamp choose_timestamp(std::span<HostedReplica* const> replicas);
+  void start_read(PendingRead read, Duration timeout, ReadCallback on_done);
+  void complete_read(Result<ReadGrant> result, ReadCallback on_done);
+
+  HostContext& context_;
+  const std::function<HostedReplica*(TabletId)> find_replica_;
+  std::list<PendingRead> pending_reads_;
+};
+
+}  // namespace nyala

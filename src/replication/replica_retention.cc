@@ -1,0 +1,75 @@
+// Which of a replica's entries may be discarded.
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/hosted_replica.h"
+
+namespace nyala {
+namespace {
+
+/// A leader keeps its log for a member that is down for this long, so that a restart needs no copy.
+constexpr size_t kMaxAnchoredDownTicks = 30 * kTicksPerFailureTimeout;
+
+}  // namespace
+
+LogIndex HostedReplica::get_anchored_index() const {
+  LogIndex index = group_.get_log().get_last_index();
+  if (context_.tick_count < retention_end_tick_) index = std::min(index, retained_index_);
+  if (!is_leader()) return index;
+  for (const Progress& progress : group_.get_progress()) {
+    if (context_.transport->get_down_tick_count(progress.server_id) <= kMaxAnchoredDownTicks) {
+      index = std::min(index, progress.match_index);
+    }
+  }
+  return index;
+}
+
+void HostedReplica::discard_entries_before(WalPosition position, bool honors_anchors) {
+  if (!is_running() || checkpoint_token_.use_count() > 1) return;
+  LogIndex index = std::min({store_.find_last_index_before(position),
+                             state_machine_->get_flushed_index(), applier_->get_delivered_index()});
+  if (honors_anchors) index = std::min(index, get_anchored_index());
+  if (index <= group_.get_log().get_base().index) return;
+  store_.discard_through(index);
+  group_.discard_through(index);
+  context_.schedule_worker(*this);
+}
+
+bool HostedReplica::request_flush_before(WalPosition position) {
+  if (!is_running()) return get_state() == ReplicaState::kOpening;
+  const LogIndex index =
+      std::min(store_.find_last_index_before(position), group_.get_commit_index());
+  if (index <= state_machine_->get_flushed_index()) return false;
+  if (applier_->get_applied_index() >= index && context_.tick_count >= next_flush_request_tick_) {
+    next_flush_request_tick_ = context_.tick_count + kTicksPerFailureTimeout;
+    state_machine_->request_flush();
+  }
+  return true;
+}
+
+void HostedReplica::rewrite_record_before(WalPosition position) {
+  if (record_position_ && *record_position_ < position) persist_state();
+}
+
+void HostedReplica::create_checkpoint(CheckpointCallback on_done) {
+  const auto make_stopped_error = [this] {
+    return make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id_);
+  };
+  if (!is_running()) return on_done(make_stopped_error());
+  state_machine_->create_checkpoint(
+      [this, token = checkpoint_token_, make_stopped_error,
+       on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
+        if (std::exchange(token, nullptr) != checkpoint_token_ || !is_running()) {
+          return on_done(make_stopped_error());
+        }
+        if (!checkpoint) return on_done(std::unexpected(checkpoint.error()));
+        const RaftLog& log = group_.get_log();
+        const LogIndex index = checkpoint->index;
+        NYALA_CHECK(index <= group_.get_commit_index(), "index={} commit_index={}", index,
+                    group_.get_commit_index());
+        on_done(ReplicaCheckpoint{
+            {log.get_term(index), index}, log.get_configuration_at(index), *std::move(checkpoint)});
+      });
+}
+
+}  // namespace nyala

@@ -1,0 +1,60 @@
+// The hybrid clock with its durable ceiling.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/hybrid_clock.h"
+#include "io/event_loop.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala {
+
+/// A restarted server resumes at its ceiling, so a promise never to stamp or accept a leader at or
+/// below T survives a restart once a ceiling at or above T is durable.
+/// Thread ownership: the event loop.
+class ServerClock {
+ public:
+  /// How far ahead of the clock the ceiling is set. It is extended when half of that is left.
+  static constexpr Duration kCeilingMargin = std::chrono::milliseconds(500);
+
+  ServerClock(EventLoop& loop, WriteAheadLog& wal, Timestamp recovered_ceiling);
+
+  /// Also extends the ceiling, in a record that precedes whatever the caller then appends.
+  Timestamp issue_timestamp();
+  Timestamp peek_timestamp() const { return clock_.peek_timestamp(read_clocks()); }
+  Timestamp get_last_timestamp() const { return clock_.get_last_timestamp(); }
+  void observe_timestamp(Timestamp timestamp) { clock_.observe_timestamp(timestamp); }
+  ClockReading read_clocks() const { return {loop_.get_wall_time(), loop_.get_monotonic_time()}; }
+  void set_peer_offsets(std::vector<Duration> peer_offsets) {
+    clock_.set_peer_offsets(std::move(peer_offsets), read_clocks());
+  }
+
+  /// Appends a ceiling record if the clock is near the latest one. The caller has it submitted.
+  void extend_ceiling();
+  /// Appends the current ceiling again, so that the segment that holds it can be released.
+  WalPosition rewrite_ceiling();
+  /// Returns nothing if the durable ceiling covers `timestamp`, and otherwise the position of the
+  /// record that will. Requires `timestamp` <= get_last_timestamp().
+  std::optional<WalPosition> find_pending_ceiling(Timestamp timestamp);
+  /// Returns how long a restarted server waits before it replicates, so that a crash loop does not
+  /// push cluster time ahead by one margin per restart.
+  Duration get_restart_delay() const;
+
+ private:
+  struct PendingCeiling {
+    Timestamp ceiling;
+    WalPosition position;
+  };
+
+  void retire_durable_ceilings();
+
+  EventLoop& loop_;
+  WriteAheadLog& wal_;
+  HybridClock clock_;
+  Timestamp latest_ceiling_;
+  Timestamp durable_ceiling_;
+  std::deque<PendingCeiling> pending_ceilings_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,117 @@
+#include "wal/segment_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "wal/wal_recovery.h"
+
+namespace nyala {
+namespace {
+
+/// Segments are released in bursts, as the flushes that they wait for complete.
+constexpr size_t kMaxSpareFileCount = 4;
+constexpr uint64_t kZeroFillBytes = 1 << 20;
+
+Result<void> remove_files(FileSystem& file_system, const std::string& directory,
+                          const std::vector<std::string>& paths) {
+  if (paths.empty()) return {};
+  for (const std::string& path : paths) RETURN_IF_ERROR(file_system.remove_path(path));
+  return file_system.sync_directory(directory);
+}
+
+Result<std::shared_ptr<LogFile>> create_file(FileSystem& file_system, const std::string& directory,
+                                             const std::string& path, uint64_t size_bytes,
+                                             bool is_zero_filled) {
+  ASSIGN_OR_RETURN(std::shared_ptr<File> file, file_system.open_file(path, OpenMode::kCreate));
+  RETURN_IF_ERROR(file->resize_file(size_bytes));
+  const std::string zeros(is_zero_filled ? std::min(size_bytes, kZeroFillBytes) : 0, '\0');
+  for (uint64_t offset = 0; is_zero_filled && offset < size_bytes; offset += zeros.size()) {
+    RETURN_IF_ERROR(
+        file->write_bytes(offset, std::string_view(zeros).substr(0, size_bytes - offset)));
+    // Syncing each part keeps the log's own writes from queueing behind the whole file.
+    RETURN_IF_ERROR(file->sync_data());
+  }
+  RETURN_IF_ERROR(file->sync_data());
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return std::make_shared<LogFile>(path, std::move(file), size_bytes);
+}
+
+}  // namespace
+
+SegmentPool::SegmentPool(Environment& environment, std::string directory,
+                         std::vector<std::string> unused_paths, std::function<void()> on_ready)
+    : environment_(environment),
+      directory_(std::move(directory)),
+      unused_paths_(std::move(unused_paths)),
+      on_ready_(std::move(on_ready)) {}
+
+std::shared_ptr<LogFile> SegmentPool::take_file(uint64_t min_bytes) {
+  const auto largest = std::ranges::max_element(spare_files_, {}, &LogFile::size_bytes);
+  if (largest == spare_files_.end() || (*largest)->size_bytes < min_bytes) return nullptr;
+  std::shared_ptr<LogFile> log_file = std::move(*largest);
+  spare_files_.erase(largest);
+  return log_file;
+}
+
+void SegmentPool::prepare_file(uint64_t size_bytes, bool is_zero_filled) {
+  if (is_creating_) return;
+  if (std::ranges::any_of(spare_files_,
+                          [&](const auto& spare) { return spare->size_bytes >= size_bytes; })) {
+    is_disk_full_ = false;
+    return;
+  }
+  is_creating_ = true;
+  std::string path = fmt::format("{}/{}{:016x}", directory_, kSegmentFilePrefix,
+                                 environment_.get_random().draw_uint64());
+  environment_.get_executor().submit_task(
+      TaskPriority::kWrite,
+      [this, path = std::move(path), size_bytes, is_zero_filled, unused_paths = unused_paths_] {
+        FileSystem& file_system = environment_.get_file_system();
+        auto created = remove_files(file_system, directory_, unused_paths).and_then([&] {
+          return create_file(file_system, directory_, path, size_bytes, is_zero_filled);
+        });
+        if (!created) std::ignore = file_system.remove_path(path);
+        environment_.get_loop().post_task([this, created = std::move(created)]() mutable {
+          finish_creation(std::move(created));
+        });
+      });
+}
+
+void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
+  is_creating_ = false;
+  if (!created) {
+    if (created.error().code != ErrorCode::kDiskFull) {
+      return environment_.abort_process(add_context(created.error(), "create segment").error());
+    }
+    if (!std::exchange(is_disk_full_, true)) {
+      spdlog::error("writes are refused until the disk has space: {}", created.error());
+    }
+    return;
+  }
+  is_disk_full_ = false;
+  unused_paths_.clear();
+  // The other spare files are smaller.
+  for (std::shared_ptr<LogFile>& spare : spare_files_) remove_file(std::move(spare));
+  spare_files_ = {*std::move(created)};
+  on_ready_();
+}
+
+void SegmentPool::recycle_file(std::shared_ptr<LogFile> log_file, uint64_t min_bytes) {
+  if (log_file.use_count() > 1 || log_file->size_bytes < min_bytes ||
+      spare_files_.size() >= kMaxSpareFileCount) {
+    return remove_file(std::move(log_file));
+  }
+  spare_files_.push_back(std::move(log_file));
+}
+
+void SegmentPool::remove_file(std::shared_ptr<LogFile> log_file) {
+  // The task also drops the last reference, because closing a removed file frees its blocks.
+  environment_.get_executor().submit_task(
+      TaskPriority::kMaintenance, [this, log_file = std::move(log_file)] {
+        const Result<void> removed = environment_.get_file_system().remove_path(log_file->path);
+        if (!removed) spdlog::warn("cannot remove a released WAL file: {}", removed.error());
+      });
+}
+
+}  // namespace nyala

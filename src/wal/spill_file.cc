@@ -1,0 +1,104 @@
+#include "wal/spill_file.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint32_t kSpillMagic = 0x5053594e;  // "NYSP"
+
+struct SpillHeader {
+  uint32_t magic = 0;
+  uint32_t format_version = 0;
+  uint64_t record_count = 0;
+};
+
+/// A spill file is never overwritten in place, so it needs no random salt.
+constexpr uint64_t kSpillSalt = 0;
+
+constexpr std::string_view kSpillFilePrefix = "spill-";
+
+Result<void> write_new_file(FileSystem& file_system, const std::string& path,
+                            std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kCreate));
+  RETURN_IF_ERROR(file->write_bytes(0, bytes));
+  return file->sync_data();
+}
+
+}  // namespace
+
+RecordLocation SpillFile::locate_record(WalPosition position) const {
+  const auto found = std::ranges::lower_bound(positions, position);
+  NYALA_CHECK(found != positions.end() && *found == position, "position={} path={}", position,
+              log_file->path);
+  return {log_file, offsets[found - positions.begin()], get_record_seed(kSpillSalt, position)};
+}
+
+Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
+                                   WalPosition segment_position, std::vector<WalPosition> positions,
+                                   std::span<const RecordLocation> locations) {
+  SpillFile spill{.positions = std::move(positions)};
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(SpillHeader{kSpillMagic, kWalFormatVersion, locations.size()});
+  for (size_t index = 0; index < locations.size(); ++index) {
+    ASSIGN_OR_RETURN(const SharedBytes contents, read_record(locations[index]));
+    writer.write_fixed(spill.positions[index]);
+    spill.offsets.push_back(bytes.size());
+    write_record(bytes, get_record_seed(kSpillSalt, spill.positions[index]), contents.get_view(),
+                 {});
+  }
+  const std::string temporary_path = directory + "/incomplete-spill";
+  if (const Result<void> written = write_new_file(file_system, temporary_path, bytes); !written) {
+    std::ignore = file_system.remove_path(temporary_path);
+    return std::unexpected(written.error());
+  }
+  std::string path =
+      fmt::format("{}/{}{:020}", directory, kSpillFilePrefix, segment_position.value);
+  RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  ASSIGN_OR_RETURN(spill.log_file, open_log_file(file_system, std::move(path)));
+  return spill;
+}
+
+std::optional<WalPosition> parse_spill_file_name(std::string_view name) {
+  WalPosition position;
+  if (name.starts_with(kSpillFilePrefix) &&
+      absl::SimpleAtoi(name.substr(kSpillFilePrefix.size()), &position.value)) {
+    return position;
+  }
+  return std::nullopt;
+}
+
+Result<SpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
+                                  const RecordVisitor& visit_record) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, log_file->size_bytes));
+  SpillFile spill{.log_file = std::move(log_file)};
+  ByteReader reader(bytes);
+  const auto header = reader.read_fixed<SpillHeader>();
+  if (header.magic != kSpillMagic || header.format_version != kWalFormatVersion) {
+    reader.mark_failed();
+  }
+  while (!reader.is_at_end()) {
+    const auto position = reader.read_fixed<WalPosition>();
+    const uint64_t offset = bytes.size() - reader.get_remaining().size();
+    const std::string_view contents = parse_record(reader, get_record_seed(kSpillSalt, position));
+    if (reader.has_failed()) break;
+    RETURN_IF_ERROR(visit_record(position, contents));
+    spill.positions.push_back(position);
+    spill.offsets.push_back(offset);
+  }
+  if (reader.has_failed() || spill.positions.empty() ||
+      spill.positions.size() != header.record_count) {
+    return make_error(ErrorCode::kCorruption,
+                      "spill file is damaged: path={} expected_records={} valid_records={}",
+                      spill.log_file->path, header.record_count, spill.positions.size());
+  }
+  return spill;
+}
+
+}  // namespace nyala

@@ -1,0 +1,169 @@
+// One batch is written at a time, so only the last can be torn, and any batch header proves that
+// everything before its position had been synced.
+#include "wal/wal_recovery.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+struct ScanResult {
+  WalPosition end_position;
+  /// Of the last complete batch.
+  WalPosition start_position;
+};
+
+struct DirectoryContents {
+  /// The files that start with a batch header, ordered by its position.
+  std::deque<Segment> segments;
+  /// Unused files, and files whose first header is torn or damaged.
+  std::vector<std::shared_ptr<LogFile>> headerless_files;
+  std::vector<std::pair<WalPosition, std::string>> spill_paths;
+  std::vector<std::string> other_paths;
+};
+
+Result<DirectoryContents> list_log_files(FileSystem& file_system, const std::string& directory) {
+  DirectoryContents contents;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    std::string path = fmt::format("{}/{}", directory, name);
+    if (const std::optional<WalPosition> position = parse_spill_file_name(name)) {
+      contents.spill_paths.emplace_back(*position, std::move(path));
+      continue;
+    }
+    if (!name.starts_with(kSegmentFilePrefix)) {
+      contents.other_paths.push_back(std::move(path));
+      continue;
+    }
+    ASSIGN_OR_RETURN(auto log_file, open_log_file(file_system, std::move(path)));
+    ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, sizeof(BatchHeader)));
+    const std::optional<BatchHeader> header = parse_batch_header(bytes);
+    if (!header) {
+      contents.headerless_files.push_back(std::move(log_file));
+    } else if (header->format_version > kWalFormatVersion) {
+      return make_error(ErrorCode::kUnsupported, "{} has format_version={}; the maximum is {}",
+                        log_file->path, header->format_version, kWalFormatVersion);
+    } else {
+      contents.segments.push_back({std::move(log_file), header->salt, header->position});
+    }
+  }
+  std::ranges::stable_sort(contents.segments, {}, &Segment::begin_position);
+  return contents;
+}
+
+/// Visits the records of `segment` up to its first batch that is not complete. `bytes` is the file.
+Result<ScanResult> scan_batches(const Segment& segment, std::string_view bytes,
+                                const RecordVisitor& visit_record) {
+  ScanResult result{.end_position = segment.begin_position};
+  while (true) {
+    const std::optional<BatchHeader> header = parse_batch_header(bytes);
+    if (!header || header->salt != segment.salt || header->position != result.end_position ||
+        header->size_bytes > bytes.size() || round_to_blocks(header->size_bytes) > bytes.size()) {
+      return result;
+    }
+    ByteReader reader(bytes.substr(sizeof *header, header->size_bytes - sizeof *header));
+    while (!reader.is_at_end()) {
+      const WalPosition position =
+          header->position + (header->size_bytes - reader.get_remaining().size());
+      const std::string_view contents =
+          parse_record(reader, get_record_seed(segment.salt, position));
+      if (reader.has_failed()) return result;
+      RETURN_IF_ERROR(visit_record(position, contents));
+    }
+    bytes.remove_prefix(round_to_blocks(header->size_bytes));
+    result = {header->position + round_to_blocks(header->size_bytes), header->start_position};
+  }
+}
+
+/// Returns kCorruption if `bytes`, a whole file, has a batch that was written after `end_position`
+/// had been synced.
+Result<void> check_no_later_batch(const LogFile& log_file, std::string_view bytes,
+                                  WalPosition end_position) {
+  for (uint64_t offset = 0; offset < bytes.size(); offset += kDiskBlockBytes) {
+    const std::optional<BatchHeader> header = parse_batch_header(bytes.substr(offset));
+    if (header && header->position > end_position) {
+      return make_error(ErrorCode::kCorruption,
+                        "synced WAL data is damaged or missing at position={}: {} has a batch with "
+                        "position={} at offset={}",
+                        end_position, log_file.path, header->position, offset);
+    }
+  }
+  return {};
+}
+
+/// Finds the last complete batch. Moves a segment that has none to `unused_paths`.
+Result<ScanResult> find_log_end(std::deque<Segment>& segments,
+                                std::vector<std::string>& unused_paths) {
+  WalPosition torn_segment_position;
+  for (; !segments.empty(); segments.pop_back()) {
+    const Segment& segment = segments.back();
+    const LogFile& log_file = *segment.log_file;
+    ASSIGN_OR_RETURN(const std::string bytes, read_log_file(log_file, log_file.size_bytes));
+    const auto skip_record = [](WalPosition, std::string_view) { return Result<void>(); };
+    ASSIGN_OR_RETURN(const ScanResult end, scan_batches(segment, bytes, skip_record));
+    RETURN_IF_ERROR(check_no_later_batch(log_file, bytes, end.end_position));
+    if (end.end_position < torn_segment_position) break;
+    if (end.end_position > segment.begin_position) {
+      // After kill -9, the last batch may be readable but not yet durable.
+      RETURN_IF_ERROR(log_file.file->sync_data());
+      return end;
+    }
+    torn_segment_position = segment.begin_position;
+    unused_paths.push_back(log_file.path);
+  }
+  if (!torn_segment_position) return ScanResult{};
+  return make_error(ErrorCode::kCorruption,
+                    "synced WAL data is damaged or missing before position={}",
+                    torn_segment_position);
+}
+
+Result<void> replay_segments(std::deque<Segment>& segments, const ScanResult& log_range,
+                             const RecordVisitor& visit_record) {
+  WalPosition position = log_range.start_position;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    Segment& segment = segments[index];
+    segment.end_position =
+        index + 1 < segments.size() ? segments[index + 1].begin_position : log_range.end_position;
+    if (segment.begin_position != position) break;
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     read_log_file(*segment.log_file, segment.end_position - position));
+    ASSIGN_OR_RETURN(const ScanResult scan, scan_batches(segment, bytes, visit_record));
+    position = scan.end_position;
+  }
+  if (position == log_range.end_position) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "synced WAL data is damaged or missing at position={}: start_position={} "
+                    "end_position={}",
+                    position, log_range.start_position, log_range.end_position);
+}
+
+}  // namespace
+
+Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
+                                 const RecordVisitor& visit_record) {
+  ASSIGN_OR_RETURN(DirectoryContents contents, list_log_files(file_system, directory));
+  RecoveredLog log{std::move(contents.segments), {}, std::move(contents.other_paths)};
+  ASSIGN_OR_RETURN(const ScanResult log_range, find_log_end(log.segments, log.unused_paths));
+  for (const std::shared_ptr<LogFile>& log_file : contents.headerless_files) {
+    ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, log_file->size_bytes));
+    RETURN_IF_ERROR(check_no_later_batch(*log_file, bytes, log_range.end_position));
+    log.unused_paths.push_back(log_file->path);
+  }
+  while (!log.segments.empty() && log.segments.front().begin_position < log_range.start_position) {
+    log.unused_paths.push_back(log.segments.front().log_file->path);
+    log.segments.pop_front();
+  }
+  for (auto& [segment_position, path] : contents.spill_paths) {
+    if (segment_position >= log_range.start_position) {
+      log.unused_paths.push_back(std::move(path));
+      continue;
+    }
+    ASSIGN_OR_RETURN(auto log_file, open_log_file(file_system, std::move(path)));
+    ASSIGN_OR_RETURN(SpillFile spill_file, read_spill_file(std::move(log_file), visit_record));
+    log.spill_files.push_back(std::move(spill_file));
+  }
+  RETURN_IF_ERROR(replay_segments(log.segments, log_range, visit_record));
+  return log;
+}
+
+}  // namespace nyala

@@ -1,0 +1,214 @@
+#include "wal/write_ahead_log.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+/// A larger batch would gain no throughput, and delay its first records.
+constexpr size_t kMaxBatchBytes = 4 << 20;
+/// Segments grow by kGrowthFactor while they fill in less than kTargetFillTime.
+constexpr uint64_t kGrowthFactor = 4;
+constexpr Duration kTargetFillTime = std::chrono::seconds(4);
+/// With larger writes, filling a segment with zeros first costs more than it saves.
+constexpr uint64_t kMaxZeroFilledWriteBytes = 64 << 10;
+constexpr size_t kIdleTicksBeforeEmptyBatch = 3;
+
+}  // namespace
+
+Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open_log(Environment& environment,
+                                                               WalOptions options,
+                                                               const RecordVisitor& visit_record) {
+  FileSystem& file_system = environment.get_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(options.directory));
+  ASSIGN_OR_RETURN(RecoveredLog recovered,
+                   recover_log(file_system, options.directory, visit_record));
+  return std::make_unique<WriteAheadLog>(environment, std::move(options), std::move(recovered));
+}
+
+WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, RecoveredLog recovered)
+    : environment_(environment),
+      options_(std::move(options)),
+      salt_(environment.get_random().draw_uint64()),
+      segments_(std::move(recovered.segments)),
+      spill_files_(std::move(recovered.spill_files)),
+      pool_(environment, options_.directory, std::move(recovered.unused_paths),
+            [this] { submit_records(); }),
+      segment_bytes_(std::min(options_.min_segment_bytes, options_.max_segment_bytes)),
+      written_bytes_(get_counter(environment.get_metrics(), "nyala_wal_written_bytes_total",
+                                 "Bytes written to the WAL, padding included.")),
+      write_seconds_(get_latency_histogram(environment.get_metrics(), "nyala_wal_write_seconds",
+                                           "Time to write and sync one WAL batch.")) {
+  if (segments_.empty()) return;
+  start_position_ = segments_.front().begin_position;
+  durable_position_ = submitted_position_ = segments_.back().end_position;
+  for (Segment& segment : segments_) {
+    segment.begin_time = segment.end_time = environment.get_loop().get_monotonic_time();
+  }
+}
+
+WriteAheadLog::Batch& WriteAheadLog::get_open_batch() {
+  WalPosition position = submitted_position_;
+  if (!queued_batches_.empty()) {
+    Batch& last = queued_batches_.back();
+    if (last.bytes.size() < kMaxBatchBytes) return last;
+    position = last.position + round_to_blocks(last.bytes.size());
+  }
+  Batch& batch = queued_batches_.emplace_back(position, std::string(), start_position_);
+  batch.bytes.reserve(round_to_blocks(std::min(2 * last_batch_bytes_, kMaxBatchBytes) + 1));
+  batch.bytes.resize(sizeof(BatchHeader));
+  return batch;
+}
+
+WalPosition WriteAheadLog::append_record(std::string_view prefix, std::string_view suffix) {
+  Batch& batch = get_open_batch();
+  const WalPosition position = batch.position + batch.bytes.size();
+  write_record(batch.bytes, get_record_seed(salt_, position), prefix, suffix);
+  return position;
+}
+
+uint64_t WriteAheadLog::get_queued_bytes() const {
+  if (queued_batches_.empty()) return submitted_position_ - durable_position_;
+  return queued_batches_.back().position - durable_position_ + queued_batches_.back().bytes.size();
+}
+
+void WriteAheadLog::adapt_segment_size(const Segment& full_segment) {
+  const Duration fill_time = environment_.get_loop().get_monotonic_time() - full_segment.begin_time;
+  const uint64_t used_bytes = full_segment.end_position - full_segment.begin_position;
+  are_segments_zero_filled_ = used_bytes < segment_write_count_ * kMaxZeroFilledWriteBytes;
+  // The next segment is already allocated, so this sizes the one after it.
+  if (fill_time < kTargetFillTime) {
+    const uint64_t grown_bytes = kGrowthFactor * full_segment.log_file->size_bytes;
+    segment_bytes_ = std::min(std::max(segment_bytes_, grown_bytes), options_.max_segment_bytes);
+  }
+}
+
+bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
+  // A recovered segment is never extended, since it may end in the remains of a torn batch.
+  const Segment* current =
+      !segments_.empty() && segments_.back().salt == salt_ ? &segments_.back() : nullptr;
+  if (current != nullptr && current->end_position - current->begin_position + size_bytes <=
+                                current->log_file->size_bytes) {
+    return true;
+  }
+  std::shared_ptr<LogFile> log_file = pool_.take_file(size_bytes);
+  if (!log_file) {
+    // While the disk is full, only ticks retry.
+    if (!is_disk_full()) pool_.prepare_file(std::max(segment_bytes_, size_bytes), false);
+    return false;
+  }
+  if (current != nullptr) adapt_segment_size(*current);
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  segments_.push_back({std::move(log_file), salt_, durable_position_, durable_position_, now, now});
+  segment_write_count_ = 0;
+  pool_.prepare_file(segment_bytes_, are_segments_zero_filled_);
+  return true;
+}
+
+void WriteAheadLog::submit_records() {
+  if (queued_batches_.empty() || submitted_position_ != durable_position_ ||
+      !reserve_segment_space(round_to_blocks(queued_batches_.front().bytes.size()))) {
+    return;
+  }
+  Batch batch = std::move(queued_batches_.front());
+  queued_batches_.pop_front();
+  std::string bytes = std::move(batch.bytes);
+  last_batch_bytes_ = bytes.size();
+  finish_batch(bytes, salt_, batch.position, batch.start_position);
+  submitted_position_ = batch.position + bytes.size();
+
+  Segment& segment = segments_.back();
+  segment.end_position = submitted_position_;
+  segment.end_time = environment_.get_loop().get_monotonic_time();
+  ++segment_write_count_;
+  const uint64_t offset = batch.position - segment.begin_position;
+  segment.log_file->file->write_durably(
+      offset, std::move(bytes),
+      [this, batch = std::move(batch), start_time = segment.end_time](Result<void> result) mutable {
+        finish_write(result, std::move(batch), start_time);
+      });
+}
+
+void WriteAheadLog::finish_write(const Result<void>& result, Batch batch,
+                                 MonotonicTime start_time) {
+  if (!result) return environment_.abort_process(add_context(result.error(), "WAL").error());
+  const Duration write_time = environment_.get_loop().get_monotonic_time() - start_time;
+  write_seconds_.Observe(std::chrono::duration<double>(write_time).count());
+  written_bytes_.Increment(static_cast<double>(submitted_position_ - durable_position_));
+  durable_position_ = submitted_position_;
+  stalled_tick_count_ = idle_tick_count_ = 0;
+  for (std::shared_ptr<LogFile>& log_file : batch.released_segments) {
+    pool_.recycle_file(std::move(log_file), segment_bytes_);
+  }
+  for (std::shared_ptr<LogFile>& log_file : batch.released_spill_files) {
+    pool_.remove_file(std::move(log_file));
+  }
+  options_.on_durable(write_time);
+}
+
+void WriteAheadLog::handle_tick() {
+  if (is_disk_full()) {
+    const uint64_t batch_bytes = queued_batches_.empty() ? 0 : queued_batches_.front().bytes.size();
+    pool_.prepare_file(std::max(segment_bytes_, round_to_blocks(batch_bytes)), false);
+  }
+  if (get_queued_bytes() > 0) {
+    ++stalled_tick_count_;
+  } else if (++idle_tick_count_ == kIdleTicksBeforeEmptyBatch &&
+             last_batch_bytes_ > sizeof(BatchHeader)) {
+    get_open_batch();
+  }
+  submit_records();
+}
+
+RecordLocation WriteAheadLog::locate_record(WalPosition position) const {
+  NYALA_CHECK(position < durable_position_, "position={} durable_position={}", position,
+              durable_position_);
+  if (position >= start_position_) {
+    const Segment& segment =
+        *std::ranges::upper_bound(segments_, position, {}, &Segment::end_position);
+    return {segment.log_file, position - segment.begin_position,
+            get_record_seed(segment.salt, position)};
+  }
+  const auto spill_file = std::ranges::lower_bound(
+      spill_files_, position, {}, [](const SpillFile& file) { return file.positions.back(); });
+  NYALA_CHECK(spill_file != spill_files_.end(), "position={} was released", position);
+  return spill_file->locate_record(position);
+}
+
+void WriteAheadLog::spill_records(std::vector<WalPosition> positions,
+                                  std::move_only_function<void(Result<void>)> on_done) {
+  std::vector<RecordLocation> locations;
+  for (const WalPosition position : positions) locations.push_back(locate_record(position));
+  environment_.get_executor().submit_task(
+      TaskPriority::kMaintenance,
+      [this, segment_position = start_position_, positions = std::move(positions),
+       locations = std::move(locations), on_done = std::move(on_done)]() mutable {
+        Result<SpillFile> written =
+            write_spill_file(environment_.get_file_system(), options_.directory, segment_position,
+                             std::move(positions), locations);
+        locations.clear();
+        environment_.get_loop().post_task(
+            [this, written = std::move(written), on_done = std::move(on_done)]() mutable {
+              if (!written) return on_done(std::unexpected(written.error()));
+              spill_files_.push_back(*std::move(written));
+              on_done({});
+            });
+      });
+}
+
+void WriteAheadLog::release_oldest_segment() {
+  NYALA_CHECK(segments_.size() >= 2, "segment_count={}", segments_.size());
+  Batch& batch = get_open_batch();
+  batch.start_position = start_position_ = segments_.front().end_position;
+  batch.released_segments.push_back(std::move(segments_.front().log_file));
+  segments_.pop_front();
+}
+
+void WriteAheadLog::release_spill_file(size_t index) {
+  get_open_batch().released_spill_files.push_back(std::move(spill_files_[index].log_file));
+  spill_files_.erase(spill_files_.begin() + static_cast<ptrdiff_t>(index));
+}
+
+}  // namespace nyala

@@ -1,0 +1,107 @@
+// One server's log of opaque records, with group commit.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "io/environment.h"
+#include "wal/segment_pool.h"
+#include "wal/wal_recovery.h"
+
+namespace nyala {
+
+struct WalOptions {
+  std::string directory;
+  /// The first segment has min_segment_bytes. Segments grow while they fill quickly.
+  uint64_t min_segment_bytes = 256 << 10;
+  uint64_t max_segment_bytes = 64 << 20;
+  /// Runs after each write, with the time that the write took.
+  std::function<void(Duration write_time)> on_durable;
+};
+
+/// Thread ownership: the event loop. A record is durable once get_durable_position() is above its
+/// position. One batch is written at a time, and whatever is appended meanwhile forms the next. A
+/// failed write aborts the process.
+class WriteAheadLog {
+ public:
+  /// Replays the directory, which is created if absent, blocking the calling thread. Nothing is
+  /// written before the first submit_records. The errors are those of recover_log.
+  static Result<std::unique_ptr<WriteAheadLog>> open_log(Environment& environment,
+                                                         WalOptions options,
+                                                         const RecordVisitor& visit_record);
+
+  WriteAheadLog(Environment& environment, WalOptions options, RecoveredLog recovered);
+
+  /// Queues a record that holds the concatenation of `prefix` and `suffix`, and returns its
+  /// position.
+  WalPosition append_record(std::string_view prefix, std::string_view suffix = {});
+  /// Starts to write the queued records, unless a write is in progress. The owner calls it after a
+  /// series of appends, and again after WalOptions::on_durable.
+  void submit_records();
+  /// To be called a few times a second. Retries a failed allocation. When the log has become idle
+  /// it writes an empty batch, so that damage to the last records does not look like a torn write.
+  void handle_tick();
+
+  WalPosition get_durable_position() const { return durable_position_; }
+  /// Returns the bytes that are appended but not durable.
+  uint64_t get_queued_bytes() const;
+  /// Returns the number of consecutive ticks at which a write was pending and none had completed.
+  size_t get_stalled_tick_count() const { return stalled_tick_count_; }
+  /// True if no further segment can be allocated. The current one still accepts records.
+  bool is_disk_full() const { return pool_.is_disk_full(); }
+
+  /// Requires a durable record that is in an unreleased segment or in a spill file.
+  RecordLocation locate_record(WalPosition position) const;
+
+  /// The unreleased segments, oldest first.
+  const std::deque<Segment>& get_segments() const { return segments_; }
+  /// Copies the records at `positions`, which are ascending and in the oldest segment, to a spill
+  /// file. Neither this nor release_oldest_segment may be called again before `on_done` runs.
+  void spill_records(std::vector<WalPosition> positions,
+                     std::move_only_function<void(Result<void>)> on_done);
+  /// Requires two segments. The file is reused once the records appended so far are durable.
+  void release_oldest_segment();
+  const std::vector<SpillFile>& get_spill_files() const { return spill_files_; }
+  /// The file is removed once the records appended so far are durable.
+  void release_spill_file(size_t index);
+
+ private:
+  struct Batch {
+    WalPosition position;
+    /// Starts with space for the header.
+    std::string bytes;
+    WalPosition start_position;
+    std::vector<std::shared_ptr<LogFile>> released_segments;
+    std::vector<std::shared_ptr<LogFile>> released_spill_files;
+  };
+
+  Batch& get_open_batch();
+  /// Returns false if a batch of `size_bytes` has to wait for a segment.
+  bool reserve_segment_space(uint64_t size_bytes);
+  void adapt_segment_size(const Segment& full_segment);
+  void finish_write(const Result<void>& result, Batch batch, MonotonicTime start_time);
+
+  Environment& environment_;
+  const WalOptions options_;
+  const uint64_t salt_;
+  std::deque<Segment> segments_;
+  std::vector<SpillFile> spill_files_;
+  SegmentPool pool_;
+  uint64_t segment_bytes_;
+  bool are_segments_zero_filled_ = true;
+  size_t segment_write_count_ = 0;
+
+  std::deque<Batch> queued_batches_;
+  WalPosition start_position_;
+  WalPosition durable_position_;
+  /// The end of the write in progress, or durable_position_.
+  WalPosition submitted_position_;
+  size_t last_batch_bytes_ = 0;
+  size_t stalled_tick_count_ = 0;
+  size_t idle_tick_count_ = 0;
+
+  prometheus::Counter& written_bytes_;
+  prometheus::Histogram& write_seconds_;
+};
+
+}  // namespace nyala
