@@ -274,7 +274,7 @@ bool HostedReplica::is_record_durable() const {
 
 void HostedReplica::start_campaign() {
   // While the last vote is being synced, a new term would only void an election that is slow.
-  if (!is_record_durable()) return;
+  if (!is_record_durable() || !context_.transport->is_started()) return;
   group_.start_campaign();
   context_.schedule_worker(*this);
 }

@@ -53,6 +53,7 @@ class PeerTransport {
 
   /// No frame is sent or received before this call.
   void start_transport(RpcServer& rpc_server);
+  bool is_started() const { return is_started_; }
   /// Sets the servers to monitor: the other members of all groups, with repetitions.
   void set_group_members(std::span<const Member* const> members);
   void set_health(ServerHealth health);

@@ -66,7 +66,7 @@ void HostedReplica::open_state_machine(Task on_done) {
 }
 
 Result<void> HostedReplica::start_state_machine(Result<std::unique_ptr<StateMachine>> opened) {
-  RETURN_IF_ERROR(opened);
+  if (!opened) return std::unexpected(opened.error());
   const LogIndex flushed_index = (*opened)->get_flushed_index();
   const LogIndex base_index = group_.get_log().get_base().index;
   if (flushed_index < base_index || flushed_index > group_.get_durable_index()) {
