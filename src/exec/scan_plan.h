@@ -77,6 +77,8 @@ struct Aggregate {
   AggregateKind kind = AggregateKind::kCount;
   std::optional<Expression> argument;
   std::optional<Expression> filter;
+
+  friend bool operator==(const Aggregate&, const Aggregate&) = default;
 };
 
 struct SortKey {

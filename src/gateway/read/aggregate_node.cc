@@ -1,0 +1,289 @@
+#include "gateway/read/aggregate_node.h"
+
+#include <algorithm>
+
+#include "exec/plan_validation.h"
+#include "gateway/error_bridge.h"
+#include "gateway/read/aggregate_translation.h"
+#include "gateway/read/joined_input.h"
+#include "gateway/read/remote_scan.h"
+
+extern "C" {
+#include <commands/explain_format.h>
+#include <parser/parsetree.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The planner has no column statistics, so a first level may turn out to have a group per row.
+constexpr uint64_t kMaxFirstLevelGroupCount = 1'000'000;
+
+/// The result of the tablet servers.
+struct Groups {
+  std::vector<OutputColumn> outputs;
+  std::vector<ColumnBatch> batches;
+};
+
+struct GroupCursor {
+  size_t batch_index = 0;
+  size_t row = 0;
+
+  /// Stores the next group in the node's scan slot, or clears it. Requires PostgreSQL mode.
+  TupleTableSlot* fetch_group(const Groups& groups, ScanState& node) {
+    TupleTableSlot* slot = ExecClearTuple(node.ss_ScanTupleSlot);
+    if (batch_index == groups.batches.size()) return slot;
+    const ColumnBatch& batch = groups.batches[batch_index];
+    const MemoryContext caller_context =
+        MemoryContextSwitchTo(node.ps.ps_ExprContext->ecxt_per_tuple_memory);
+    for (size_t index = 0; index < groups.outputs.size(); ++index) {
+      const NullableDatum value = make_output_datum(groups.outputs[index], batch, row);
+      slot->tts_values[index] = value.value;
+      slot->tts_isnull[index] = value.isnull;
+    }
+    MemoryContextSwitchTo(caller_context);
+    if (++row == batch.row_count) *this = {.batch_index = batch_index + 1};
+    return ExecStoreVirtualTuple(slot);
+  }
+};
+
+class AggregateScan {
+ public:
+  AggregateScan(CustomScanState& node, Relation relation)
+      : node_(node),
+        description_(unpack_description(*castNode(CustomScan, node.ss.ps.plan))),
+        remote_(node, relation, castNode(CustomScan, node.ss.ps.plan)->custom_exprs) {}
+
+  /// Runs the scan to its end. Returns false if the fallback must compute the result.
+  bool load_groups();
+  const Groups& get_groups() const { return groups_; }
+  void explain_scan(ExplainState* output) const {
+    explain_execution(remote_, fallback_count_, output);
+  }
+
+ private:
+  std::optional<ScanPlan> make_plan();
+  void add_outputs(ExpressionTranslator& translator, ScanPlan& plan);
+
+  CustomScanState& node_;
+  const ScanDescription description_;
+  RemoteScan remote_;
+  Groups groups_;
+  uint64_t fallback_count_ = 0;
+};
+
+bool AggregateScan::load_groups() {
+  groups_ = {};
+  if (std::optional<ScanPlan> plan = make_plan()) {
+    remote_.start_scan(*std::move(plan));
+    for (;;) {
+      Result<std::optional<ColumnBatch>> result = remote_.read_batch();
+      if (!result && is_evaluation_error(result.error())) break;
+      std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
+      if (!batch) return true;
+      groups_.batches.push_back(*std::move(batch));
+    }
+  }
+  ++fallback_count_;
+  return false;
+}
+
+std::optional<ScanPlan> AggregateScan::make_plan() try {
+  if (!remote_.get_table()) return std::nullopt;
+  const TupleMemoryScope memory_scope(node_);
+  ExpressionTranslator translator = remote_.make_translator(description_);
+  std::vector<Expression> join_filters;
+  for (int index = 0; index < list_length(description_.join_types); ++index) {
+    auto& input = *static_cast<PlanState*>(list_nth(node_.custom_ps, index));
+    join_filters.push_back(translate_joined_input(description_, index, input, translator));
+  }
+  std::vector<Expression> conjuncts;
+  foreach_ptr(Node, filter, description_.filters) {
+    conjuncts.push_back(translator.translate_expression(filter).value);
+  }
+  std::ranges::move(join_filters, std::back_inserter(conjuncts));
+  ScanPlan plan{.is_aggregation = true};
+  set_filter(plan, std::move(conjuncts), remote_.get_table()->schema);
+  add_outputs(translator, plan);
+  return plan;
+} catch (const UnsupportedExpression&) {
+  return std::nullopt;
+}
+
+void AggregateScan::add_outputs(ExpressionTranslator& translator, ScanPlan& plan) {
+  std::vector<OutputColumn>& outputs = groups_.outputs;
+  foreach_ptr(Node, key, description_.group_keys) {
+    outputs.push_back(add_group_key(plan, translator, key));
+  }
+  if (description_.is_grouped && plan.projections.empty()) {
+    plan.projections.push_back(make_boolean(true));
+  }
+  foreach_node(Aggref, call, description_.aggregates) {
+    outputs.push_back(add_aggregate(plan, translator, *call));
+  }
+  if (description_.is_regrouped) plan.max_group_count = kMaxFirstLevelGroupCount;
+  plan.limit = find_row_limit(description_, translator);
+  if (!plan.limit) return;
+  foreach_int(options, description_.sort_options) {
+    const int output = list_nth_int(description_.sort_outputs, foreach_current_index(options));
+    plan.sort_keys.push_back(make_sort_key(outputs[output].value_index, options));
+  }
+}
+
+struct GroupScanState {
+  CustomScanState base;
+  const Groups* groups;
+  GroupCursor cursor;
+};
+
+TupleTableSlot* fetch_first_level_group(ScanState* node) {
+  auto& state = *reinterpret_cast<GroupScanState*>(node);
+  return state.cursor.fetch_group(*state.groups, *node);
+}
+
+const CustomExecMethods kGroupExecutorMethods = {
+    .CustomName = "NyalaGroups",
+    .BeginCustomScan = [](CustomScanState*, EState*, int) {},
+    .ExecCustomScan =
+        [](CustomScanState* node) {
+          return ExecScan(&node->ss, fetch_first_level_group, accept_rechecked_row);
+        },
+    .EndCustomScan = [](CustomScanState*) {},
+    .ReScanCustomScan =
+        [](CustomScanState* node) { reinterpret_cast<GroupScanState*>(node)->cursor = {}; }};
+
+enum class RowSource : uint8_t { kUndecided, kGroups, kFallback };
+
+struct AggregateScanState {
+  CustomScanState base;
+  /// Null for EXPLAIN without ANALYZE.
+  AggregateScan* scan;
+  int executor_flags;
+  RowSource source;
+  GroupCursor cursor;
+  PlanState* second_level;
+  PlanState* fallback;
+  /// The parent expects a virtual slot, which the fallback's may not be.
+  TupleTableSlot* fallback_slot;
+};
+
+AggregateScanState& get_state(void* node) { return *static_cast<AggregateScanState*>(node); }
+
+Index get_relation_index(const CustomScan& plan) {
+  const ScanDescription description = unpack_description(plan);
+  return description.relation_index + get_range_table_offset(plan, description);
+}
+
+PlanState* initialize_child(AggregateScanState& state, void* plan) {
+  PlanState* child =
+      ExecInitNode(static_cast<Plan*>(plan), state.base.ss.ps.state, state.executor_flags);
+  state.base.custom_ps = lappend(state.base.custom_ps, child);
+  return child;
+}
+
+void begin_aggregate_scan(CustomScanState* node, EState* statement, int flags) {
+  AggregateScanState& state = get_state(node);
+  const CustomScan& plan = *castNode(CustomScan, node->ss.ps.plan);
+  const ScanDescription description = unpack_description(plan);
+  state.executor_flags = flags & ~(EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD | EXEC_FLAG_MARK);
+  for (int index = 1; index < list_length(plan.custom_plans); ++index) {
+    initialize_child(state, list_nth(plan.custom_plans, index));
+  }
+  if (description.is_regrouped)
+    state.second_level = static_cast<PlanState*>(llast(node->custom_ps));
+  if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
+
+  const Relation relation = ExecOpenScanRelation(statement, get_relation_index(plan), flags);
+  state.scan = cpp_call(
+      [&] { return create_in_context<AggregateScan>(statement->es_query_cxt, *node, relation); });
+  if (PlanState* leaf = state.second_level) {
+    while (outerPlanState(leaf) != nullptr) leaf = outerPlanState(leaf);
+    reinterpret_cast<GroupScanState*>(leaf)->groups = &state.scan->get_groups();
+  }
+}
+
+TupleTableSlot* copy_row(TupleTableSlot* source, TupleTableSlot* destination) {
+  ExecClearTuple(destination);
+  if (TupIsNull(source)) return destination;
+  slot_getallattrs(source);
+  const int column_count = destination->tts_tupleDescriptor->natts;
+  std::copy_n(source->tts_values, column_count, destination->tts_values);
+  std::copy_n(source->tts_isnull, column_count, destination->tts_isnull);
+  return ExecStoreVirtualTuple(destination);
+}
+
+TupleTableSlot* fetch_final_group(ScanState* node) {
+  AggregateScanState& state = get_state(node);
+  if (state.second_level == nullptr)
+    return state.cursor.fetch_group(state.scan->get_groups(), *node);
+  return copy_row(ExecProcNode(state.second_level), node->ss_ScanTupleSlot);
+}
+
+void initialize_fallback(AggregateScanState& state) {
+  PlanState& node = state.base.ss.ps;
+  const MemoryContext caller_context = MemoryContextSwitchTo(node.state->es_query_cxt);
+  state.fallback = initialize_child(state, linitial(castNode(CustomScan, node.plan)->custom_plans));
+  state.fallback_slot =
+      ExecInitExtraTupleSlot(node.state, ExecGetResultType(&node), &TTSOpsVirtual);
+  MemoryContextSwitchTo(caller_context);
+}
+
+TupleTableSlot* execute_aggregate_scan(CustomScanState* node) {
+  AggregateScanState& state = get_state(node);
+  if (state.source == RowSource::kUndecided) {
+    const bool is_pushed = cpp_call([&] { return state.scan->load_groups(); });
+    state.source = is_pushed ? RowSource::kGroups : RowSource::kFallback;
+    state.cursor = {};
+    if (!is_pushed && state.fallback == nullptr) initialize_fallback(state);
+  }
+  if (state.source == RowSource::kFallback) {
+    return copy_row(ExecProcNode(state.fallback), state.fallback_slot);
+  }
+  return ExecScan(&node->ss, fetch_final_group, accept_rechecked_row);
+}
+
+void restart_aggregate_scan(CustomScanState* node) {
+  AggregateScanState& state = get_state(node);
+  state.source = RowSource::kUndecided;
+  Bitmapset* changed_parameters = node->ss.ps.chgParam;
+  // The second level does not know that its input depends on the parameters.
+  for (PlanState* child = state.second_level; child != nullptr; child = outerPlanState(child)) {
+    child->chgParam = bms_add_members(child->chgParam, changed_parameters);
+  }
+  foreach_ptr(PlanState, child, node->custom_ps) {
+    if (changed_parameters != nullptr) UpdateChangedParamSet(child, changed_parameters);
+    // A child with changed parameters restarts when it is next called.
+    if (child->chgParam == nullptr) ExecReScan(child);
+  }
+  ExecScanReScan(&node->ss);
+}
+
+void end_aggregate_scan(CustomScanState* node) {
+  foreach_ptr(PlanState, child, node->custom_ps) ExecEndNode(child);
+}
+
+void explain_aggregate_scan(CustomScanState* node, List* ancestors, ExplainState* output) {
+  CustomScan& plan = *castNode(CustomScan, node->ss.ps.plan);
+  const Oid relation_id = rt_fetch(get_relation_index(plan), output->rtable)->relid;
+  ExplainPropertyText("Relation Name", get_rel_name(relation_id), output);
+  explain_description(plan, plan.custom_exprs, ancestors, output);
+  if (const AggregateScan* scan = get_state(node).scan) scan->explain_scan(output);
+}
+
+const CustomExecMethods kAggregateExecutorMethods = {.CustomName = "NyalaAggregate",
+                                                     .BeginCustomScan = begin_aggregate_scan,
+                                                     .ExecCustomScan = execute_aggregate_scan,
+                                                     .EndCustomScan = end_aggregate_scan,
+                                                     .ReScanCustomScan = restart_aggregate_scan,
+                                                     .ExplainCustomScan = explain_aggregate_scan};
+
+}  // namespace
+
+const CustomScanMethods kAggregateScanMethods = {
+    .CustomName = "NyalaAggregate",
+    .CreateCustomScanState = create_scan_state<AggregateScanState, kAggregateExecutorMethods>};
+const CustomScanMethods kGroupScanMethods = {
+    .CustomName = "NyalaGroups",
+    .CreateCustomScanState = create_scan_state<GroupScanState, kGroupExecutorMethods>};
+
+}  // namespace nyala

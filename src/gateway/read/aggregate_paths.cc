@@ -1,0 +1,190 @@
+#include "gateway/read/aggregate_paths.h"
+
+#include <utility>
+
+#include "gateway/read/aggregate_node.h"
+#include "gateway/read/join_analysis.h"
+#include "gateway/read/regrouping.h"
+
+extern "C" {
+#include <catalog/pg_constraint.h>
+#include <optimizer/cost.h>
+#include <optimizer/optimizer.h>
+#include <parser/parsetree.h>
+#include <rewrite/rewriteManip.h>
+}
+
+namespace nyala {
+namespace {
+
+struct InputSearch {
+  Grouping* grouping = nullptr;
+  bool has_grouping_function = false;
+};
+
+/// Fills in Grouping::aggregates and other_columns. Returns true for an unsupported node.
+bool find_grouping_inputs(Node* node, InputSearch* search) {
+  Grouping& grouping = *search->grouping;
+  if (node == nullptr || list_member(grouping.keys, node)) return false;
+  if (IsA(node, Aggref)) {
+    grouping.aggregates = list_append_unique(grouping.aggregates, node);
+    return false;
+  }
+  if (IsA(node, Var)) {
+    grouping.other_columns = list_append_unique(grouping.other_columns, node);
+    return false;
+  }
+  if (IsA(node, GroupingFunc)) search->has_grouping_function = true;
+  return IsA(node, PlaceHolderVar) || expression_tree_walker(node, find_grouping_inputs, search);
+}
+
+/// Removes the marks by which the planner records that grouping sets make an expression nullable.
+Node* remove_grouping_marks(PlannerInfo* root, void* expression) {
+  auto* node = static_cast<Node*>(expression);
+  if (root->parse->groupingSets == NIL || !root->parse->hasGroupRTE) return node;
+  return remove_nulling_relids(node, bms_make_singleton(root->group_rtindex), nullptr);
+}
+
+/// True if the keys include the primary key of the column's table.
+bool is_determined_by_keys(PlannerInfo* root, const Var* column, List* keys) {
+  const RangeTblEntry* entry = planner_rt_fetch(column->varno, root);
+  List* constraints = NIL;
+  return entry->rtekind == RTE_RELATION &&
+         check_functional_grouping(entry->relid, column->varno, 0, keys, &constraints);
+}
+
+/// Completes `scan` if the tablet servers can compute the final groups.
+bool plan_final_groups(PlannerInfo* root, const Grouping& grouping, const PushdownScope& scope,
+                       ScanPath& scan) {
+  foreach_node(Var, column, grouping.other_columns) {
+    if (!is_determined_by_keys(root, column, grouping.keys)) return false;
+  }
+  List* keys = NIL;
+  foreach_ptr(Node, key, list_concat_copy(grouping.keys, grouping.other_columns)) {
+    if (is_runtime_value(key, scope.relations)) continue;
+    if (!scope.can_push_group_key(key)) return false;
+    keys = list_append_unique(keys, key);
+  }
+  foreach_node(Aggref, call, grouping.aggregates) {
+    if (!scope.can_push_aggregate(call)) return false;
+  }
+  scan.description.group_keys = keys;
+  scan.description.aggregates = grouping.aggregates;
+  scan.description.is_grouped = grouping.clauses != NIL;
+  scan.scan_expressions = list_concat_copy(keys, grouping.aggregates);
+  scan.local_conditions = grouping.having_conditions;
+  return true;
+}
+
+int compare_security_levels(const ListCell* left, const ListCell* right) {
+  return static_cast<int>(lfirst_node(RestrictInfo, left)->security_level) -
+         static_cast<int>(lfirst_node(RestrictInfo, right)->security_level);
+}
+
+/// Sets the filters and joins of `scan`, and returns the conditions that cannot be pushed, with
+/// the security conditions first.
+List* describe_source(const ScanSource& source, ScanPath& scan) {
+  ScanDescription& description = scan.description;
+  description.relation_index = source.scope.relation_index;
+  List* unpushed = NIL;
+  List* local_conditions = NIL;
+  for (List* conditions : {source.table->baserestrictinfo, source.conditions}) {
+    foreach_node(RestrictInfo, condition, conditions) {
+      if (source.scope.can_push_expression(condition->clause)) {
+        description.filters = lappend(description.filters, condition->clause);
+      } else {
+        unpushed = lappend(unpushed, condition);
+      }
+    }
+    list_sort(unpushed, compare_security_levels);
+    foreach_node(RestrictInfo, condition, std::exchange(unpushed, NIL)) {
+      local_conditions = lappend(local_conditions, condition->clause);
+    }
+  }
+  foreach_ptr(JoinedInput, input, source.joins) {
+    Path* path = input->relation->cheapest_total_path;
+    scan.base.custom_paths = lappend(scan.base.custom_paths, path);
+    scan.base.path.startup_cost += path->total_cost;
+    description.join_types = lappend_int(description.join_types, input->type);
+    description.join_keys = lappend(description.join_keys, input->key);
+    description.joined_keys = lappend(description.joined_keys, input->joined_key);
+    description.joined_outputs = lappend(description.joined_outputs, path->pathtarget->exprs);
+  }
+  return local_conditions;
+}
+
+/// A MinMaxAggPath is unsuitable: its plan makes the planner replace the Aggrefs of all plans.
+Path* find_fallback(const RelOptInfo* output) {
+  Path* cheapest = nullptr;
+  foreach_ptr(Path, path, output->pathlist) {
+    if (IsA(path, MinMaxAggPath)) continue;
+    if (cheapest == nullptr || path->total_cost < cheapest->total_cost) cheapest = path;
+  }
+  return cheapest;
+}
+
+void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, Grouping grouping) {
+  const ScanSource* source = find_scan_source(root, input);
+  grouping.fallback = source != nullptr ? find_fallback(output) : nullptr;
+  if (grouping.fallback == nullptr) return;
+  grouping.target = grouping.fallback->pathtarget;
+  grouping.keys =
+      castNode(List, remove_grouping_marks(
+                         root, get_sortgrouplist_exprs(grouping.clauses, root->processed_tlist)));
+  InputSearch search{.grouping = &grouping};
+  List* outputs = list_concat_copy(grouping.target->exprs, grouping.having_conditions);
+  if (find_grouping_inputs(remove_grouping_marks(root, outputs), &search)) return;
+
+  // The plan's custom_relids come from the parent of the path, and `output` has none.
+  auto* parent = &(*palloc_object(RelOptInfo) = *output);
+  parent->relids = input->relids;
+  parent->consider_parallel = false;
+  ScanPath* scan = make_scan_path(kAggregatePathMethods, parent, grouping.target);
+  scan->base.custom_paths = lappend(NIL, grouping.fallback);
+  List* local_conditions = describe_source(*source, *scan);
+  const bool needs_regrouping =
+      local_conditions != NIL || root->parse->groupingSets != NIL || search.has_grouping_function;
+  if ((needs_regrouping || !plan_final_groups(root, grouping, source->scope, *scan)) &&
+      !plan_regrouping(root, grouping, source->scope, local_conditions, *scan)) {
+    return;
+  }
+  Path& path = scan->base.path;
+  path.rows = grouping.fallback->rows;
+  path.startup_cost += kRoundTripCost + source->table->rows * kRemoteRowCost;
+  path.total_cost = path.startup_cost + path.rows * cpu_tuple_cost;
+  output->pathlist = lappend(NIL, &path);
+  output->partial_pathlist = NIL;
+  output->consider_parallel = false;
+}
+
+Plan* create_aggregate_plan(PlannerInfo* /*root*/, RelOptInfo* parent, CustomPath* path,
+                            List* target_list, List* /*conditions*/, List* children) {
+  const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
+  CustomScan* plan = create_expression_scan(scan, target_list, kAggregateScanMethods);
+  plan->custom_plans = children;
+  plan->custom_private = pack_description(scan.description, parent->relids, &plan->custom_exprs);
+  return &plan->scan.plan;
+}
+
+}  // namespace
+
+const CustomPathMethods kAggregatePathMethods = {.CustomName = "NyalaAggregate",
+                                                 .PlanCustomPath = create_aggregate_plan};
+
+void push_grouping(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output) {
+  push_aggregation(root, input, output,
+                   {.having_conditions = castNode(List, root->parse->havingQual),
+                    .clauses = root->parse->groupClause,
+                    .processed_clauses = root->processed_groupClause,
+                    .pathkeys = root->group_pathkeys});
+}
+
+void push_distinct(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output) {
+  if (root->parse->hasDistinctOn || root->parse->hasTargetSRFs) return;
+  push_aggregation(root, input, output,
+                   {.clauses = root->parse->distinctClause,
+                    .processed_clauses = root->processed_distinctClause,
+                    .pathkeys = root->distinct_pathkeys});
+}
+
+}  // namespace nyala

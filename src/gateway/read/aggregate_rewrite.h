@@ -1,0 +1,21 @@
+// Divides aggregate calls between the two levels of regrouping.h. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/read/pushdown_scope.h"
+
+namespace nyala {
+
+struct AggregateRewrite {
+  const PushdownScope* scope = nullptr;
+  /// The Aggrefs that the tablet servers compute.
+  List* pushed_calls = NIL;
+  /// The arguments and filters of the calls that ignore duplicates and stay in the second level.
+  List* local_arguments = NIL;
+  int second_level_call_count = 0;
+  bool has_failed = false;
+};
+
+/// Returns `expression` with each Aggref replaced by its computation from pushed calls.
+Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite);
+
+}  // namespace nyala

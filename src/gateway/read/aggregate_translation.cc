@@ -1,0 +1,165 @@
+#include "gateway/read/aggregate_translation.h"
+
+#include <algorithm>
+
+#include "gateway/datum_conversion.h"
+#include "gateway/error_bridge.h"
+
+extern "C" {
+#include <access/transam.h>
+#include <utils/numeric.h>
+#include <utils/timestamp.h>
+}
+
+namespace nyala {
+namespace {
+
+uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate) {
+  return plan.projections.size() + add_distinct_element(plan.aggregates, std::move(aggregate));
+}
+
+void add_sum(ScanPlan& plan, Operand argument, const std::optional<Expression>& filter,
+             OutputColumn& output) {
+  Expression& value = argument.value;
+  if (value.type == kIntervalType) {
+    // PostgreSQL adds the days and the times of intervals separately, and prints them so.
+    value = cast_expression(std::move(value), kBigintType);
+    Expression days = make_bigint_operation(ExpressionKind::kDivide, value, kMicrosecondsPerDay);
+    output.day_count_index =
+        add_plan_aggregate(plan, {AggregateKind::kSum, std::move(days), filter});
+  }
+  require_support(is_exact(value.type) || is_float(value.type));
+  if (argument.display_scale) {
+    Expression is_added = combine_predicates(
+        ExpressionKind::kAnd, make_arguments(filter.value_or(make_boolean(true)),
+                                             negate_predicate(make_null_test(value))));
+    output.display_scale_index = add_plan_aggregate(
+        plan, {AggregateKind::kMax, std::move(argument.display_scale), std::move(is_added)});
+  }
+  if (output.function == AggregateFunction::kAverage) {
+    output.count_index = add_plan_aggregate(plan, {AggregateKind::kCount, value, filter});
+  }
+  output.value_index = add_plan_aggregate(plan, {AggregateKind::kSum, std::move(value), filter});
+}
+
+template <class Integer>
+Integer narrow_sum(Int128 sum, int sqlstate, const char* type_name) {
+  const auto narrow = static_cast<Integer>(sum);
+  if (narrow != sum) ereport(ERROR, errcode(sqlstate), errmsg("%s out of range", type_name));
+  return narrow;
+}
+
+Datum make_interval_datum(Int128 microseconds, Int128 days) {
+  auto* interval = palloc0_object(Interval);
+  interval->day = narrow_sum<int32>(days, ERRCODE_DATETIME_VALUE_OUT_OF_RANGE, "interval");
+  interval->time = narrow_sum<int64>(microseconds - days * kMicrosecondsPerDay,
+                                     ERRCODE_DATETIME_VALUE_OUT_OF_RANGE, "interval");
+  return IntervalPGetDatum(interval);
+}
+
+Datum make_value_datum(const Column& column, size_t row) {
+  if (column.get_type() != kIntervalType) return make_datum(column, row);
+  const int64_t microseconds = column.get_int64(row);
+  if (!TIMESTAMP_NOT_FINITE(microseconds)) {
+    return make_interval_datum(microseconds, microseconds / kMicrosecondsPerDay);
+  }
+  auto* interval = palloc_object(Interval);
+  if (microseconds > 0) {
+    INTERVAL_NOEND(interval);
+  } else {
+    INTERVAL_NOBEGIN(interval);
+  }
+  return IntervalPGetDatum(interval);
+}
+
+Datum make_sum_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
+  const Column& sums = batch.columns[output.value_index];
+  switch (output.type) {
+    case FLOAT4OID:
+      return DirectFunctionCall1(dtof, Float8GetDatum(sums.get_double(row)));
+    case FLOAT8OID:
+      return Float8GetDatum(sums.get_double(row));
+    case INT8OID:
+      return Int64GetDatum(
+          narrow_sum<int64>(sums.get_int128(row), ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE, "bigint"));
+    case INTERVALOID:
+      return make_interval_datum(sums.get_int128(row),
+                                 batch.columns[*output.day_count_index].get_int128(row));
+    default:
+      break;
+  }
+  if (!output.display_scale_index) return make_datum(sums, row);
+  const auto scale = static_cast<int>(batch.columns[*output.display_scale_index].get_int64(row));
+  return make_numeric_datum(sums.get_int128(row) / get_power_of_ten(sums.get_type().scale - scale),
+                            scale);
+}
+
+/// Divides as the final functions of PostgreSQL's avg do.
+Datum make_average_datum(Oid type, Datum sum, int64_t count) {
+  const auto divisor = static_cast<double>(count);
+  if (type == FLOAT8OID) return Float8GetDatum(DatumGetFloat8(sum) / divisor);
+  if (type == INTERVALOID) return DirectFunctionCall2(interval_div, sum, Float8GetDatum(divisor));
+  return DirectFunctionCall2(numeric_div, sum, NumericGetDatum(int64_to_numeric(count)));
+}
+
+}  // namespace
+
+AggregateFunction classify_aggregate(const Aggref& call) {
+  if (call.aggfnoid >= FirstGenbkiObjectId) return AggregateFunction::kOther;
+  const std::string_view name = get_func_name(call.aggfnoid);
+  if (name == "count") return AggregateFunction::kCount;
+  if (name == "sum") return AggregateFunction::kSum;
+  if (name == "avg") return AggregateFunction::kAverage;
+  if (name == "min" || name == "bool_and" || name == "every") return AggregateFunction::kMin;
+  if (name == "max" || name == "bool_or") return AggregateFunction::kMax;
+  return AggregateFunction::kOther;
+}
+
+OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key) {
+  Operand operand = translator.translate_expression(key);
+  require_support(!operand.display_scale);
+  require_bytewise_equality(pg_call([&] { return exprCollation(key); }));
+  return {.value_index = add_distinct_element(plan.projections, std::move(operand.value))};
+}
+
+OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call) {
+  OutputColumn output{.function = pg_call([&] { return classify_aggregate(call); }),
+                      .type = call.aggtype};
+  require_support(output.function != AggregateFunction::kOther && call.aggorder == NIL);
+  std::optional<Expression> filter;
+  if (call.aggfilter != nullptr) filter = translator.translate_expression(call.aggfilter).value;
+  if (call.aggstar) {
+    output.value_index = add_plan_aggregate(plan, {AggregateKind::kCount, {}, std::move(filter)});
+    return output;
+  }
+  Operand argument = translator.translate_expression(linitial_node(TargetEntry, call.args)->expr);
+  const bool is_distinct = call.aggdistinct != NIL;
+  AggregateKind kind = AggregateKind::kCount;
+  if (output.function == AggregateFunction::kCount) {
+    if (is_distinct) require_bytewise_equality(call.inputcollid);
+    if (is_distinct) kind = AggregateKind::kCountDistinct;
+  } else if (output.function == AggregateFunction::kMin ||
+             output.function == AggregateFunction::kMax) {
+    require_support(!argument.display_scale);
+    require_bytewise_order(call.inputcollid);
+    kind = output.function == AggregateFunction::kMin ? AggregateKind::kMin : AggregateKind::kMax;
+  } else {
+    require_support(!is_distinct);
+    add_sum(plan, std::move(argument), filter, output);
+    return output;
+  }
+  output.value_index =
+      add_plan_aggregate(plan, {kind, std::move(argument.value), std::move(filter)});
+  return output;
+}
+
+NullableDatum make_output_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
+  const Column& values = batch.columns[output.value_index];
+  if (values.is_null(row)) return {.value = 0, .isnull = true};
+  if (output.function == AggregateFunction::kSum) return {make_sum_datum(output, batch, row)};
+  if (output.function != AggregateFunction::kAverage) return {make_value_datum(values, row)};
+  return {make_average_datum(output.type, make_sum_datum(output, batch, row),
+                             batch.columns[*output.count_index].get_int64(row))};
+}
+
+}  // namespace nyala

@@ -1,0 +1,27 @@
+// Comparisons across types. A constant is converted to the type of the other operand, and not the
+// reverse, so that key selection and block statistics apply to the column itself.
+//
+// Operands are two exact numbers, two floating-point numbers, two dates or timestamps (time zones
+// already applied), or have the same kind. Collations are the caller's concern.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "gateway/read/expression_algebra.h"
+
+namespace nyala {
+
+/// `kind` is one of the six comparisons.
+Expression compare_expressions(ExpressionKind kind, Expression left, Expression right);
+
+/// Removes lossless casts, which do not affect the result of a comparison with a constant.
+Expression remove_lossless_casts(Expression operand);
+
+/// Returns the value of `type` that equals the non-NULL `constant`, or nothing if there is none.
+std::optional<Value> find_equal_value(Type type, const Expression& constant);
+
+/// Returns operand IN (constants). Requires at least one constant.
+Expression make_membership_test(Expression operand, std::span<const Expression> constants);
+
+}  // namespace nyala

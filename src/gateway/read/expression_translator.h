@@ -1,0 +1,95 @@
+// Translates PostgreSQL expressions into pushed expressions.
+//
+// Invariant: whenever the tablet servers evaluate a translation without an error, the result is
+// the one that PostgreSQL computes. get_error_risk says what an error means.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "gateway/postgres.h"
+#include "gateway/read/constants.h"
+#include "gateway/read/operand.h"
+#include "gateway/read/time_zone.h"
+
+namespace nyala {
+
+/// Requires C++ mode, as do all methods of the translator.
+void require_bytewise_equality(Oid collation);
+void require_bytewise_order(Oid collation);
+
+/// Returns the name of a function or aggregate that is part of PostgreSQL, and otherwise "".
+std::string_view get_builtin_function_name(Oid function);
+
+/// Allocates temporary data in the current memory context. The methods are defined in
+/// expression_translator.cc, predicate_translation.cc and function_translation.cc.
+class ExpressionTranslator {
+ public:
+  /// Expressions must come from extract_runtime_values. Without `runtime_values`, as in planning,
+  /// placeholders get sample values.
+  ExpressionTranslator(int relation_index,
+                       std::optional<std::span<const NullableDatum>> runtime_values)
+      : relation_index_(relation_index), runtime_values_(runtime_values) {}
+
+  /// Defines a column of a joined input as an expression over the scanned relation.
+  void add_joined_column(const Var& column, Expression lookup);
+
+  /// Returns a valid expression, or throws UnsupportedExpression.
+  Operand translate_expression(const void* expression);
+
+  /// Returns the value of a Const or a placeholder.
+  std::optional<TypedDatum> find_constant(const void* expression) const;
+
+ private:
+  struct JoinedColumn {
+    int relation_index = 0;
+    AttrNumber attribute = 0;
+    Expression lookup;
+  };
+
+  Operand translate_operand(const void* expression);
+  Expression translate_value(const void* expression) { return translate_operand(expression).value; }
+  std::vector<Operand> translate_operands(const List* expressions);
+  Operand dispatch_node(const Node* node);
+  Expression translate_column(const Var& column) const;
+  Operand translate_case(const CaseExpr& selection);
+  Operand translate_null_if(const NullIfExpr& selection);
+
+  Expression translate_boolean_operation(const BoolExpr& operation);
+  Expression translate_boolean_test(const BooleanTest& test);
+  Expression translate_distinct_test(const DistinctExpr& test);
+  Expression translate_array_predicate(const ScalarArrayOpExpr& predicate);
+  Expression translate_row_comparison(const RowCompareExpr& comparison);
+  /// Translates a comparison or a LIKE operator.
+  Expression translate_predicate(std::string_view name, Oid collation, const void* left,
+                                 const void* right);
+  Expression translate_compared_value(const void* expression);
+
+  Operand translate_operator(const OpExpr& operation);
+  Expression translate_datetime_arithmetic(ExpressionKind kind, const OpExpr& operation);
+  Operand translate_function(const FuncExpr& call);
+  Operand translate_cast(const FuncExpr& call);
+  Expression translate_rounding(std::string_view name, const FuncExpr& call);
+  Expression translate_datetime_function(std::string_view name, const FuncExpr& call);
+  const TimeZoneRules& get_zone_argument(const void* expression) const;
+  /// Requires a constant that is not NULL.
+  TypedDatum require_constant(const void* expression) const;
+  std::string require_text(const void* expression) const;
+
+  int relation_index_;
+  std::optional<std::span<const NullableDatum>> runtime_values_;
+  std::vector<JoinedColumn> joined_columns_;
+  /// The operand of the innermost CASE that has one.
+  const Operand* case_value_ = nullptr;
+  int depth_ = 0;
+};
+
+/// Returns the name of an operator that is part of PostgreSQL. Throws for any other.
+std::string_view get_builtin_operator_name(Oid operator_id);
+
+/// Returns the session's zone if one of the types is timestamptz, and otherwise UTC.
+const TimeZoneRules& get_zone_for_types(Type first, Type second = {});
+
+}  // namespace nyala

@@ -1,0 +1,127 @@
+#include "gateway/read/join_analysis.h"
+
+#include <tuple>
+
+#include "gateway/datum_conversion.h"
+#include "gateway/read/table_paths.h"
+
+extern "C" {
+#include <parser/parsetree.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The input appears twice in the plan, in the pushed join and in its fallback, and the planner
+/// cannot turn a subquery's paths into two plans.
+bool can_plan_twice(PlannerInfo* root, const RelOptInfo* input) {
+  for (int index = -1; (index = bms_next_member(input->relids, index)) >= 0;) {
+    const RTEKind kind = planner_rt_fetch(index, root)->rtekind;
+    if (kind == RTE_SUBQUERY || kind == RTE_TABLEFUNC) return false;
+  }
+  return true;
+}
+
+/// Keys are matched by their representation, which rules out floating point and time zones.
+bool has_comparable_keys(Oid left, Oid right) {
+  const auto get_family = [](Oid type) -> Oid {
+    if (type == INT2OID || type == INT4OID || type == INT8OID) return NUMERICOID;
+    return type == VARCHAROID ? TEXTOID : type;
+  };
+  return get_family(left) == get_family(right) && left != FLOAT4OID && left != FLOAT8OID &&
+         left != INTERVALOID;
+}
+
+/// Sets the keys of `input` if `condition` equates one of its columns with a pushable expression.
+bool match_join_key(const RestrictInfo* condition, const ScanSource& source, JoinedInput& input) {
+  if (!is_opclause(condition->clause) || !condition->can_join) return false;
+  const OpExpr* equality = castNode(OpExpr, condition->clause);
+  const bool is_input_left = bms_is_subset(condition->left_relids, input.relation->relids);
+  auto* key = static_cast<Node*>(list_nth(equality->args, is_input_left ? 1 : 0));
+  auto* column = static_cast<Node*>(list_nth(equality->args, is_input_left ? 0 : 1));
+  if (IsA(column, RelabelType))
+    column = reinterpret_cast<Node*>(castNode(RelabelType, column)->arg);
+  const Bitmapset* key_relations = is_input_left ? condition->right_relids : condition->left_relids;
+  if (!IsA(column, Var) || !bms_is_member(castNode(Var, column)->varno, input.relation->relids) ||
+      !bms_is_subset(key_relations, source.scope.relations) ||
+      !has_comparable_keys(exprType(key), exprType(column)) ||
+      !has_native_equality(equality->opno, equality->inputcollid) ||
+      !source.scope.can_push_expression(key)) {
+    return false;
+  }
+  input.key = key;
+  input.joined_key = castNode(Var, column);
+  return true;
+}
+
+List* find_lookup_columns(const RelOptInfo* input) {
+  List* columns = NIL;
+  foreach_ptr(Node, output, input->reltarget->exprs) {
+    if (IsA(output, Var) && find_type(exprType(output), exprTypmod(output))) {
+      columns = lappend(columns, output);
+    }
+  }
+  return columns;
+}
+
+bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
+  return current == nullptr || std::tie(candidate.has_unique_keys, candidate.table->tuples) >
+                                   std::tie(current->has_unique_keys, current->table->tuples);
+}
+
+}  // namespace
+
+void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
+                  JoinType type, const JoinPathExtraData& details) {
+  const Query* query = root->parse;
+  const bool is_aggregated =
+      query->hasAggs || query->groupClause != NIL || query->distinctClause != NIL;
+  const bool has_columns = type == JOIN_INNER || type == JOIN_LEFT;
+  if (!is_aggregated || join->reloptkind != RELOPT_JOINREL ||
+      !(has_columns || type == JOIN_SEMI || type == JOIN_ANTI) ||
+      inner->lateral_relids != nullptr || inner->rows > kMaxJoinedRowCount ||
+      !can_plan_twice(root, inner)) {
+    return;
+  }
+  const ScanSource* outer_source = find_scan_source(root, outer);
+  if (outer_source == nullptr) return;
+  ScanSource source = *outer_source;
+  source.has_unique_keys &= details.inner_unique || !has_columns;
+  if (!is_better_source(source, static_cast<const ScanSource*>(join->fdw_private))) return;
+
+  auto* input = palloc0_object(JoinedInput);
+  input->type = type;
+  input->relation = inner;
+  source.conditions = list_copy(source.conditions);
+  foreach_node(RestrictInfo, condition, details.restrictlist) {
+    const bool is_filter = IS_OUTER_JOIN(type) && RINFO_IS_PUSHED_DOWN(condition, join->relids);
+    if (!is_filter && input->key == nullptr && match_join_key(condition, source, *input)) continue;
+    if (!is_filter && type != JOIN_INNER) return;
+    source.conditions = lappend(source.conditions, condition);
+  }
+  if (input->key == nullptr) return;
+  source.joins = lappend(list_copy(source.joins), input);
+  source.scope.relations = join->relids;
+  if (has_columns) {
+    source.scope.joined_columns =
+        list_concat_copy(source.scope.joined_columns, find_lookup_columns(inner));
+  }
+  join->fdw_private = &(*palloc_object(ScanSource) = source);
+}
+
+const ScanSource* find_scan_source(PlannerInfo* root, RelOptInfo* relation) {
+  // A join of foreign tables has its wrapper's data in fdw_private.
+  if (relation->fdwroutine != nullptr || relation->lateral_relids != nullptr) return nullptr;
+  if (IS_JOIN_REL(relation)) {
+    return IS_DUMMY_REL(relation) ? nullptr : static_cast<const ScanSource*>(relation->fdw_private);
+  }
+  if (!is_nyala_table(root, relation)) return nullptr;
+  auto* source = palloc_object(ScanSource);
+  *source = {
+      .table = relation,
+      .scope = {.relation_index = static_cast<int>(relation->relid), .relations = relation->relids},
+      .has_unique_keys = true};
+  return source;
+}
+
+}  // namespace nyala

@@ -1,0 +1,167 @@
+// The boolean expressions of ExpressionTranslator.
+#include <algorithm>
+#include <array>
+
+#include "gateway/error_bridge.h"
+#include "gateway/read/comparisons.h"
+#include "gateway/read/datetime_functions.h"
+#include "gateway/read/expression_translator.h"
+
+namespace nyala {
+namespace {
+
+using enum ExpressionKind;
+
+/// The largest array for which a predicate other than a membership test is expanded.
+constexpr size_t kMaxExpandedElementCount = 64;
+
+constexpr std::array<std::pair<std::string_view, ExpressionKind>, 6> kComparisons = {{
+    {"=", kEqual},
+    {"<>", kNotEqual},
+    {"<", kLess},
+    {"<=", kLessOrEqual},
+    {">", kGreater},
+    {">=", kGreaterOrEqual},
+}};
+
+std::string make_prefix_pattern(std::string_view prefix) {
+  std::string pattern;
+  for (const char character : prefix) {
+    if (character == '%' || character == '_' || character == '\\') pattern.push_back('\\');
+    pattern.push_back(character);
+  }
+  return pattern + '%';
+}
+
+Expression make_pattern_match(std::string_view name, Expression operand, Expression pattern) {
+  require_support((name == "~~" || name == "!~~" || name == "^@") && is_text(operand.type) &&
+                  is_constant(pattern));
+  if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
+  if (name == "^@")
+    pattern.values[0] = make_prefix_pattern(std::get<std::string>(pattern.values[0]));
+  Expression match =
+      make_predicate(kLike, make_arguments(std::move(operand)), std::move(pattern.values));
+  return name == "!~~" ? negate_predicate(std::move(match)) : match;
+}
+
+bool needs_time_zone(Type left, Type right) {
+  return (left.kind == TypeKind::kTimestampTz) != (right.kind == TypeKind::kTimestampTz);
+}
+
+Expression apply_predicate(std::string_view name, Oid collation, Expression left,
+                           Expression right) {
+  require_bytewise_equality(collation);
+  const auto* comparison =
+      std::ranges::find(kComparisons, name, &std::pair<std::string_view, ExpressionKind>::first);
+  if (comparison == kComparisons.end()) {
+    return make_pattern_match(name, std::move(left), std::move(right));
+  }
+  const ExpressionKind kind = comparison->second;
+  if (kind != kEqual && kind != kNotEqual) require_bytewise_order(collation);
+  if (needs_time_zone(left.type, right.type)) {
+    left = cast_datetime(std::move(left), TypeKind::kTimestampTz, get_session_zone_rules());
+    right = cast_datetime(std::move(right), TypeKind::kTimestampTz, get_session_zone_rules());
+  }
+  return compare_expressions(kind, std::move(left), std::move(right));
+}
+
+}  // namespace
+
+Expression ExpressionTranslator::translate_compared_value(const void* expression) {
+  const std::optional<TypedDatum> constant = find_constant(expression);
+  return constant ? translate_compared_constant(*constant) : translate_value(expression);
+}
+
+Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid collation,
+                                                     const void* left, const void* right) {
+  return apply_predicate(name, collation, translate_compared_value(left),
+                         translate_compared_value(right));
+}
+
+Expression ExpressionTranslator::translate_boolean_operation(const BoolExpr& operation) {
+  if (operation.boolop == NOT_EXPR)
+    return negate_predicate(translate_value(linitial(operation.args)));
+  std::vector<Expression> predicates;
+  foreach_ptr(Node, argument, operation.args) predicates.push_back(translate_value(argument));
+  return combine_predicates(operation.boolop == AND_EXPR ? kAnd : kOr, std::move(predicates));
+}
+
+Expression ExpressionTranslator::translate_boolean_test(const BooleanTest& test) {
+  Expression operand = translate_value(test.arg);
+  switch (test.booltesttype) {
+    case IS_TRUE:
+      return replace_null_predicate(std::move(operand), false);
+    case IS_NOT_FALSE:
+      return replace_null_predicate(std::move(operand), true);
+    case IS_FALSE:
+      return replace_null_predicate(negate_predicate(std::move(operand)), false);
+    case IS_NOT_TRUE:
+      return replace_null_predicate(negate_predicate(std::move(operand)), true);
+    case IS_UNKNOWN:
+      return make_null_test(std::move(operand));
+    case IS_NOT_UNKNOWN:
+      break;
+  }
+  return negate_predicate(make_null_test(std::move(operand)));
+}
+
+Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& test) {
+  const Expression left = translate_compared_value(linitial(test.args));
+  const Expression right = translate_compared_value(lsecond(test.args));
+  Expression is_equal =
+      apply_predicate(get_builtin_operator_name(test.opno), test.inputcollid, left, right);
+  return make_node(kCoalesce, kBooleanType, negate_predicate(std::move(is_equal)),
+                   compare_expressions(kNotEqual, make_null_test(left), make_null_test(right)));
+}
+
+Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpExpr& predicate) {
+  const std::string_view name = get_builtin_operator_name(predicate.opno);
+  Expression operand = translate_compared_value(linitial(predicate.args));
+  const auto* array_node = static_cast<const Node*>(lsecond(predicate.args));
+  std::vector<Expression> elements;
+  if (const std::optional<TypedDatum> array = find_constant(array_node)) {
+    if (array->datum.isnull) return make_constant(kBooleanType, {});
+    for (const TypedDatum& element : get_array_elements(*array)) {
+      elements.push_back(translate_compared_constant(element));
+    }
+    const bool is_membership_test = name == (predicate.useOr ? "=" : "<>");
+    if (is_membership_test && !elements.empty() &&
+        !needs_time_zone(operand.type, elements[0].type)) {
+      require_bytewise_equality(predicate.inputcollid);
+      Expression is_member = make_membership_test(std::move(operand), elements);
+      return predicate.useOr ? is_member : negate_predicate(std::move(is_member));
+    }
+  } else {
+    require_support(IsA(array_node, ArrayExpr));
+    foreach_ptr(Node, element, reinterpret_cast<const ArrayExpr*>(array_node)->elements) {
+      elements.push_back(translate_compared_value(element));
+    }
+  }
+  require_support(elements.size() <= kMaxExpandedElementCount);
+  for (Expression& element : elements) {
+    element = apply_predicate(name, predicate.inputcollid, operand, std::move(element));
+  }
+  return combine_predicates(predicate.useOr ? kOr : kAnd, std::move(elements));
+}
+
+Expression ExpressionTranslator::translate_row_comparison(const RowCompareExpr& comparison) {
+  const auto compare_fields = [&](std::string_view name, int index) {
+    return translate_predicate(name, list_nth_oid(comparison.inputcollids, index),
+                               list_nth(comparison.largs, index),
+                               list_nth(comparison.rargs, index));
+  };
+  std::string_view name;
+  foreach_oid(operator_id, comparison.opnos) name = get_builtin_operator_name(operator_id);
+  const int last_index = list_length(comparison.opnos) - 1;
+  // (a, b) >= (x, y) is a > x OR (a = x AND b >= y), with the same results for NULL.
+  Expression result = compare_fields(name, last_index);
+  for (int index = last_index - 1; index >= 0; --index) {
+    Expression tie =
+        combine_predicates(kAnd, make_arguments(compare_fields("=", index), std::move(result)));
+    result = combine_predicates(
+        kOr, make_arguments(compare_fields(name.substr(0, 1), index), std::move(tie)));
+  }
+  return result;
+}
+
+}  // namespace nyala

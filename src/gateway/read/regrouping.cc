@@ -1,0 +1,164 @@
+#include "gateway/read/regrouping.h"
+
+#include "gateway/read/aggregate_node.h"
+#include "gateway/read/aggregate_rewrite.h"
+
+extern "C" {
+#include <optimizer/optimizer.h>
+#include <optimizer/pathnode.h>
+#include <optimizer/tlist.h>
+#include <utils/fmgroids.h>
+}
+
+namespace nyala {
+namespace {
+
+struct KeySearch {
+  const PushdownScope* scope = nullptr;
+  List* keys = NIL;
+};
+
+/// Whether an unknown function may be evaluated once per group of `node`. Equal floating-point
+/// values can differ (0 and -0), and a timestamp column has too many values.
+bool is_suitable_argument(const Node* node) {
+  const Oid type = exprType(node);
+  if (type == FLOAT4OID || type == FLOAT8OID) return false;
+  return !IsA(node, Var) || (type != TIMESTAMPOID && type != TIMESTAMPTZOID);
+}
+
+bool add_pushable_key(Node* node, KeySearch* search) {
+  if (!search->scope->can_push_group_key(node)) return false;
+  search->keys = list_append_unique(search->keys, node);
+  return true;
+}
+
+/// Adds the keys from which `node` can be computed. Returns true if there are none.
+bool find_argument_keys(Node* node, KeySearch* search) {
+  if (node == nullptr) return false;
+  if (!IsA(node, List) && !IsA(node, CaseWhen)) {
+    if (is_runtime_value(node, search->scope->relations)) return false;
+    if (is_suitable_argument(node) && add_pushable_key(node, search)) return false;
+  }
+  if (IsA(node, FuncExpr) && castNode(FuncExpr, node)->funcid == F_TO_TIMESTAMP_FLOAT8) {
+    auto* seconds = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
+    if (!IsA(seconds, Var) && add_pushable_key(seconds, search)) return false;
+  }
+  return IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, SubPlan) ||
+         IsA(node, AlternativeSubPlan) || expression_tree_walker(node, find_argument_keys, search);
+}
+
+/// `compared` are expressions whose values are only compared, and `computed` are any others.
+bool find_first_level_keys(List* compared, List* computed, KeySearch& search) {
+  auto* all_expressions = reinterpret_cast<Node*>(list_concat_copy(compared, computed));
+  if (contain_volatile_functions(all_expressions) || expression_returns_set(all_expressions)) {
+    return false;
+  }
+  foreach_ptr(Node, key, compared) {
+    if (is_runtime_value(key, search.scope->relations) || add_pushable_key(key, &search)) continue;
+    if (find_argument_keys(key, &search)) return false;
+  }
+  return !find_argument_keys(reinterpret_cast<Node*>(computed), &search);
+}
+
+Plan* create_group_plan(PlannerInfo* /*root*/, RelOptInfo* /*parent*/, CustomPath* path,
+                        List* target_list, List* /*conditions*/, List* /*children*/) {
+  const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
+  return &create_expression_scan(scan, target_list, kGroupScanMethods)->scan.plan;
+}
+
+const CustomPathMethods kGroupPathMethods = {.CustomName = "NyalaGroups",
+                                             .PlanCustomPath = create_group_plan};
+
+/// Returns the path that reads the groups of the first level.
+Path* make_group_path(const Grouping& grouping, const AggregateRewrite& rewrite,
+                      List* local_conditions, const ScanPath& scan) {
+  PathTarget* target = create_empty_pathtarget();
+  foreach_node(SortGroupClause, clause, grouping.clauses) {
+    add_column_to_pathtarget(
+        target, static_cast<Expr*>(list_nth(grouping.keys, foreach_current_index(clause))),
+        clause->tleSortGroupRef);
+  }
+  add_new_columns_to_pathtarget(target, grouping.other_columns);
+  add_new_columns_to_pathtarget(target, rewrite.local_arguments);
+  add_new_columns_to_pathtarget(target, rewrite.pushed_calls);
+  ScanPath* groups = make_scan_path(kGroupPathMethods, scan.base.path.parent, target);
+  groups->base.path.rows = grouping.fallback->rows;
+  groups->scan_expressions = list_concat_copy(scan.description.group_keys, rewrite.pushed_calls);
+  groups->local_conditions = local_conditions;
+  return &groups->base.path;
+}
+
+Path* make_second_level(PlannerInfo* root, const Grouping& grouping, Path* input,
+                        PathTarget* target, List* having_conditions) {
+  RelOptInfo* parent = input->parent;
+  const auto sort_input = [&] {
+    if (grouping.pathkeys == NIL) return input;
+    return &create_sort_path(root, parent, input, grouping.pathkeys, -1)->path;
+  };
+  AggClauseCosts costs{};
+  if (IsA(grouping.fallback, GroupingSetsPath)) {
+    auto* sets =
+        &(*palloc_object(GroupingSetsPath) = *castNode(GroupingSetsPath, grouping.fallback));
+    sets->subpath = sets->aggstrategy == AGG_HASHED ? input : sort_input();
+    sets->path.pathtarget = target;
+    sets->path.startup_cost = sets->path.total_cost = sets->subpath->total_cost;
+    sets->qual = having_conditions;
+    return &sets->path;
+  }
+  const bool is_hashed = grouping.processed_clauses != NIL && root->numOrderedAggs == 0 &&
+                         grouping_is_hashable(grouping.processed_clauses);
+  const AggStrategy strategy =
+      is_hashed ? AGG_HASHED : (grouping.clauses != NIL ? AGG_SORTED : AGG_PLAIN);
+  return &create_agg_path(root, parent, is_hashed ? input : sort_input(), target, strategy,
+                          AGGSPLIT_SIMPLE, grouping.processed_clauses, having_conditions, &costs,
+                          grouping.fallback->rows)
+              ->path;
+}
+
+}  // namespace
+
+bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const PushdownScope& scope,
+                     List* local_conditions, ScanPath& scan) {
+  if (root->parse->groupingSets != NIL && !IsA(grouping.fallback, GroupingSetsPath)) return false;
+  AggregateRewrite rewrite{.scope = &scope};
+  PathTarget* target = create_empty_pathtarget();
+  foreach_ptr(Node, output, grouping.target->exprs) {
+    // The planner would take a runtime value that equals such an output from the scan tuple.
+    if (pull_var_clause(output, PVC_INCLUDE_AGGREGATES) == NIL) continue;
+    scan.scan_expressions = lappend(scan.scan_expressions, output);
+    add_column_to_pathtarget(
+        target, reinterpret_cast<Expr*>(rewrite_aggregates(output, &rewrite)),
+        get_pathtarget_sortgroupref(grouping.target, foreach_current_index(output)));
+  }
+  List* having_conditions = castNode(
+      List, rewrite_aggregates(reinterpret_cast<Node*>(grouping.having_conditions), &rewrite));
+  KeySearch search{.scope = &scope};
+  if (rewrite.has_failed ||
+      !find_first_level_keys(list_concat_copy(grouping.keys, rewrite.local_arguments),
+                             list_concat_copy(grouping.other_columns, local_conditions), search)) {
+    return false;
+  }
+  scan.description.group_keys = search.keys;
+  scan.description.aggregates = rewrite.pushed_calls;
+  scan.description.is_grouped = scan.description.is_regrouped = true;
+  Path* groups = make_group_path(grouping, rewrite, local_conditions, scan);
+  scan.base.custom_paths = lappend(
+      scan.base.custom_paths, make_second_level(root, grouping, groups, target, having_conditions));
+  return true;
+}
+
+CustomScan* create_expression_scan(const ScanPath& path, List* target_list,
+                                   const CustomScanMethods& methods) {
+  CustomScan* plan = makeNode(CustomScan);
+  plan->scan.plan.targetlist = target_list;
+  plan->scan.plan.qual = path.local_conditions;
+  plan->methods = &methods;
+  foreach_ptr(Expr, expression, path.scan_expressions) {
+    const auto position = static_cast<AttrNumber>(foreach_current_index(expression) + 1);
+    plan->custom_scan_tlist =
+        lappend(plan->custom_scan_tlist, makeTargetEntry(expression, position, nullptr, false));
+  }
+  return plan;
+}
+
+}  // namespace nyala

@@ -1,0 +1,127 @@
+#include "gateway/read/remote_scan.h"
+
+#include <algorithm>
+
+#include "exec/key_selection.h"
+#include "gateway/backend_client.h"
+#include "gateway/read/snapshot.h"
+#include "gateway/relation_table.h"
+
+extern "C" {
+#include <commands/explain_format.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Each server keeps this many rows in memory for a sorted scan.
+constexpr int64_t kMaxSortedRowCount = 1'000'000;
+/// Evaluating a shorter list of keys as a filter costs less than recognizing it.
+constexpr size_t kMinKeyListLength = 16;
+
+/// True for an AND that equates each key column with a constant, and does nothing else.
+bool is_key_equality(const Expression& predicate, const Schema& schema) {
+  if (predicate.kind != ExpressionKind::kAnd) return false;
+  const auto get_equated_column = [](const Expression& term) {
+    const bool is_equality = term.kind == ExpressionKind::kEqual &&
+                             term.arguments[0].kind == ExpressionKind::kColumn &&
+                             is_constant(term.arguments[1]);
+    return is_equality ? term.arguments[0].column : ColumnId{};
+  };
+  return std::ranges::is_permutation(predicate.arguments, schema.key_columns, {},
+                                     get_equated_column);
+}
+
+bool is_key_list(const Expression& predicate, const Schema& schema) {
+  return predicate.kind == ExpressionKind::kOr && predicate.arguments.size() >= kMinKeyListLength &&
+         std::ranges::all_of(predicate.arguments,
+                             [&](const Expression& term) { return is_key_equality(term, schema); });
+}
+
+}  // namespace
+
+RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_values)
+    : node_(node), relation_(relation), table_(open_table_for_scan(relation)) {
+  PlanState& state = node.ss.ps;
+  runtime_expressions_ = pg_call([&] { return ExecInitExprList(runtime_values, &state); });
+  if (table_) register_scan(state.state, table_, state.plan->allParam != nullptr);
+}
+
+ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
+  runtime_values_.resize(list_length(runtime_expressions_));
+  pg_call([&] {
+    foreach_ptr(ExprState, expression, runtime_expressions_) {
+      NullableDatum& result = runtime_values_[foreach_current_index(expression)];
+      result.value = ExecEvalExpr(expression, node_.ss.ps.ps_ExprContext, &result.isnull);
+    }
+  });
+  return {description.relation_index, runtime_values_};
+}
+
+void RemoteScan::start_scan(ScanPlan plan) {
+  scanner_.reset();
+  ScanOptions options{.snapshot = get_scan_snapshot(node_.ss.ps.state)};
+  is_choosing_snapshot_ = !options.snapshot;
+  scanner_ = get_backend_client().open_scanner(table_, std::move(plan), std::move(options));
+}
+
+Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
+  if (!scanner_) return std::nullopt;
+  Result<std::optional<ColumnBatch>> batch = get_backend_client().read_batch(*scanner_);
+  if (batch && std::exchange(is_choosing_snapshot_, false)) {
+    adopt_scan_timestamp(node_.ss.ps.state, scanner_->get_timestamp());
+  }
+  if (batch && *batch) {
+    received_row_count_ += (*batch)->row_count;
+  } else {
+    scanner_.reset();
+  }
+  return batch;
+}
+
+bool is_evaluation_error(const Error& error) {
+  return error.code == ErrorCode::kNumericOverflow || error.code == ErrorCode::kDivisionByZero ||
+         error.code == ErrorCode::kDatetimeOverflow || error.code == ErrorCode::kLimitExceeded;
+}
+
+void set_filter(ScanPlan& plan, std::vector<Expression> conjuncts, const Schema& schema) {
+  const auto key_list = std::ranges::find_if(
+      conjuncts, [&](const Expression& conjunct) { return is_key_list(conjunct, schema); });
+  if (key_list != conjuncts.end()) {
+    plan.keys = derive_key_selection({.filter = *key_list}, schema).keys;
+    if (plan.keys) conjuncts.erase(key_list);
+  }
+  Expression filter = combine_predicates(ExpressionKind::kAnd, std::move(conjuncts));
+  if (!is_constant(filter)) {
+    plan.filter = std::move(filter);
+  } else if (filter != make_boolean(true)) {
+    plan.keys.emplace();
+  }
+}
+
+std::optional<uint64_t> find_row_limit(const ScanDescription& description,
+                                       const ExpressionTranslator& translator) {
+  if (description.limits == NIL) return std::nullopt;
+  uint64_t row_count = 0;
+  foreach_ptr(Node, limit, description.limits) {
+    const NullableDatum value = translator.find_constant(limit)->datum;
+    if (value.isnull && foreach_current_index(limit) == 0) return std::nullopt;
+    // The Limit node has refused negative values.
+    if (!value.isnull) row_count += DatumGetInt64(value.value);
+  }
+  if (description.sort_keys != NIL && row_count > kMaxSortedRowCount) return std::nullopt;
+  return row_count;
+}
+
+SortKey make_sort_key(uint32_t output_index, int options) {
+  return {.output_index = output_index,
+          .is_descending = (options & kSortDescending) != 0,
+          .has_nulls_first = (options & kSortNullsFirst) != 0};
+}
+
+void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainState* output) {
+  ExplainPropertyUInteger("Rows Received", nullptr, scan.get_received_row_count(), output);
+  if (fallback_count != 0) ExplainPropertyUInteger("Fallbacks", nullptr, fallback_count, output);
+}
+
+}  // namespace nyala

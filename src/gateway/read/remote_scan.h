@@ -1,0 +1,81 @@
+// What the executor nodes share: a scan of the tablet servers at the statement's snapshot, and the
+// translation of the parts of a description that both have. Requires C++ mode.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/scan.h"
+#include "gateway/read/expression_translator.h"
+#include "gateway/read/scan_description.h"
+
+namespace nyala {
+
+class RemoteScan {
+ public:
+  /// Registers the scan with the statement's snapshot. `node` and `relation` must outlive it.
+  RemoteScan(CustomScanState& node, Relation relation, List* runtime_values);
+
+  /// Null if the relation is empty, because this transaction created or truncated it.
+  const TableHandle& get_table() const { return table_; }
+  uint64_t get_received_row_count() const { return received_row_count_; }
+
+  /// Evaluates the runtime values. The translator is valid until the node's per-tuple memory is
+  /// reset, which must be the current memory context.
+  ExpressionTranslator make_translator(const ScanDescription& description);
+
+  /// Requires a table. Ends the previous scan.
+  void start_scan(ScanPlan plan);
+  /// Returns nothing at the end of the scan, and when none was started.
+  Result<std::optional<ColumnBatch>> read_batch();
+  void stop_scan() { scanner_.reset(); }
+
+ private:
+  CustomScanState& node_;
+  Relation relation_;
+  TableHandle table_;
+  List* runtime_expressions_ = NIL;
+  std::vector<NullableDatum> runtime_values_;
+  std::unique_ptr<Scanner> scanner_;
+  bool is_choosing_snapshot_ = false;
+  uint64_t received_row_count_ = 0;
+};
+
+/// True if the plan, and not the cluster, caused the error, so that PostgreSQL may do better.
+bool is_evaluation_error(const Error& error);
+
+/// Sets the filter of `plan`. A long list of composite keys becomes ScanPlan::keys instead.
+void set_filter(ScanPlan& plan, std::vector<Expression> conjuncts, const Schema& schema);
+
+/// Returns LIMIT + OFFSET, or nothing if the description has none or it is not worth pushing.
+std::optional<uint64_t> find_row_limit(const ScanDescription& description,
+                                       const ExpressionTranslator& translator);
+SortKey make_sort_key(uint32_t output_index, int options);
+
+/// Makes the node's per-tuple memory current until the end of the scope.
+class TupleMemoryScope {
+ public:
+  explicit TupleMemoryScope(const CustomScanState& node)
+      : previous_(MemoryContextSwitchTo(node.ss.ps.ps_ExprContext->ecxt_per_tuple_memory)) {}
+  ~TupleMemoryScope() { MemoryContextSwitchTo(previous_); }
+
+ private:
+  MemoryContext previous_;
+};
+
+/// The CreateCustomScanState callback for a State that begins with a CustomScanState.
+template <class State, const CustomExecMethods& kMethods>
+Node* create_scan_state(CustomScan* /*plan*/) {
+  Node* node = newNode(sizeof(State), T_CustomScanState);
+  castNode(CustomScanState, node)->methods = &kMethods;
+  return node;
+}
+
+/// The recheck callback of ExecScan. A row of a snapshot cannot have changed.
+inline bool accept_rechecked_row(ScanState* /*node*/, TupleTableSlot* /*slot*/) { return true; }
+
+/// Adds the properties of EXPLAIN ANALYZE. Requires PostgreSQL mode.
+void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainState* output);
+
+}  // namespace nyala

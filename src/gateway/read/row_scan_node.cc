@@ -1,0 +1,285 @@
+#include "gateway/read/row_scan_node.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/datum_conversion.h"
+#include "gateway/error_bridge.h"
+#include "gateway/read/remote_scan.h"
+#include "gateway/relation_table.h"
+
+extern "C" {
+#include <access/sysattr.h>
+#include <optimizer/optimizer.h>
+}
+
+namespace nyala {
+namespace {
+
+/// A speculative scan returns no row until it has ended, so that it can be discarded. It is also
+/// discarded if its result is larger than this.
+constexpr size_t kMaxSpeculativeBytes = 64 << 20;
+
+struct RowRequest {
+  ScanPlan plan;
+  bool has_all_filters = true;
+  bool is_speculative = false;
+};
+
+class RowScan {
+ public:
+  explicit RowScan(CustomScanState& node)
+      : node_(node),
+        plan_(*castNode(CustomScan, node.ss.ps.plan)),
+        description_(unpack_description(plan_)),
+        remote_(node, node.ss.ss_currentRelation, linitial_node(List, plan_.custom_exprs)),
+        unpushed_conditions_(node.ss.ps.qual) {}
+
+  bool is_started() const { return is_started_; }
+  /// Also chooses the conditions that the node checks.
+  void start_scan();
+  void stop_scan();
+
+  bool has_buffered_row() const { return next_row_ < batch_.row_count; }
+  /// Returns false at the end of the scan.
+  bool load_batch();
+  /// Requires a buffered row and PostgreSQL mode.
+  void store_row(TupleTableSlot* slot);
+  void explain_scan(ExplainState* output) const {
+    explain_execution(remote_, fallback_count_, output);
+  }
+
+ private:
+  RowRequest make_request(ExpressionTranslator& translator, bool allows_speculation);
+  void add_limit(ExpressionTranslator& translator, RowRequest& request) const;
+  void select_columns(List* local_conditions, ScanPlan& plan);
+  void send_request(RowRequest request);
+  bool buffer_all_batches();
+  List* get_all_conditions() const { return lsecond_node(List, plan_.custom_exprs); }
+
+  CustomScanState& node_;
+  const CustomScan& plan_;
+  const ScanDescription description_;
+  RemoteScan remote_;
+  ExprState* const unpushed_conditions_;
+  /// Compiled on first use.
+  ExprState* all_conditions_ = nullptr;
+  bool is_started_ = false;
+  uint64_t fallback_count_ = 0;
+  /// The index in the scan slot of each leading column of a batch.
+  std::vector<int> slot_indexes_;
+  std::vector<ColumnBatch> speculative_batches_;
+  ColumnBatch batch_;
+  size_t next_row_ = 0;
+};
+
+void RowScan::start_scan() {
+  is_started_ = true;
+  if (!remote_.get_table()) return;
+  const TupleMemoryScope memory_scope(node_);
+  ExpressionTranslator translator = remote_.make_translator(description_);
+  RowRequest request = make_request(translator, true);
+  const bool is_speculative = request.is_speculative;
+  send_request(std::move(request));
+  if (!is_speculative || buffer_all_batches()) return;
+  speculative_batches_.clear();
+  RowRequest conservative_request = make_request(translator, false);
+  conservative_request.has_all_filters = false;
+  send_request(std::move(conservative_request));
+}
+
+RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_speculation) {
+  RowRequest request;
+  std::vector<Expression> conjuncts;
+  foreach_ptr(Node, filter, description_.filters) {
+    try {
+      Expression conjunct = translator.translate_expression(filter).value;
+      const ErrorRisk risk = get_error_risk(conjunct);
+      // An earlier condition that the servers do not apply may be what prevents the error.
+      const bool is_guarded = !request.has_all_filters ||
+                              foreach_current_index(filter) >= description_.ordered_filter_count;
+      if (risk == ErrorRisk::kSpeculative || (risk != ErrorRisk::kNone && is_guarded)) {
+        require_support(allows_speculation);
+        request.is_speculative = true;
+      }
+      conjuncts.push_back(std::move(conjunct));
+    } catch (const UnsupportedExpression&) {
+      request.has_all_filters = false;
+    }
+  }
+  set_filter(request.plan, std::move(conjuncts), remote_.get_table()->schema);
+  const bool needs_all_conditions = !request.has_all_filters || !allows_speculation;
+  select_columns(needs_all_conditions ? get_all_conditions() : plan_.scan.plan.qual, request.plan);
+  if (!needs_all_conditions) add_limit(translator, request);
+  return request;
+}
+
+void RowScan::add_limit(ExpressionTranslator& translator, RowRequest& request) const {
+  ScanPlan& plan = request.plan;
+  plan.limit = find_row_limit(description_, translator);
+  if (!plan.limit) return;
+  try {
+    foreach_int(options, description_.sort_options) {
+      const void* key = list_nth(description_.sort_keys, foreach_current_index(options));
+      const uint32_t output_index =
+          add_distinct_element(plan.projections, translator.translate_expression(key).value);
+      plan.sort_keys.push_back(make_sort_key(output_index, options));
+      // A sort can also fail for lack of memory, and then has returned nothing.
+      request.is_speculative = true;
+    }
+  } catch (const UnsupportedExpression&) {
+    plan.projections.resize(slot_indexes_.size());
+    plan.sort_keys.clear();
+    plan.limit.reset();
+  }
+}
+
+void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
+  const Bitmapset* checked_attributes = pg_call([&] {
+    Bitmapset* attributes = nullptr;
+    pull_varattnos(reinterpret_cast<Node*>(local_conditions), plan_.scan.scanrelid, &attributes);
+    return attributes;
+  });
+  TupleTableSlot* slot = node_.ss.ss_ScanTupleSlot;
+  const int attribute_count = slot->tts_tupleDescriptor->natts;
+  // Attribute 0 is the whole row.
+  std::vector<bool> is_needed(attribute_count + 1);
+  foreach_int(attribute, description_.columns) is_needed[attribute] = true;
+  for (int member = -FirstLowInvalidHeapAttributeNumber - 1;
+       (member = bms_next_member(checked_attributes, member)) >= 0;) {
+    is_needed[member + FirstLowInvalidHeapAttributeNumber] = true;
+  }
+  std::fill_n(slot->tts_isnull, attribute_count, true);
+  slot_indexes_.clear();
+  slot_indexes_.reserve(attribute_count);
+  plan.projections.reserve(is_needed[0] ? attribute_count : list_length(description_.columns));
+  for (int index = 0; index < attribute_count; ++index) {
+    if (!is_needed[0] && !is_needed[index + 1]) continue;
+    const FormData_pg_attribute* attribute = TupleDescAttr(slot->tts_tupleDescriptor, index);
+    if (attribute->attisdropped) continue;
+    slot_indexes_.push_back(index);
+    plan.projections.push_back(
+        {.kind = ExpressionKind::kColumn,
+         .type = find_type(attribute->atttypid, attribute->atttypmod).value(),
+         .column = get_column_id(attribute->attnum)});
+  }
+}
+
+void RowScan::send_request(RowRequest request) {
+  PlanState& state = node_.ss.ps;
+  if (!request.has_all_filters) {
+    ++fallback_count_;
+    pg_call([&] {
+      const MemoryContext caller_context = MemoryContextSwitchTo(state.state->es_query_cxt);
+      if (all_conditions_ == nullptr) all_conditions_ = ExecInitQual(get_all_conditions(), &state);
+      MemoryContextSwitchTo(caller_context);
+    });
+  }
+  state.qual = request.has_all_filters ? unpushed_conditions_ : all_conditions_;
+  remote_.start_scan(std::move(request.plan));
+}
+
+bool RowScan::buffer_all_batches() {
+  for (size_t size_bytes = 0;;) {
+    Result<std::optional<ColumnBatch>> result = remote_.read_batch();
+    if (!result && is_evaluation_error(result.error())) return false;
+    std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
+    if (!batch) return true;
+    if (size_bytes > kMaxSpeculativeBytes) return false;
+    size_bytes += get_size_bytes(*batch);
+    speculative_batches_.push_back(*std::move(batch));
+  }
+}
+
+void RowScan::stop_scan() {
+  remote_.stop_scan();
+  speculative_batches_.clear();
+  batch_ = {};
+  is_started_ = false;
+}
+
+bool RowScan::load_batch() {
+  next_row_ = 0;
+  if (speculative_batches_.empty()) {
+    batch_ = {};
+    batch_ = get_or_throw(remote_.read_batch()).value_or(ColumnBatch{});
+  } else {
+    batch_ = std::move(speculative_batches_.back());
+    speculative_batches_.pop_back();
+  }
+  return has_buffered_row();
+}
+
+void RowScan::store_row(TupleTableSlot* slot) {
+  const size_t row = next_row_++;
+  const Column* column = batch_.columns.data();
+  for (const int index : slot_indexes_) {
+    const bool is_null = column->is_null(row);
+    slot->tts_isnull[index] = is_null;
+    if (!is_null) slot->tts_values[index] = make_datum(*column, row);
+    ++column;
+  }
+  ExecStoreVirtualTuple(slot);
+}
+
+struct RowScanState {
+  CustomScanState base;
+  /// Null for EXPLAIN without ANALYZE.
+  RowScan* scan;
+};
+
+RowScan*& get_row_scan(void* node) { return static_cast<RowScanState*>(node)->scan; }
+
+void begin_row_scan(CustomScanState* node, EState* statement, int flags) {
+  if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
+  node->ss.ss_ScanTupleSlot->tts_tableOid = RelationGetRelid(node->ss.ss_currentRelation);
+  get_row_scan(node) =
+      cpp_call([&] { return create_in_context<RowScan>(statement->es_query_cxt, *node); });
+}
+
+TupleTableSlot* fetch_row(ScanState* node) {
+  RowScan& scan = *get_row_scan(node);
+  TupleTableSlot* slot = ExecClearTuple(node->ss_ScanTupleSlot);
+  if (!scan.has_buffered_row() && !cpp_call([&] { return scan.load_batch(); })) return slot;
+  const MemoryContext caller_context =
+      MemoryContextSwitchTo(node->ps.ps_ExprContext->ecxt_per_tuple_memory);
+  scan.store_row(slot);
+  MemoryContextSwitchTo(caller_context);
+  return slot;
+}
+
+TupleTableSlot* execute_row_scan(CustomScanState* node) {
+  RowScan& scan = *get_row_scan(node);
+  if (!scan.is_started()) cpp_call([&] { scan.start_scan(); });
+  return ExecScan(&node->ss, fetch_row, accept_rechecked_row);
+}
+
+void stop_row_scan(CustomScanState* node) {
+  if (RowScan* scan = get_row_scan(node)) cpp_call([&] { scan->stop_scan(); });
+}
+
+void restart_row_scan(CustomScanState* node) {
+  stop_row_scan(node);
+  ExecScanReScan(&node->ss);
+}
+
+void explain_row_scan(CustomScanState* node, List* ancestors, ExplainState* output) {
+  CustomScan& plan = *castNode(CustomScan, node->ss.ps.plan);
+  explain_description(plan, linitial_node(List, plan.custom_exprs), ancestors, output);
+  if (const RowScan* scan = get_row_scan(node)) scan->explain_scan(output);
+}
+
+const CustomExecMethods kRowExecutorMethods = {.CustomName = "NyalaScan",
+                                               .BeginCustomScan = begin_row_scan,
+                                               .ExecCustomScan = execute_row_scan,
+                                               .EndCustomScan = stop_row_scan,
+                                               .ReScanCustomScan = restart_row_scan,
+                                               .ExplainCustomScan = explain_row_scan};
+
+}  // namespace
+
+const CustomScanMethods kRowScanMethods = {
+    .CustomName = "NyalaScan",
+    .CreateCustomScanState = create_scan_state<RowScanState, kRowExecutorMethods>};
+
+}  // namespace nyala

@@ -1,0 +1,14 @@
+// The NyalaScan executor node, which streams the rows of one relation.
+//
+// Its CustomScan has a packed ScanDescription in custom_private, the conditions that are not pushed
+// in qual, and two lists in custom_exprs: the runtime values, and all conditions in their order of
+// evaluation. The latter replace qual in an execution that cannot push every filter.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+extern const CustomScanMethods kRowScanMethods;
+
+}  // namespace nyala

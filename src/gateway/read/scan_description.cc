@@ -1,0 +1,230 @@
+#include "gateway/read/scan_description.h"
+
+#include <array>
+
+extern "C" {
+#include <commands/explain_format.h>
+#include <optimizer/optimizer.h>
+#include <rewrite/rewriteManip.h>
+#include <utils/ruleutils.h>
+}
+
+namespace nyala {
+namespace {
+
+/// No Param of this kind survives the planning of sublinks.
+constexpr ParamKind kPlaceholderKind = PARAM_SUBLINK;
+
+constexpr std::array kIntegerFields = {
+    &ScanDescription::relation_index, &ScanDescription::first_relation_index,
+    &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
+    &ScanDescription::is_regrouped};
+constexpr std::array kExpressionFields = {
+    &ScanDescription::filters,   &ScanDescription::group_keys, &ScanDescription::aggregates,
+    &ScanDescription::join_keys, &ScanDescription::limits,     &ScanDescription::sort_keys};
+constexpr std::array kOtherListFields = {
+    &ScanDescription::columns,      &ScanDescription::join_types,
+    &ScanDescription::joined_keys,  &ScanDescription::joined_outputs,
+    &ScanDescription::sort_options, &ScanDescription::sort_outputs};
+
+struct DependencyContext {
+  const Bitmapset* scanned = nullptr;
+  /// An enclosing node within the examined expression supplies the value of a CaseTestExpr.
+  bool has_case_value = false;
+};
+
+bool depends_on_row(Node* node, DependencyContext* context) {
+  if (node == nullptr) return false;
+  switch (nodeTag(node)) {
+    case T_Var:
+      return bms_is_member(castNode(Var, node)->varno, context->scanned);
+    case T_CaseTestExpr:
+      return !context->has_case_value;
+    case T_CaseExpr:
+    case T_ArrayCoerceExpr: {
+      auto* argument =
+          reinterpret_cast<Node*>(IsA(node, CaseExpr) ? castNode(CaseExpr, node)->arg
+                                                      : castNode(ArrayCoerceExpr, node)->arg);
+      if (argument == nullptr) break;
+      DependencyContext inner{.scanned = context->scanned, .has_case_value = true};
+      return depends_on_row(argument, context) ||
+             expression_tree_walker(node, depends_on_row, &inner);
+    }
+    case T_Aggref:
+    case T_AlternativeSubPlan:
+    case T_CurrentOfExpr:
+    case T_GroupingFunc:
+    case T_PlaceHolderVar:
+    case T_SubPlan:
+    case T_WindowFunc:
+      return true;
+    default:
+      break;
+  }
+  return expression_tree_walker(node, depends_on_row, context);
+}
+
+struct ExtractionContext {
+  const Bitmapset* scanned = nullptr;
+  List** runtime_values = nullptr;
+};
+
+Node* replace_runtime_values(Node* node, ExtractionContext* context) {
+  if (node == nullptr) return nullptr;
+  // These nodes are parts of an expression and have no value.
+  const bool is_fragment = IsA(node, List) || IsA(node, TargetEntry) || IsA(node, CaseWhen) ||
+                           IsA(node, SortGroupClause);
+  if (is_fragment || IsA(node, Const) || !is_runtime_value(node, context->scanned)) {
+    return expression_tree_mutator(node, replace_runtime_values, context);
+  }
+  Param* placeholder = makeNode(Param);
+  placeholder->paramkind = kPlaceholderKind;
+  placeholder->paramid = list_length(*context->runtime_values);
+  placeholder->paramtype = exprType(node);
+  placeholder->paramtypmod = exprTypmod(node);
+  placeholder->paramcollid = exprCollation(node);
+  placeholder->location = -1;
+  *context->runtime_values = lappend(*context->runtime_values, copyObjectImpl(node));
+  return reinterpret_cast<Node*>(placeholder);
+}
+
+Node* restore_runtime_values(Node* node, List* runtime_values) {
+  if (node == nullptr) return nullptr;
+  const int index = get_placeholder_index(node);
+  if (index >= 0) return static_cast<Node*>(list_nth(runtime_values, index));
+  return expression_tree_mutator(node, restore_runtime_values, runtime_values);
+}
+
+/// Turns the expressions of a description back into SQL.
+struct ExpressionPrinter {
+  List* deparse_context = NIL;
+  List* runtime_values = NIL;
+  int range_table_offset = 0;
+  bool has_table_prefixes = false;
+
+  char* format_expression(const void* expression) const {
+    auto* copy = static_cast<Node*>(copyObjectImpl(expression));
+    OffsetVarNodes(copy, range_table_offset, 0);
+    return deparse_expression(restore_runtime_values(copy, runtime_values), deparse_context,
+                              has_table_prefixes, false);
+  }
+
+  List* format_expressions(List* expressions) const {
+    List* texts = NIL;
+    foreach_ptr(Node, expression, expressions) texts =
+        lappend(texts, format_expression(expression));
+    return texts;
+  }
+};
+
+void explain_list(const char* label, List* texts, ExplainState* output) {
+  if (texts != NIL) ExplainPropertyList(label, texts, output);
+}
+
+const char* get_join_name(int type) {
+  if (type == JOIN_INNER) return "Inner";
+  if (type == JOIN_LEFT) return "Left";
+  return type == JOIN_SEMI ? "Semi" : "Anti";
+}
+
+List* format_joins(const ScanDescription& description, const ExpressionPrinter& printer) {
+  List* texts = NIL;
+  foreach_int(type, description.join_types) {
+    const int index = foreach_current_index(type);
+    texts = lappend(texts,
+                    psprintf("%s (%s = %s)", get_join_name(type),
+                             printer.format_expression(list_nth(description.join_keys, index)),
+                             printer.format_expression(list_nth(description.joined_keys, index))));
+  }
+  return texts;
+}
+
+List* format_sort_keys(const ScanDescription& description, const ExpressionPrinter& printer) {
+  List* texts = NIL;
+  foreach_int(options, description.sort_options) {
+    const bool is_descending = (options & kSortDescending) != 0;
+    const bool has_nulls_first = (options & kSortNullsFirst) != 0;
+    const char* null_order = has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+    const void* key = list_nth(description.sort_keys, foreach_current_index(options));
+    texts = lappend(texts,
+                    psprintf("%s%s%s", printer.format_expression(key), is_descending ? " DESC" : "",
+                             has_nulls_first != is_descending ? null_order : ""));
+  }
+  return texts;
+}
+
+}  // namespace
+
+bool is_runtime_value(Node* expression, const Bitmapset* scanned) {
+  DependencyContext context{.scanned = scanned};
+  return !depends_on_row(expression, &context) && !contain_volatile_functions(expression) &&
+         !expression_returns_set(expression);
+}
+
+Node* extract_runtime_values(Node* expression, const Bitmapset* scanned, List** runtime_values) {
+  ExtractionContext context{.scanned = scanned, .runtime_values = runtime_values};
+  return replace_runtime_values(expression, &context);
+}
+
+int get_placeholder_index(const Node* node) {
+  if (!IsA(node, Param)) return -1;
+  const auto* parameter = reinterpret_cast<const Param*>(node);
+  return parameter->paramkind == kPlaceholderKind ? parameter->paramid : -1;
+}
+
+List* pack_description(ScanDescription description, const Bitmapset* scanned,
+                       List** runtime_values) {
+  description.first_relation_index = bms_next_member(scanned, -1);
+  List* integers = NIL;
+  for (const auto field : kIntegerFields) integers = lappend_int(integers, description.*field);
+  List* packed = lappend(NIL, integers);
+  for (const auto field : kExpressionFields) {
+    auto* expressions = reinterpret_cast<Node*>(description.*field);
+    packed = lappend(packed, extract_runtime_values(expressions, scanned, runtime_values));
+  }
+  for (const auto field : kOtherListFields) {
+    packed = lappend(packed, copyObjectImpl(description.*field));
+  }
+  return packed;
+}
+
+ScanDescription unpack_description(const CustomScan& plan) {
+  ScanDescription description;
+  int index = 0;
+  const auto read_list = [&] { return static_cast<List*>(list_nth(plan.custom_private, index++)); };
+  const List* integers = read_list();
+  for (size_t field = 0; field < kIntegerFields.size(); ++field) {
+    description.*kIntegerFields[field] = list_nth_int(integers, static_cast<int>(field));
+  }
+  for (const auto field : kExpressionFields) description.*field = read_list();
+  for (const auto field : kOtherListFields) description.*field = read_list();
+  return description;
+}
+
+int get_range_table_offset(const CustomScan& plan, const ScanDescription& description) {
+  return bms_next_member(plan.custom_relids, -1) - description.first_relation_index;
+}
+
+void explain_description(CustomScan& plan, List* runtime_values, List* ancestors,
+                         ExplainState* output) {
+  const ScanDescription description = unpack_description(plan);
+  const ExpressionPrinter printer{
+      .deparse_context = set_deparse_context_plan(output->deparse_cxt, &plan.scan.plan, ancestors),
+      .runtime_values = runtime_values,
+      .range_table_offset = get_range_table_offset(plan, description),
+      .has_table_prefixes = output->verbose || description.join_types != NIL};
+  explain_list("Pushed Join", format_joins(description, printer), output);
+  if (description.filters != NIL) {
+    ExplainPropertyText("Pushed Filter",
+                        printer.format_expression(make_ands_explicit(description.filters)), output);
+  }
+  explain_list("Pushed Group Key", printer.format_expressions(description.group_keys), output);
+  explain_list("Pushed Aggregates", printer.format_expressions(description.aggregates), output);
+  explain_list("Pushed Sort Key", format_sort_keys(description, printer), output);
+  foreach_ptr(Node, limit, description.limits) {
+    ExplainPropertyText(foreach_current_index(limit) == 0 ? "Pushed Limit" : "Pushed Offset",
+                        printer.format_expression(limit), output);
+  }
+}
+
+}  // namespace nyala

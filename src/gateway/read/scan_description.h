@@ -1,0 +1,77 @@
+// What a plan node asks of the tablet servers, as PostgreSQL expressions. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <commands/explain_state.h>
+}
+
+namespace nyala {
+
+/// The bits of an element of ScanDescription::sort_options.
+inline constexpr int kSortDescending = 1;
+inline constexpr int kSortNullsFirst = 2;
+
+/// Vars keep the range table indexes of their query level: the planner does not renumber them.
+struct ScanDescription {
+  /// The range table index of the Nyala relation.
+  int relation_index = 0;
+  /// The least range table index of the node, which reveals how the planner renumbered them.
+  int first_relation_index = 0;
+
+  List* filters = NIL;
+  /// The number of leading filters that PostgreSQL would evaluate before every condition that is
+  /// not pushed, and that no security condition precedes. Only their errors may reach the user.
+  int ordered_filter_count = 0;
+
+  /// A row scan's attribute numbers.
+  List* columns = NIL;
+
+  /// An aggregation's outputs are the keys and then the Aggrefs.
+  List* group_keys = NIL;
+  List* aggregates = NIL;
+  /// Nonzero if an empty input gives no row, even when group_keys is empty.
+  int is_grouped = 0;
+  /// Nonzero if a child plan aggregates the outputs again.
+  int is_regrouped = 0;
+
+  /// One element each per joined input, which is a child plan: the JoinType, the expression that is
+  /// looked up, the Var that it must equal, and the List of the child's output expressions.
+  List* join_types = NIL;
+  List* join_keys = NIL;
+  List* joined_keys = NIL;
+  List* joined_outputs = NIL;
+
+  /// LIMIT and, optionally, OFFSET. PostgreSQL's own Sort and Limit nodes remain above the scan, so
+  /// an execution may ignore these fields.
+  List* limits = NIL;
+  List* sort_keys = NIL;
+  List* sort_options = NIL;
+  /// For an aggregation, the output index of each sort key.
+  List* sort_outputs = NIL;
+};
+
+/// True if `expression` has one value during a scan of the relations `scanned`.
+bool is_runtime_value(Node* expression, const Bitmapset* scanned);
+
+/// Returns a copy of `expression` in which each largest runtime value that is not a Const is
+/// replaced by a placeholder, and appends those values to `runtime_values`.
+Node* extract_runtime_values(Node* expression, const Bitmapset* scanned, List** runtime_values);
+
+/// Returns the index in the runtime values if `node` is a placeholder, and otherwise -1.
+int get_placeholder_index(const Node* node);
+
+/// Returns the value for CustomScan::custom_private, with the runtime values extracted.
+List* pack_description(ScanDescription description, const Bitmapset* scanned,
+                       List** runtime_values);
+ScanDescription unpack_description(const CustomScan& plan);
+
+/// Returns what the planner added to the description's range table indexes.
+int get_range_table_offset(const CustomScan& plan, const ScanDescription& description);
+
+/// Adds the "Pushed" properties of a node to EXPLAIN.
+void explain_description(CustomScan& plan, List* runtime_values, List* ancestors,
+                         ExplainState* output);
+
+}  // namespace nyala

@@ -1,0 +1,234 @@
+#include "gateway/read/table_paths.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "gateway/error_bridge.h"
+#include "gateway/read/pushdown_scope.h"
+#include "gateway/read/row_scan_node.h"
+#include "gateway/read/scan_path.h"
+#include "gateway/relation_table.h"
+
+extern "C" {
+#include <access/sysattr.h>
+#include <optimizer/cost.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/pathnode.h>
+#include <optimizer/paths.h>
+#include <optimizer/restrictinfo.h>
+#include <parser/parsetree.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Statistics lag by seconds, so a table that seems empty may just have been loaded.
+constexpr double kMinRowCountEstimate = 1000;
+constexpr double kRowsPerPageEstimate = 100;
+
+const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
+  return table->indexlist != NIL ? linitial_node(IndexOptInfo, table->indexlist) : nullptr;
+}
+
+/// The members are offset by FirstLowInvalidHeapAttributeNumber.
+Bitmapset* find_attributes(const void* expression, const RelOptInfo* table) {
+  Bitmapset* attributes = nullptr;
+  pull_varattnos(static_cast<Node*>(const_cast<void*>(expression)), table->relid, &attributes);
+  return attributes;
+}
+
+Bitmapset* get_key_attributes(const IndexOptInfo& key, int column_count) {
+  Bitmapset* attributes = nullptr;
+  for (int column = 0; column < column_count; ++column) {
+    attributes =
+        bms_add_member(attributes, key.indexkeys[column] - FirstLowInvalidHeapAttributeNumber);
+  }
+  return attributes;
+}
+
+bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table) {
+  const IndexOptInfo* key = find_primary_key(table);
+  const Bitmapset* attributes = find_attributes(condition->clause, table);
+  return key != nullptr && attributes != nullptr &&
+         bms_is_subset(attributes, get_key_attributes(*key, key->nkeycolumns));
+}
+
+/// Returns the fraction of the table that the servers examine for `conditions`.
+Selectivity estimate_key_selectivity(PlannerInfo* root, RelOptInfo* table, List* conditions) {
+  List* key_conditions = NIL;
+  bool restricts_first_column = false;
+  foreach_node(RestrictInfo, condition, conditions) {
+    if (!is_key_condition(condition, table)) continue;
+    key_conditions = lappend(key_conditions, condition);
+    restricts_first_column |= bms_overlap(find_attributes(condition->clause, table),
+                                          get_key_attributes(*find_primary_key(table), 1));
+  }
+  if (!restricts_first_column) return 1;
+  return clauselist_selectivity(root, key_conditions, static_cast<int>(table->relid), JOIN_INNER,
+                                nullptr);
+}
+
+/// Returns the attribute numbers that the nodes above the scan read.
+List* find_output_columns(PlannerInfo* root, RelOptInfo* table) {
+  const Bitmapset* attributes = find_attributes(table->reltarget->exprs, table);
+  List* columns = NIL;
+  for (int member = -1; (member = bms_next_member(attributes, member)) >= 0;) {
+    const int attribute = member + FirstLowInvalidHeapAttributeNumber;
+    // The planner itself adds the ctid of tables that are joined to the target of an UPDATE.
+    if (attribute >= 0) {
+      columns = lappend_int(columns, attribute);
+    } else if (attribute != TableOidAttributeNumber && root->rowMarks == NIL) {
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("a Nyala table has no system column other than tableoid"));
+    }
+  }
+  return columns;
+}
+
+PushdownScope make_table_scope(const RelOptInfo* table) {
+  return {.relation_index = static_cast<int>(table->relid), .relations = table->relids};
+}
+
+void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids required_outer,
+                  bool is_pushdown_enabled) {
+  ScanPath* scan = make_scan_path(kRowPathMethods, table, table->reltarget);
+  scan->base.flags = CUSTOMPATH_SUPPORT_PROJECTION;
+  scan->description.relation_index = static_cast<int>(table->relid);
+  scan->description.columns = columns;
+  Path& path = scan->base.path;
+  path.param_info = get_baserel_parampathinfo(root, table, required_outer);
+  path.rows = path.param_info != nullptr ? path.param_info->ppi_rows : table->rows;
+
+  List* pushed = NIL;
+  foreach_node(RestrictInfo, condition,
+               list_concat_copy(table->baserestrictinfo,
+                                path.param_info != nullptr ? path.param_info->ppi_clauses : NIL)) {
+    if (condition->pseudoconstant) continue;
+    if (is_pushdown_enabled && make_table_scope(table).can_push_expression(condition->clause)) {
+      pushed = lappend(pushed, condition);
+      scan->description.filters = lappend(scan->description.filters, condition->clause);
+    } else {
+      scan->local_conditions = lappend(scan->local_conditions, condition->clause);
+    }
+  }
+  const double received_rows =
+      scan->local_conditions == NIL
+          ? path.rows
+          : table->tuples * clauselist_selectivity(root, pushed, static_cast<int>(table->relid),
+                                                   JOIN_INNER, nullptr);
+  path.startup_cost = kRoundTripCost + table->reltarget->cost.startup;
+  path.total_cost = path.startup_cost +
+                    table->tuples * estimate_key_selectivity(root, table, pushed) * kRemoteRowCost +
+                    received_rows * (cpu_tuple_cost + list_length(columns) * cpu_operator_cost) +
+                    path.rows * table->reltarget->cost.per_tuple;
+  add_path(table, &path);
+}
+
+bool is_attribute_member(PlannerInfo* /*root*/, RelOptInfo* table, EquivalenceClass* /*set*/,
+                         EquivalenceMember* member, void* attribute) {
+  Node* expression = strip_implicit_coercions(reinterpret_cast<Node*>(member->em_expr));
+  if (!IsA(expression, Var)) return false;
+  const Var* column = castNode(Var, expression);
+  return column->varno == static_cast<int>(table->relid) &&
+         column->varattno == *static_cast<int*>(attribute);
+}
+
+/// Returns the sets of outer relations that supply values for key columns.
+List* find_lookup_sources(PlannerInfo* root, RelOptInfo* table) {
+  const IndexOptInfo* key = find_primary_key(table);
+  List* conditions = NIL;
+  foreach_node(RestrictInfo, condition, table->joininfo) {
+    if (join_clause_is_movable_to(condition, table) && is_key_condition(condition, table)) {
+      conditions = lappend(conditions, condition);
+    }
+  }
+  for (int column = 0; key != nullptr && table->has_eclass_joins && column < key->nkeycolumns;
+       ++column) {
+    conditions = list_concat(conditions, generate_implied_equalities_for_column(
+                                             root, table, is_attribute_member,
+                                             &key->indexkeys[column], table->lateral_referencers));
+  }
+  List* sources = NIL;
+  Relids all_sources = nullptr;
+  foreach_node(RestrictInfo, condition, conditions) {
+    Relids source = bms_del_member(bms_union(condition->clause_relids, table->lateral_relids),
+                                   static_cast<int>(table->relid));
+    sources = list_append_unique(sources, source);
+    all_sources = bms_union(all_sources, source);
+  }
+  return all_sources != nullptr ? list_append_unique(sources, all_sources) : NIL;
+}
+
+/// `conditions` are in the order of evaluation, which puts security conditions first.
+Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path, List* target_list,
+                      List* conditions, List* /*children*/) {
+  ScanDescription description = reinterpret_cast<ScanPath*>(path)->description;
+  List* const pushable = std::exchange(description.filters, NIL);
+  CustomScan* plan = makeNode(CustomScan);
+  List* all_conditions = NIL;
+  foreach_node(RestrictInfo, condition, conditions) {
+    if (condition->pseudoconstant) continue;
+    all_conditions = lappend(all_conditions, condition->clause);
+    if (!list_member_ptr(pushable, condition->clause)) {
+      plan->scan.plan.qual = lappend(plan->scan.plan.qual, condition->clause);
+      continue;
+    }
+    description.filters = lappend(description.filters, condition->clause);
+    if (plan->scan.plan.qual == NIL &&
+        condition->security_level <= table->baserestrict_min_security &&
+        description.ordered_filter_count == list_length(description.filters) - 1) {
+      ++description.ordered_filter_count;
+    }
+  }
+  List* runtime_values = NIL;
+  plan->scan.plan.targetlist = target_list;
+  plan->scan.scanrelid = table->relid;
+  plan->flags = path->flags;
+  plan->methods = &kRowScanMethods;
+  plan->custom_private = pack_description(description, table->relids, &runtime_values);
+  plan->custom_exprs = lappend(lappend(NIL, runtime_values), all_conditions);
+  return &plan->scan.plan;
+}
+
+}  // namespace
+
+const CustomPathMethods kRowPathMethods = {.CustomName = "NyalaScan",
+                                           .PlanCustomPath = create_row_plan};
+
+bool is_nyala_table(PlannerInfo* root, RelOptInfo* relation) {
+  if (!IS_SIMPLE_REL(relation) || relation->rtekind != RTE_RELATION) return false;
+  const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
+  return !entry->inh && !IS_DUMMY_REL(relation) && is_nyala_relation(entry->relid);
+}
+
+void set_table_estimates(Oid relation_id, RelOptInfo* table) {
+  const Relation relation = table_open(relation_id, NoLock);
+  table->tuples =
+      std::max(cpp_call([&] { return get_row_count_estimate(relation); }), kMinRowCountEstimate);
+  table->pages = static_cast<BlockNumber>(
+      std::min<double>(table->tuples / kRowsPerPageEstimate, MaxBlockNumber));
+  table->rel_parallel_workers = 0;
+  table_close(relation, NoLock);
+  foreach_node(IndexOptInfo, index, table->indexlist) {
+    index->hypothetical = true;
+    index->amhasgettuple = index->amhasgetbitmap = false;
+    index->tuples = table->tuples;
+  }
+}
+
+void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_enabled) {
+  if (planner_rt_fetch(table->relid, root)->tablesample != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("TABLESAMPLE is not supported on a Nyala table"));
+  }
+  table->pathlist = table->partial_pathlist = NIL;
+  table->consider_parallel = false;
+  List* const columns = find_output_columns(root, table);
+  add_row_path(root, table, columns, table->lateral_relids, is_pushdown_enabled);
+  if (!is_pushdown_enabled) return;
+  foreach_ptr(Bitmapset, source, find_lookup_sources(root, table)) {
+    add_row_path(root, table, columns, source, true);
+  }
+}
+
+}  // namespace nyala

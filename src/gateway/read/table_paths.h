@@ -1,0 +1,22 @@
+// Plans the scan of one Nyala relation. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <nodes/pathnodes.h>
+}
+
+namespace nyala {
+
+/// True if `relation` is a base relation that scans a Nyala table.
+bool is_nyala_table(PlannerInfo* root, RelOptInfo* relation);
+
+/// Sets the size from the masters' statistics, and leaves the primary key's index, which is empty,
+/// as a proof of uniqueness only.
+void set_table_estimates(Oid relation_id, RelOptInfo* table);
+
+/// Replaces all paths by a NyalaScan and by its variants that look up keys of outer rows.
+void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_enabled);
+
+}  // namespace nyala

@@ -1,0 +1,91 @@
+#include "gateway/read/time_zone.h"
+
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "gateway/error_bridge.h"
+#include "gateway/read/expression_algebra.h"
+
+extern "C" {
+#include <pgtime.h>
+#include <utils/datetime.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr int64_t kUnbounded = std::numeric_limits<int64_t>::max();
+/// Unix times: before any timestamp, 1800-01-01 and 2100-01-01.
+constexpr pg_time_t kBeforeAllTimestamps = -(pg_time_t{1} << 38);
+constexpr pg_time_t kEarliestTransition = -5'364'662'400;
+constexpr pg_time_t kLatestTransition = 4'102'444'800;
+/// PostgreSQL's conversion from local time examines one transition within this many seconds.
+constexpr pg_time_t kMinTransitionGap = 2 * SECS_PER_DAY;
+
+std::optional<TimeZoneRules> read_zone_rules(const pg_tz* zone) {
+  TimeZoneRules rules;
+  for (pg_time_t time = kBeforeAllTimestamps;;) {
+    long offset_before = 0;
+    long offset_after = 0;
+    int is_daylight_time = 0;
+    pg_time_t transition = 0;
+    const int transition_count =
+        pg_next_dst_boundary(&time, &offset_before, &is_daylight_time, &transition, &offset_after,
+                             &is_daylight_time, zone);
+    if (transition_count < 0) return std::nullopt;
+    const int64_t offset = offset_before * USECS_PER_SEC;
+    if (transition_count == 0) {
+      append_offset_range(rules.by_utc_time, {kUnbounded, offset});
+      append_offset_range(rules.by_local_time, {kUnbounded, offset});
+      return rules;
+    }
+    if (transition < kEarliestTransition || transition - time < kMinTransitionGap) {
+      return std::nullopt;
+    }
+    append_offset_range(rules.by_utc_time, {transition * USECS_PER_SEC, offset});
+    // A skipped local time takes the earlier offset and a repeated one the later offset.
+    append_offset_range(rules.by_local_time, {(transition + offset_after) * USECS_PER_SEC, offset});
+    if (transition >= kLatestTransition) return rules;
+    time = transition;
+  }
+}
+
+/// PostgreSQL never frees a pg_tz, so its address identifies it.
+const TimeZoneRules& get_zone_rules(const pg_tz* zone) {
+  static std::map<const pg_tz*, std::optional<TimeZoneRules>> rules_by_zone;
+  require_support(zone != nullptr);
+  auto entry = rules_by_zone.find(zone);
+  if (entry == rules_by_zone.end())
+    entry = rules_by_zone.emplace(zone, read_zone_rules(zone)).first;
+  require_support(entry->second.has_value());
+  return *entry->second;
+}
+
+}  // namespace
+
+const TimeZoneRules& get_utc_rules() {
+  static const TimeZoneRules rules{{{kUnbounded, 0}}, {{kUnbounded, 0}}};
+  return rules;
+}
+
+const TimeZoneRules& get_session_zone_rules() { return get_zone_rules(session_timezone); }
+
+const TimeZoneRules& get_named_zone_rules(std::string_view name) {
+  const std::string truncated_name(name.substr(0, TZ_STRLEN_MAX));
+  return get_zone_rules(pg_call([&]() -> pg_tz* {
+    int offset = 0;
+    pg_tz* zone = nullptr;
+    const int kind = DecodeTimezoneName(truncated_name.c_str(), &offset, &zone);
+    if (kind == TZNAME_FIXED_OFFSET) return pg_tzset_offset(-offset);
+    return kind == TZNAME_ZONE ? zone : nullptr;
+  }));
+}
+
+void append_offset_range(std::vector<OffsetRange>& ranges, OffsetRange range) {
+  if (!ranges.empty() && ranges.back().offset == range.offset) ranges.pop_back();
+  ranges.push_back(range);
+}
+
+}  // namespace nyala
