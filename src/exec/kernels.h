@@ -4,6 +4,7 @@
 // kVectorPaddingBytes, past the end of an array.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -22,8 +23,10 @@ void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows);
 /// are truncated to that width and compared as signed integers.
 void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows);
 
-/// Keeps the rows for which flags[codes[row]] is not 0.
-void keep_flagged_codes(const uint8_t* codes, std::span<const uint8_t, 256> flags, RowSet& rows);
+inline constexpr size_t kMinFlagCount = 256;
+/// Keeps the rows for which flags[codes[row]] is not 0. Requires kDictionary, and that at least
+/// kMinFlagCount flags are readable.
+void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows);
 
 /// Copies the elements of `rows` to the start of `output`. Requires a width above 0.
 void compress_elements(const Operand& values, const RowSet& rows, void* output);
@@ -78,12 +81,18 @@ void look_up_indexes(const Operand& indexes, std::span<const uint32_t> table, si
 /// Maps doubles to integers in the same order, with one NaN, which is greatest. If
 /// merges_zeros is false, -0 precedes 0.
 void order_doubles(const double* values, bool merges_zeros, size_t row_count, int64_t* output);
+/// The same for one value, with one zero.
+inline int64_t order_double(double value) {
+  const auto bits = std::bit_cast<int64_t>(
+      std::isnan(value) ? std::numeric_limits<double>::quiet_NaN() : value + 0.0);
+  return bits < 0 ? bits ^ kMaxInt64 : bits;
+}
 /// The inverse.
 inline double restore_double(int64_t ordered) {
   return std::bit_cast<double>(ordered < 0 ? ordered ^ kMaxInt64 : ordered);
 }
 
-/// output[i] = double(values[i]) / divisor. Requires a width above 0.
+/// output[i] = double(values[i]) / divisor.
 void convert_to_doubles(const Operand& values, double divisor, size_t row_count, double* output);
 
 /// Computes kAdd, kSubtract, kMultiply, kDivide, or kNegate or kFloor of `left`, for every row.

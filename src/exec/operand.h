@@ -63,6 +63,7 @@ struct Operand {
   Bounds known_bounds = kAllIntegers;
 
   bool is_packed() const { return layout <= Layout::kDictionary; }
+  bool has_strings() const { return layout == Layout::kDictionary || layout == Layout::kStrings; }
   bool is_constant() const { return width == 0; }
   bool is_null(size_t row) const { return null_bitmap != nullptr && is_bit_set(null_bitmap, row); }
 
@@ -91,7 +92,7 @@ struct Operand {
     if (layout == Layout::kIntegers) return get_integer(row);
     return load_element<Int128>(is_constant() ? 0 : row);
   }
-  /// Requires kDictionary or kStrings.
+  /// Requires has_strings().
   std::string_view get_string(size_t row) const {
     if (layout == Layout::kDictionary) return dictionary.entries[get_integer(row)];
     return load_element<std::string_view>(row);
@@ -107,6 +108,10 @@ struct Operand {
 template <class Element>
 Operand make_array_operand(const Element* elements, Layout layout = Layout::kIntegers) {
   return {.layout = layout, .width = sizeof(Element), .data = elements};
+}
+
+inline std::string_view view_bytes(const Int128& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
 /// Returns the rows of `rows` in which `operand` is not NULL.

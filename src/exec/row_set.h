@@ -67,6 +67,12 @@ class RowSet {
 
   size_t count_rows() const { return count_set_bits(words_, get_word_count()); }
   bool is_empty() const { return find_first_row() == batch_size_; }
+  bool has_any_row(const uint64_t* bitmap) const {
+    for (size_t index = 0; index < get_word_count(); ++index) {
+      if ((words_[index] & bitmap[index]) != 0) return true;
+    }
+    return false;
+  }
   /// Returns the batch size if the set is empty.
   size_t find_first_row() const {
     for (size_t index = 0; index < get_word_count(); ++index) {

@@ -11,6 +11,10 @@
 
 namespace nyala {
 
+namespace exec {
+class ResultState;
+}
+
 /// One thread uses it at a time. After an error, discard it.
 class ScanMerger {
  public:
@@ -37,8 +41,7 @@ class ScanMerger {
   Result<ColumnBatch> take_result();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::unique_ptr<exec::ResultState> state_;
 };
 
 }  // namespace nyala

@@ -59,11 +59,10 @@ void keep_compared(const Operand& left, const Operand& right, bool is_equality, 
   });
 }
 
-void keep_flagged_codes(const uint8_t* codes, const uint8_t* flags, RowSet& rows) {
-  constexpr size_t kCodeCount = 256;
+void keep_flagged_bytes(const uint8_t* codes, const uint8_t* flags, RowSet& rows) {
   const Tag<uint8_t> tag;
-  uint8_t flag_bits[kCodeCount / 8 + sizeof(uint64_t)];
-  for_each_vector(tag, kCodeCount, [&](size_t code) HWY_ATTR {
+  uint8_t flag_bits[kMinFlagCount / 8 + sizeof(uint64_t)];
+  for_each_vector(tag, kMinFlagCount, [&](size_t code) HWY_ATTR {
     hn::StoreMaskBits(tag, hn::Ne(hn::LoadU(tag, flags + code), hn::Zero(tag)),
                       flag_bits + code / 8);
   });
@@ -79,6 +78,22 @@ void keep_flagged_codes(const uint8_t* codes, const uint8_t* flags, RowSet& rows
                                      hn::TableLookupBytes(high_table, byte_index),
                                      hn::TableLookupBytes(low_table, byte_index));
     return hn::TestBit(byte, hn::TableLookupBytes(bit_table, hn::And(code, hn::Set(tag, 7))));
+  });
+}
+
+void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows) {
+  if (codes.width == 1) {
+    return keep_flagged_bytes(static_cast<const uint8_t*>(codes.data), flags, rows);
+  }
+  HWY_ALIGN_MAX uint8_t row_flags[kMaxBlockRows];
+  const size_t batch_size = rows.get_batch_size();
+  visit_packed(codes, [&](auto get_code) HWY_ATTR {
+#pragma GCC unroll 8
+    for (size_t row = 0; row < batch_size; ++row) row_flags[row] = flags[get_code(row)];
+  });
+  const Tag<uint8_t> tag;
+  keep_masked_rows(tag, rows, [&](size_t row) HWY_ATTR {
+    return hn::Ne(hn::Load(tag, row_flags + row), hn::Zero(tag));
   });
 }
 
@@ -146,8 +161,8 @@ void keep_compared(const Operand& left, const Operand& right, bool is_equality, 
   NYALA_DISPATCH(keep_compared, left, right, is_equality, rows);
 }
 
-void keep_flagged_codes(const uint8_t* codes, std::span<const uint8_t, 256> flags, RowSet& rows) {
-  NYALA_DISPATCH(keep_flagged_codes, codes, flags.data(), rows);
+void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows) {
+  NYALA_DISPATCH(keep_flagged_codes, codes, flags, rows);
 }
 
 void compress_elements(const Operand& values, const RowSet& rows, void* output) {

@@ -1,0 +1,93 @@
+// The result of a plan with aggregation.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "exec/accumulator.h"
+#include "exec/group_index.h"
+#include "exec/key_encoder.h"
+#include "exec/result_state.h"
+#include "exec/row_partitioning.h"
+#include "exec/time_bins.h"
+
+namespace nyala::exec {
+
+/// The rows of a batch that one aggregate receives: those that pass its filter and are not NULL.
+struct AggregateInput {
+  Operand values;
+  RowSet rows;
+  /// False only if `rows` are all the rows that are aggregated.
+  bool is_restricted = false;
+};
+
+/// A batch with few key combinations is split into one row set each, which the accumulators reduce
+/// with SIMD. Otherwise every row is mapped to its group, and added to it by a scalar loop.
+class AggregationState final : public ResultState {
+ public:
+  AggregationState(const ScanPlan& plan, size_t memory_limit_bytes);
+
+  /// Adds at least one row. A key that is_binned_key holds bin indexes. It may modify `keys`.
+  Result<void> add_batch(std::span<Operand> keys, std::span<const AggregateInput> inputs,
+                         const RowSet& rows, ScratchArena& arena);
+
+  Result<ColumnBatch> take_result() override;
+  bool is_limit_reached() const override { return limit_ == 0; }
+  size_t get_size_bytes() const override;
+
+ private:
+  struct Key {
+    KeyEncoder encoder;
+    std::optional<TimeBins> bins;
+  };
+
+  struct AggregateState {
+    AggregateKind kind;
+    Type argument_type;
+    std::unique_ptr<Accumulator> accumulator;
+    /// By group: 1 once it has a value. Empty for a count, which is never NULL.
+    std::vector<uint8_t> value_flags;
+    /// Every group before it has a value.
+    size_t first_empty_group = 1;
+
+    bool is_nullable() const {
+      return kind != AggregateKind::kCount && kind != AggregateKind::kCountDistinct;
+    }
+    void resize_groups(size_t group_count) {
+      accumulator->resize_groups(group_count);
+      if (is_nullable()) value_flags.resize(group_count + 1);
+    }
+    /// Records that each of `groups` has a value. They include every group from first_new_group on
+    /// if covers_new_groups is true.
+    void flag_groups(std::span<const uint32_t> groups, size_t first_new_group,
+                     bool covers_new_groups);
+  };
+
+  void reset_groups();
+  size_t get_group_count() const { return index_ ? index_->get_group_count() : 1; }
+  Result<void> resize_groups();
+  const uint32_t* find_row_groups(std::span<Operand> keys, const RowSet& rows, ScratchArena& arena);
+  const uint32_t* find_partition_groups(std::span<const Operand> keys, ScratchArena& arena);
+  size_t get_max_partition_count(std::span<const AggregateInput> inputs, size_t batch_size) const;
+  Result<void> reduce_partitions(AggregateState& aggregate, const AggregateInput& input,
+                                 const uint32_t* partition_groups, ScratchArena& arena);
+
+  void take_state(ByteWriter& writer) override;
+  Result<void> merge_state(ByteReader& reader) override;
+  Result<std::vector<uint32_t>> merge_keys(ByteReader& reader);
+  Result<void> append_output(size_t output_index, std::span<const uint32_t> groups,
+                             Column& column) const;
+
+  std::vector<Type> output_types_;
+  std::vector<SortKey> sort_keys_;
+  uint64_t limit_;
+  uint64_t max_group_count_;
+  std::vector<Key> keys_;
+  std::optional<GroupIndex> index_;  ///< Unset without keys: then only group 1 exists.
+  std::vector<AggregateState> aggregates_;
+  std::vector<RowPartition> partitions_;
+};
+
+}  // namespace nyala::exec

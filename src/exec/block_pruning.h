@@ -1,0 +1,25 @@
+// Decides from block statistics what a predicate can return, without reading a column.
+#pragma once
+
+#include "exec/block_cursor.h"
+#include "exec/comparison_kinds.h"
+#include "exec/compiled_plan.h"
+
+namespace nyala::exec {
+
+/// A superset of the results of a predicate over the visible rows of a block.
+struct Outcomes {
+  bool can_be_true = true;
+  bool can_be_false = true;
+  bool can_be_null = true;
+};
+
+/// These concern the current block of `cursor`.
+BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node, BlockCursor& cursor);
+Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCursor& cursor);
+
+BlockStatistics get_constant_statistics(const ValueView& value);
+Outcomes compare_statistics(Comparison comparison, const BlockStatistics& left,
+                            const BlockStatistics& right);
+
+}  // namespace nyala::exec

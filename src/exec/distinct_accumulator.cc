@@ -1,0 +1,270 @@
+// The accumulator of kCountDistinct.
+#include <array>
+
+#include "exec/accumulator.h"
+#include "exec/group_index.h"
+#include "exec/key_encoder.h"
+#include "exec/operand_operations.h"
+#include "exec/partial_format.h"
+
+namespace nyala::exec {
+namespace {
+
+constexpr int kWordShift = std::countr_zero(kWordBits);
+
+Bounds get_word_bounds(Bounds codes) {
+  return codes.is_empty() ? codes : Bounds{codes.min >> kWordShift, codes.max >> kWordShift};
+}
+
+/// One bitmap per group, over the codes 64 * domain.min and up.
+struct BitMatrix {
+  Bounds domain;  ///< In words. Empty if the matrix is not in use.
+  std::vector<uint64_t> words;
+
+  size_t get_row_words() const { return domain.get_span() + 1; }
+  size_t get_row_count() const { return domain.is_empty() ? 0 : words.size() / get_row_words(); }
+  const uint64_t* get_row(size_t row) const { return &words[row * get_row_words()]; }
+  /// Wraps if the margin of the domain lies below the least code.
+  int64_t get_first_code() const {
+    return static_cast<int64_t>(static_cast<uint64_t>(domain.min) << kWordShift);
+  }
+
+  /// Requires that the domain includes that of `source`.
+  void unite_row(size_t row, const BitMatrix& source, size_t source_row) {
+    uint64_t* target = &words[row * get_row_words() + (source.domain.min - domain.min)];
+    const std::span source_words(source.get_row(source_row), source.get_row_words());
+    for (const uint64_t word : source_words) *target++ |= word;
+  }
+};
+
+/// Pairs of a group and a code.
+struct PairList {
+  std::vector<int64_t> groups;
+  std::vector<int64_t> codes;
+};
+
+PairList list_pairs(const BitMatrix& matrix) {
+  PairList pairs;
+  const auto first_code = static_cast<uint64_t>(matrix.get_first_code());
+  for (size_t row = 1; row < matrix.get_row_count(); ++row) {
+    for_each_set_bit(matrix.get_row(row), matrix.get_row_words(), [&](size_t bit) {
+      pairs.codes.push_back(static_cast<int64_t>(first_code + bit));
+    });
+    pairs.groups.resize(pairs.codes.size(), static_cast<int64_t>(row));
+  }
+  return pairs;
+}
+
+/// Holds the distinct pairs of a group and a value's code: in a BitMatrix while that is small,
+/// otherwise in a GroupIndex.
+class DistinctAccumulator final : public Accumulator {
+ public:
+  DistinctAccumulator(Type type, size_t memory_limit_bytes)
+      : encoder_(type),
+        memory_limit_bytes_(memory_limit_bytes),
+        budget_(memory_limit_bytes),
+        pairs_(kPairKeyCount, memory_limit_bytes) {}
+
+  void resize_groups(size_t group_count) override { group_count_ = group_count; }
+
+  Result<void> add_rows(const uint32_t* groups, const Operand& values, const RowSet& rows,
+                        ScratchArena& arena) override {
+    Operand codes = encoder_.encode_values(values, rows, arena);
+    codes.null_bitmap = nullptr;
+    add_pairs(make_array_operand(groups), codes, rows, arena);
+    return {};
+  }
+
+  void write_state(ByteWriter& writer) const override {
+    constexpr size_t kTypicalPairBytes = 4;
+    encoder_.write_interned(writer);
+    const std::span words =
+        std::span(matrix_.words).subspan(is_dense() ? matrix_.get_row_words() : 0);
+    const bool writes_matrix =
+        words.size_bytes() < count_set_bits(words.data(), words.size()) * kTypicalPairBytes;
+    writer.write_fixed<uint8_t>(writes_matrix);
+    if (writes_matrix) {
+      writer.write_varint(encode_zigzag(matrix_.domain.min));
+      writer.write_varint(matrix_.get_row_words());
+      writer.write_varint(matrix_.get_row_count() - 1);
+      writer.write_array(words);
+      return;
+    }
+    const PairList listed = list_pairs(matrix_);
+    const auto get_stored = [&](size_t key) {
+      return std::span(pairs_.get_key_column(key).values).subspan(1);
+    };
+    writer.write_varint(is_dense() ? listed.codes.size() : pairs_.get_group_count());
+    write_integers(writer, is_dense() ? std::span(listed.groups) : get_stored(0));
+    write_integers(writer, is_dense() ? std::span(listed.codes) : get_stored(1));
+  }
+
+  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
+    Source source{reader, encoder_.read_interned(reader), KeyEncoder::Translation(1)};
+    source.groups.insert(source.groups.end(), groups.begin(), groups.end());
+    if (reader.read_fixed<uint8_t>() != 0) {
+      merge_matrix(source);
+    } else {
+      const size_t pair_count = reader.read_count();
+      const Operand source_groups = read_integers(reader, pair_count);
+      merge_pairs(source, source_groups, read_integers(reader, pair_count), pair_count);
+    }
+    return {};
+  }
+
+  Result<void> append_results(std::span<const uint32_t> groups, Column& column) const override {
+    std::vector<int64_t> counts(group_count_ + 1);
+    for (const int64_t group : std::span(pairs_.get_key_column(0).values).subspan(1))
+      ++counts[group];
+    for (size_t row = 1; row < matrix_.get_row_count(); ++row) {
+      counts[row] =
+          static_cast<int64_t>(count_set_bits(matrix_.get_row(row), matrix_.get_row_words()));
+    }
+    for (const uint32_t group : groups) column.append_int64(counts[group]);
+    return {};
+  }
+
+  size_t get_size_bytes() const override {
+    return encoder_.get_size_bytes() + get_capacity_bytes(matrix_.words) + pairs_.get_size_bytes();
+  }
+
+ private:
+  static constexpr size_t kPairKeyCount = 2;
+
+  /// A state that is being merged, with the local numbers of its codes and groups.
+  struct Source {
+    ByteReader& reader;
+    KeyEncoder::Translation codes;
+    KeyEncoder::Translation groups;
+  };
+
+  bool is_dense() const { return !matrix_.domain.is_empty(); }
+
+  void add_pairs(const Operand& groups, const Operand& codes, const RowSet& rows,
+                 ScratchArena& arena) {
+    if (rows.is_empty()) return;
+    budget_.add_rows(rows.count_rows());
+    if (is_dense() || budget_.is_retry_due()) {
+      Bounds required = get_word_bounds(estimate_bounds(codes));
+      if (!matrix_.domain.contains_bounds(required)) {
+        required = get_word_bounds(find_bounds(codes, rows));
+      }
+      choose_layout(required);
+    }
+    if (!is_dense()) {
+      pairs_.find_groups(std::array{groups, codes}, rows, arena);
+      return;
+    }
+    const size_t batch_size = rows.get_batch_size();
+    auto* bits = arena.allocate_array<uint32_t>(batch_size);
+    scale_integers(codes, {matrix_.get_first_code()}, rows, bits);
+    scale_integers(groups, {0, static_cast<uint32_t>(matrix_.get_row_words() * kWordBits), bits},
+                   rows, bits);
+    uint64_t* words = matrix_.words.data();
+#pragma GCC unroll 4
+    for (size_t row = 0; row < batch_size; ++row) set_bit(words, bits[row]);
+  }
+
+  /// Makes the matrix cover every group and the `required` words, or else leaves it unused.
+  void choose_layout(Bounds required) {
+    required.include_bounds(get_word_bounds(pairs_.get_key_column(1).bounds));
+    const Bounds domain = grow_domain(matrix_.domain, required);
+    min_pair_count_ = std::max(min_pair_count_, pairs_.get_group_count());
+    const UInt128 word_count = (UInt128{domain.get_span()} + 1) * (group_count_ + 1);
+    if (word_count * sizeof(uint64_t) > budget_.get_allowed_bytes(min_pair_count_)) {
+      budget_.record_refusal();
+      abandon_matrix();
+    } else if (matrix_.domain.contains_bounds(domain)) {
+      matrix_.words.resize(static_cast<size_t>(word_count));
+    } else {
+      rebuild_matrix({domain, std::vector<uint64_t>(static_cast<size_t>(word_count))});
+    }
+  }
+
+  void abandon_matrix() {
+    const PairList listed = list_pairs(std::exchange(matrix_, {}));
+    for_each_slice(listed.codes.size(), [&](const Slice& slice) {
+      pairs_.find_groups(std::array{slice.copy_integers(make_array_operand(listed.groups.data())),
+                                    slice.copy_integers(make_array_operand(listed.codes.data()))},
+                         slice.rows, slice.arena);
+    });
+  }
+
+  void rebuild_matrix(BitMatrix matrix) {
+    for (size_t row = 1; row < matrix_.get_row_count(); ++row) matrix.unite_row(row, matrix_, row);
+    const auto first_code = static_cast<uint64_t>(matrix.get_first_code());
+    for (size_t pair = 1; pair <= pairs_.get_group_count(); ++pair) {
+      const size_t row = pairs_.get_key_column(0).values[pair];
+      set_bit(&matrix.words[row * matrix.get_row_words()],
+              static_cast<uint64_t>(pairs_.get_key_column(1).values[pair]) - first_code);
+    }
+    matrix_ = std::move(matrix);
+    pairs_ = GroupIndex(kPairKeyCount, memory_limit_bytes_);
+  }
+
+  void merge_pairs(const Source& source, const Operand& groups, const Operand& codes,
+                   size_t pair_count) {
+    for_each_slice(pair_count, [&](const Slice& slice) {
+      const auto translate = [&](const Operand& values,
+                                 const KeyEncoder::Translation& translation) {
+        return KeyEncoder::translate_codes(slice.copy_integers(values), translation, slice.rows,
+                                           source.reader, slice.arena);
+      };
+      const Operand local_groups = translate(groups, source.groups);
+      const Operand local_codes = translate(codes, source.codes);
+      if (!source.reader.has_failed())
+        add_pairs(local_groups, local_codes, slice.rows, slice.arena);
+    });
+  }
+
+  void merge_matrix(const Source& source) {
+    const BitMatrix matrix = read_matrix(source.reader, source.groups.size() - 1);
+    if (source.reader.has_failed()) return;
+    if (source.codes.empty()) {
+      budget_.add_rows(matrix.words.size());
+      if (is_dense() || budget_.is_retry_due()) choose_layout(matrix.domain);
+    }
+    if (source.codes.empty() && is_dense()) {
+      for (size_t row = 1; row < matrix.get_row_count(); ++row) {
+        matrix_.unite_row(source.groups[row], matrix, row);
+      }
+      return;
+    }
+    const PairList listed = list_pairs(matrix);
+    merge_pairs(source, make_array_operand(listed.groups.data()),
+                make_array_operand(listed.codes.data()), listed.codes.size());
+  }
+
+  static BitMatrix read_matrix(ByteReader& reader, size_t max_group_count) {
+    const int64_t first_word = decode_zigzag(reader.read_varint());
+    const size_t row_words = reader.read_count();
+    const size_t group_count = reader.read_count();
+    const std::string_view bytes = reader.read_raw(row_words * group_count * sizeof(uint64_t));
+    if (bytes.empty() || group_count > max_group_count || first_word < kMinInt64 / 2 ||
+        first_word > kMaxInt64 / 2) {
+      reader.mark_failed();
+      return {};
+    }
+    BitMatrix matrix{{first_word, first_word + static_cast<int64_t>(row_words) - 1},
+                     std::vector<uint64_t>(row_words * (group_count + 1))};
+    bytes.copy(reinterpret_cast<char*>(&matrix.words[row_words]), bytes.size());
+    return matrix;
+  }
+
+  KeyEncoder encoder_;
+  size_t memory_limit_bytes_;
+  size_t group_count_ = 0;
+  DenseBudget budget_;
+  size_t min_pair_count_ = 0;
+  BitMatrix matrix_;
+  GroupIndex pairs_;
+};
+
+}  // namespace
+
+std::unique_ptr<Accumulator> make_distinct_accumulator(Type argument_type,
+                                                       size_t memory_limit_bytes) {
+  return std::make_unique<DistinctAccumulator>(argument_type, memory_limit_bytes);
+}
+
+}  // namespace nyala::exec

@@ -1,0 +1,67 @@
+#include "exec/partial_format.h"
+
+#include <cstring>
+
+namespace nyala::exec {
+namespace {
+
+template <class T>
+void write_narrowed(ByteWriter& writer, std::span<const T> values) {
+  Bounds bounds = values.empty() ? Bounds{0, 0} : Bounds{};
+  for (const int64_t value : values) bounds.include_bounds({value, value});
+  const uint8_t width = bounds.min == bounds.max ? 0 : choose_width(bounds);
+  writer.write_fixed(width);
+  writer.write_varint(encode_zigzag(bounds.min));
+  if (width == 0) return;
+  writer.write_in_place(values.size() * width, [&](char* output) {
+    return visit_width(width, [&]<class Element>(Element) {
+      const auto base = static_cast<uint64_t>(bounds.min);
+      for (const T value : values) {
+        const auto element = static_cast<Element>(static_cast<uint64_t>(value) - base);
+        std::memcpy(output, &element, sizeof element);
+        output += sizeof element;
+      }
+      return output;
+    });
+  });
+}
+
+}  // namespace
+
+void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
+  write_narrowed(writer, values);
+}
+
+void write_integers(ByteWriter& writer, std::span<const uint8_t> values) {
+  write_narrowed(writer, values);
+}
+
+Operand read_integers(ByteReader& reader, size_t count) {
+  Operand integers{.width = reader.read_fixed<uint8_t>(),
+                   .base = decode_zigzag(reader.read_varint())};
+  const bool is_valid_width =
+      integers.width == 0 || (integers.width <= 8 && std::has_single_bit(integers.width));
+  if (!is_valid_width || !is_valid_base(integers.base, integers.width)) reader.mark_failed();
+  integers.data = reader.read_raw(count * integers.width).data();
+  return reader.has_failed() ? Operand{} : integers;
+}
+
+Operand Slice::copy_integers(const Operand& integers) const {
+  Operand slice = integers;
+  if (integers.is_constant()) return slice;
+  const size_t size_bytes = rows.get_batch_size() * integers.width;
+  slice.data = std::memcpy(arena.allocate_bytes(size_bytes),
+                           static_cast<const char*>(integers.data) + first_index * integers.width,
+                           size_bytes);
+  return slice;
+}
+
+Result<void> check_reader(const ByteReader& reader) {
+  if (!reader.has_failed()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "a partial scan result is malformed or belongs to another plan: "
+                    "expected_format_version={}",
+                    kPartialFormatVersion);
+}
+
+}  // namespace nyala::exec

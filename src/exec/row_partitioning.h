@@ -1,0 +1,23 @@
+// Splits a batch into one row set per key combination, when there are few combinations.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "exec/operand.h"
+#include "exec/scratch_arena.h"
+
+namespace nyala::exec {
+
+struct RowPartition {
+  RowSet rows;
+  size_t row_count = 0;
+};
+
+/// Fills `partitions` with the non-empty sets of rows that have equal packed integers in all keys.
+/// Returns false if the keys' ranges allow more than max_count <= 256 combinations. If a key is not
+/// sure to fit, it may tighten that key's known bounds.
+bool partition_rows(std::span<Operand> keys, const RowSet& rows, size_t max_count,
+                    std::vector<RowPartition>& partitions, ScratchArena& arena);
+
+}  // namespace nyala::exec

@@ -1,0 +1,205 @@
+#include "exec/scan_executor.h"
+
+#include "common/check.h"
+#include "exec/aggregation_state.h"
+#include "exec/batch_evaluator.h"
+#include "exec/block_pruning.h"
+#include "exec/compiled_plan.h"
+#include "exec/plan_validation.h"
+#include "exec/row_buffer.h"
+#include "exec/top_rows.h"
+
+namespace nyala {
+
+using namespace exec;
+
+class ScanExecutor::Implementation {
+ public:
+  Implementation(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
+      : plan_(std::move(plan)),
+        evaluator_(*plan_, memory_limit_bytes),
+        outputs_(plan_->projections.size()),
+        inputs_(plan_->aggregates.size()) {
+    if (plan_->source.is_aggregation) {
+      aggregation_.emplace(plan_->source, memory_limit_bytes);
+    } else {
+      row_buffer_.emplace(plan_->source, memory_limit_bytes);
+    }
+  }
+
+  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count) {
+    constexpr size_t kPrunedBlocksPerBlock = 16;
+    for (size_t cost = 0; !get_state().is_limit_reached();) {
+      if (cost / kPrunedBlocksPerBlock >= max_block_count) return ScanProgress::kPaused;
+      ASSIGN_OR_RETURN(const size_t row_count, cursor.advance_block());
+      if (row_count == 0) return ScanProgress::kCursorEnded;
+      NYALA_CHECK(row_count <= kMaxBlockRows, "row_count={}", row_count);
+      if (can_block_match(cursor)) {
+        RETURN_IF_ERROR(consume_block(cursor, row_count));
+        cost += kPrunedBlocksPerBlock;
+      } else {
+        ++counters_.pruned_block_count;
+        ++cost;
+      }
+    }
+    return ScanProgress::kLimitReached;
+  }
+
+  Result<void> merge_executor(Implementation& other) {
+    NYALA_CHECK(other.plan_ == plan_);
+    counters_.scanned_block_count += other.counters_.scanned_block_count;
+    counters_.pruned_block_count += other.counters_.pruned_block_count;
+    counters_.scanned_row_count += other.counters_.scanned_row_count;
+    counters_.matched_row_count += other.counters_.matched_row_count;
+    return get_state().merge_partial_result(other.get_state().take_partial_result());
+  }
+
+  ColumnBatch take_rows() {
+    NYALA_CHECK(is_streaming_plan(plan_->source));
+    return row_buffer_->take_rows();
+  }
+
+  ResultState& get_state() {
+    return aggregation_ ? static_cast<ResultState&>(*aggregation_) : *row_buffer_;
+  }
+  const ScanCounters& get_counters() const { return counters_; }
+
+ private:
+  NodeIndex get_first_sort_node() const {
+    return plan_->projections[plan_->source.sort_keys[0].output_index];
+  }
+
+  /// Also lists the conjuncts that are not true for the whole block.
+  bool can_block_match(BlockCursor& cursor) {
+    block_conjuncts_.clear();
+    for (const NodeIndex conjunct : plan_->conjuncts) {
+      const Outcomes outcomes = derive_outcomes(*plan_, conjunct, cursor);
+      if (!outcomes.can_be_true) return false;
+      if (outcomes.can_be_false || outcomes.can_be_null) block_conjuncts_.push_back(conjunct);
+    }
+    if (!row_buffer_ || !row_buffer_->get_threshold()) return true;
+    return can_precede_threshold(plan_->source, *row_buffer_->get_threshold(),
+                                 derive_statistics(*plan_, get_first_sort_node(), cursor));
+  }
+
+  Result<void> consume_block(BlockCursor& cursor, size_t row_count) {
+    ++counters_.scanned_block_count;
+    counters_.scanned_row_count += row_count;
+    RETURN_IF_ERROR(evaluator_.start_block(cursor, row_count));
+    for (const NodeIndex conjunct : block_conjuncts_) {
+      if (evaluator_.get_selected_count() == 0) break;
+      evaluator_.compact_sparse_batch();
+      ASSIGN_OR_RETURN(const RowSet true_rows,
+                       evaluator_.find_true_rows(conjunct, evaluator_.get_selected_rows()));
+      evaluator_.select_rows(true_rows);
+    }
+    if (evaluator_.get_selected_count() == 0) return {};
+    counters_.matched_row_count += evaluator_.get_selected_count();
+    evaluator_.compact_sparse_batch();
+    return aggregation_ ? aggregate_rows() : project_rows();
+  }
+
+  Result<void> evaluate_outputs() {
+    for (size_t index = 0; index < outputs_.size(); ++index) {
+      ASSIGN_OR_RETURN(outputs_[index], evaluator_.evaluate_node(plan_->projections[index],
+                                                                 evaluator_.get_selected_rows()));
+    }
+    return {};
+  }
+
+  Result<void> evaluate_input(const CompiledAggregate& aggregate, AggregateInput& input) {
+    const RowSet& rows = evaluator_.get_selected_rows();
+    input.values = {};
+    input.rows = rows;
+    if (aggregate.filter) {
+      ASSIGN_OR_RETURN(input.rows, evaluator_.find_true_rows(*aggregate.filter, rows));
+    }
+    if (aggregate.argument && !input.rows.is_empty()) {
+      ASSIGN_OR_RETURN(
+          input.values,
+          evaluator_.evaluate_node(*aggregate.argument, aggregate.filter ? input.rows : rows));
+      input.rows.remove_rows(input.values.null_bitmap);
+    }
+    input.is_restricted = aggregate.filter || input.values.null_bitmap != nullptr;
+    return {};
+  }
+
+  Result<void> aggregate_rows() {
+    // Without groups each column is read once, so copying its selected rows would not pay.
+    const RowSet& rows = evaluator_.get_selected_rows();
+    if (!outputs_.empty() && 4 * evaluator_.get_selected_count() < 3 * rows.get_batch_size()) {
+      evaluator_.compact_batch();
+    }
+    RETURN_IF_ERROR(evaluate_outputs());
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      RETURN_IF_ERROR(evaluate_input(plan_->aggregates[index], inputs_[index]));
+    }
+    return aggregation_->add_batch(outputs_, inputs_, rows, evaluator_.get_arena());
+  }
+
+  Result<void> project_rows() {
+    RowSet rows = evaluator_.get_selected_rows();
+    uint64_t remaining_count = row_buffer_->get_remaining_count();
+    if (!plan_->source.sort_keys.empty()) {
+      ASSIGN_OR_RETURN(
+          const Operand keys,
+          evaluator_.evaluate_node(get_first_sort_node(), evaluator_.get_selected_rows()));
+      keep_top_candidates(plan_->source, row_buffer_->get_threshold(), keys, rows,
+                          evaluator_.get_arena());
+    } else if (evaluator_.get_selected_count() > remaining_count) {
+      rows.keep_rows_if([&](size_t) { return remaining_count > 0 && remaining_count-- > 0; });
+    }
+    evaluator_.select_rows(rows);
+    if (evaluator_.get_selected_count() == 0) return {};
+    evaluator_.compact_batch();
+    RETURN_IF_ERROR(evaluate_outputs());
+    return row_buffer_->add_batch(outputs_, evaluator_.get_selected_count());
+  }
+
+  const std::shared_ptr<const CompiledPlan> plan_;
+  BatchEvaluator evaluator_;
+  /// Exactly one of these two is set.
+  std::optional<AggregationState> aggregation_;
+  std::optional<RowBuffer> row_buffer_;
+  ScanCounters counters_;
+
+  /// Valid for one block.
+  absl::InlinedVector<NodeIndex, 8> block_conjuncts_;
+  std::vector<Operand> outputs_;
+  std::vector<AggregateInput> inputs_;
+};
+
+Result<std::shared_ptr<const CompiledPlan>> compile_scan_plan(ScanPlan plan, const Schema& schema) {
+  RETURN_IF_ERROR(validate_scan_plan(plan, schema));
+  return std::make_shared<const CompiledPlan>(std::move(plan));
+}
+
+const ScanPlan& get_scan_plan(const CompiledPlan& compiled_plan) { return compiled_plan.source; }
+
+ScanExecutor::ScanExecutor(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
+    : implementation_(std::make_unique<Implementation>(std::move(plan), memory_limit_bytes)) {}
+ScanExecutor::ScanExecutor(ScanExecutor&&) noexcept = default;
+ScanExecutor& ScanExecutor::operator=(ScanExecutor&&) noexcept = default;
+ScanExecutor::~ScanExecutor() = default;
+
+Result<ScanProgress> ScanExecutor::consume_blocks(BlockCursor& cursor, size_t max_block_count) {
+  return implementation_->consume_blocks(cursor, max_block_count);
+}
+
+Result<void> ScanExecutor::merge_executor(ScanExecutor other) {
+  return implementation_->merge_executor(*other.implementation_);
+}
+
+std::string ScanExecutor::take_partial_result() {
+  return implementation_->get_state().take_partial_result();
+}
+
+ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }
+
+size_t ScanExecutor::get_size_bytes() const {
+  return implementation_->get_state().get_size_bytes();
+}
+
+const ScanCounters& ScanExecutor::get_counters() const { return implementation_->get_counters(); }
+
+}  // namespace nyala

@@ -1,0 +1,44 @@
+#include "exec/time_bins.h"
+
+#include <absl/time/civil_time.h>
+
+namespace nyala::exec {
+namespace {
+
+constexpr int64_t kMonthsPerYear = 12;
+constexpr absl::CivilDay kEpoch(1970, 1, 1);
+
+}  // namespace
+
+TimeBins::TimeBins(const Expression& expression) {
+  const auto get_parameter = [&](size_t index) {
+    return std::get<int64_t>(expression.values[index]);
+  };
+  if (expression.kind == ExpressionKind::kDateBin) {
+    stride_ = get_parameter(0);
+    phase_ = get_parameter(1) % stride_;
+    if (phase_ < 0) phase_ += stride_;
+  } else {
+    month_count_ = expression.kind == ExpressionKind::kMonthBin ? get_parameter(0) : 1;
+  }
+}
+
+int64_t TimeBins::find_index(int64_t timestamp) const {
+  if (has_fixed_stride()) {
+    return static_cast<int64_t>(divide_rounding_down(Int128{timestamp} - phase_, stride_));
+  }
+  const absl::CivilDay day = kEpoch + divide_rounding_down(timestamp, kMicrosecondsPerDay);
+  return divide_rounding_down(day.year() * kMonthsPerYear + day.month() - 1, month_count_);
+}
+
+Int128 TimeBins::get_start(int64_t index) const {
+  if (has_fixed_stride()) return Int128{index} * stride_ + phase_;
+  // Far outside the range of timestamps, and small enough that nothing below overflows.
+  constexpr int64_t kIndexLimit = int64_t{1} << 32;
+  const int64_t month_number = std::clamp(index, -kIndexLimit, kIndexLimit) * month_count_;
+  const int64_t year = divide_rounding_down(month_number, kMonthsPerYear);
+  const absl::CivilDay day(year, month_number - year * kMonthsPerYear + 1, 1);
+  return Int128{day - kEpoch} * kMicrosecondsPerDay;
+}
+
+}  // namespace nyala::exec
