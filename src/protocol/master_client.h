@@ -19,10 +19,12 @@ template <class Request, class Response>
 struct ProtobufMethod {
   RpcMethod id;
   PeerRole required_role;
+  /// How long the master may delay a response on purpose, in addition to a request's wait_ms.
+  Duration max_server_wait{};
 };
 
 inline constexpr ProtobufMethod<pb::ChangeCatalogRequest, pb::ChangeCatalogResponse>
-    kChangeCatalogMethod{{200}, PeerRole::kAdmin};
+    kChangeCatalogMethod{{200}, PeerRole::kAdmin, std::chrono::seconds(2)};
 inline constexpr ProtobufMethod<pb::GetTableRequest, pb::GetTableResponse> kGetTableMethod{
     {201}, PeerRole::kReadOnly};
 inline constexpr ProtobufMethod<pb::ListTablesRequest, pb::ListTablesResponse> kListTablesMethod{
@@ -64,9 +66,9 @@ class MasterClient {
   template <class Request, class Response>
   void send_call(ProtobufMethod<Request, Response> method, const Request& request, Duration timeout,
                  std::type_identity_t<Callback<Response>> on_response) {
-    Duration server_wait{};
+    Duration server_wait = method.max_server_wait;
     if constexpr (requires { request.wait_ms(); }) {
-      server_wait = std::chrono::milliseconds(request.wait_ms());
+      server_wait += std::chrono::milliseconds(request.wait_ms());
     }
     start_call(method.id, request.SerializeAsString(), timeout, server_wait,
                [on_response = std::move(on_response)](Result<SharedBytes> bytes) mutable {

@@ -28,6 +28,14 @@ struct ServerOptions {
   }
 };
 
+struct HttpResponse {
+  int status = 200;
+  std::string content_type = "text/plain; charset=utf-8";
+  std::string body;
+};
+
+using HttpCallback = std::move_only_function<void(HttpResponse)>;
+
 /// Thread ownership: the event loop. Destroy it after Environment::stop_tasks.
 class Server {
  public:
@@ -37,6 +45,10 @@ class Server {
   virtual bool is_ready() const = 0;
   /// Hands over every leadership, and then runs `on_done`. Takes a few seconds at most.
   virtual void prepare_shutdown(Task on_done) = 0;
+  /// Answers a GET request for any path but /health and /metrics.
+  virtual void serve_page(const std::string& path, HttpCallback on_response) {
+    on_response({.status = 404, .body = "The pages are /health and /metrics.\n"});
+  }
 };
 
 }  // namespace nyala

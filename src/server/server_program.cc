@@ -1,1 +1,132 @@
 #include "server/server_program.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <thread>
+
+#include "server/http_endpoint.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Lets the responses and leader hints that are queued at shutdown reach the network.
+constexpr Duration kDrainTime = 20ms;
+
+struct ProcessOptions {
+  ServerOptions server;
+  RealEnvironmentOptions environment;
+  std::string http_password_file;
+  std::string log_level = "info";
+};
+
+void add_shared_flags(CLI::App& app, ProcessOptions& options) {
+  ServerOptions& server = options.server;
+  app.set_config("--config", "", "A file with one 'flag = value' line per flag");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--data-directory", server.data_directory, "Created if absent")->required();
+  app.add_option("--listen", server.listen_address, "HOST:PORT to listen on")->required();
+  app.add_option("--advertise", server.advertised_address,
+                 "HOST:PORT at which others reach this server (default: --listen)");
+  app.add_option("--masters", server.master_addresses, "Advertised addresses of all masters")
+      ->delimiter(',')
+      ->required();
+  app.add_option("--rack", server.rack, "Servers with the same label can fail together");
+  app.add_option("--http", server.http_address, "HOST:PORT for /health, /metrics and the console");
+  app.add_option("--http-password-file", options.http_password_file,
+                 "Holds the password for every HTTP page but /health");
+  app.add_option("--credentials", options.environment.credentials_directory,
+                 "Directory with server credentials from 'nyala credentials'");
+  app.add_flag("--insecure", options.environment.is_insecure,
+               "Allow addresses other than loopback without TLS and authentication");
+  app.add_option("--threads", options.environment.executor_thread_count,
+                 "Worker threads (default: the number of CPUs)");
+  app.add_option("--log-level", options.log_level)
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+}
+
+void configure_process(const ProcessOptions& options, const std::string& program_name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(program_name));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l %v");
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+/// Must be called before any other thread starts, so that every thread inherits the signal mask.
+sigset_t block_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void run_until_signal(EventLoop& loop, Server& server, const sigset_t& signals) {
+  bool is_finished = false;
+  const std::jthread signal_thread([&] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    spdlog::info("shutting down: signal={}", signal_number);
+    loop.post_task([&] {
+      server.prepare_shutdown([&] { loop.start_timer(kDrainTime, [&] { is_finished = true; }); });
+    });
+  });
+  while (!is_finished) loop.run_until([&] { return is_finished; }, 1h);
+}
+
+Result<void> run_server(const ProcessOptions& options, const ServerProgram& program) {
+  const Address& address = options.server.get_advertised_address();
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other servers cannot connect to {}: pass --advertise HOST:PORT", address);
+  }
+  const sigset_t signals = block_termination_signals();
+  ASSIGN_OR_RETURN(const auto environment, create_real_environment(options.environment));
+  ASSIGN_OR_RETURN(const auto server, program.start_server(*environment, options.server));
+  Result<std::unique_ptr<HttpEndpoint>> endpoint;
+  if (!options.server.http_address.empty()) {
+    endpoint = HttpEndpoint::start_endpoint(
+        {options.server.http_address, options.http_password_file,
+         options.environment.credentials_directory, options.environment.is_insecure},
+        *environment, *server);
+  }
+  if (!endpoint) {
+    environment->stop_tasks();
+    return std::unexpected(endpoint.error());
+  }
+  run_until_signal(environment->get_loop(), *server, signals);
+  // Everything acknowledged is durable, so the exit need not wait for a running compaction.
+  spdlog::info("stopped");
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+
+int run_server_main(int argc, char** argv, const ServerProgram& program) {
+  CLI::App app(program.description, program.name);
+  ProcessOptions options;
+  add_shared_flags(app, options);
+  if (program.add_flags) program.add_flags(app);
+  CLI11_PARSE(app, argc, argv);
+  configure_process(options, program.name);
+  if (const Result<void> result = run_server(options, program); !result) {
+    spdlog::critical("cannot start: {}", result.error());
+  }
+  return EXIT_FAILURE;
+}
+
+}  // namespace nyala

@@ -1,5 +1,5 @@
-// The main function of both server executables: flags, configuration file, logging, signals, and
-// the HTTP endpoints /metrics and /health.
+// The main function of both server executables: flags, configuration file, logging, signals and
+// the HTTP endpoint.
 #pragma once
 
 #include <functional>

@@ -1,0 +1,163 @@
+#include "server/cluster_member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/command_executor.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After this long without a master, a majority of the Raft peers may accept the claim instead.
+constexpr Duration kRegistrationTimeout = 1500ms;
+constexpr Duration kResignTimeout = 3s;
+
+/// Starts in three steps: it presents its claim to the masters and to its Raft peers, starts the
+/// service once they accept it, and sends heartbeats once the masters have accepted it.
+class ClusterMemberImpl final : public ClusterMember {
+ public:
+  ClusterMemberImpl(Environment& environment, const ServerOptions& options, TabletService& service)
+      : environment_(environment),
+        service_(service),
+        master_client_(environment, options.master_addresses) {}
+
+  Result<void> open_member(const ServerOptions& options, StateMachineFactory& factory) {
+    ASSIGN_OR_RETURN(
+        core_, ServerCore::open_core(environment_, options, pb::ServerIdentity::ROLE_TABLET_SERVER,
+                                     /*is_irreplaceable=*/false, factory,
+                                     std::bind_front(&ClusterMemberImpl::report_tablet, this)));
+    master_client_.add_addresses(core_->get_witness().get_master_addresses());
+    heartbeater_.emplace(*core_, master_client_, service_, [this] {
+      claim_ = core_->make_claim();
+      send_registration();
+    });
+    present_claim();
+    return {};
+  }
+
+  bool is_ready() const override { return command_executor_.has_value(); }
+  ServerId get_server_id() const override { return core_->get_server_id(); }
+  void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
+
+  void prepare_shutdown(Task on_done) override {
+    if (!is_ready()) return on_done();
+    core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
+  }
+
+ private:
+  enum class Registration : uint8_t { kPending, kTimedOut, kAccepted };
+
+  void present_claim() {
+    claim_ = core_->make_claim();
+    registration_ = Registration::kPending;
+    poll_.emplace(environment_, claim_, core_->list_peer_addresses(), [this] { evaluate_claim(); });
+    send_registration();
+  }
+
+  void send_registration() {
+    const ServerOptions& options = core_->get_options();
+    pb::RegisterServerRequest request;
+    request.set_cluster_id(claim_.cluster_id());
+    *request.mutable_claim() = claim_.claim();
+    request.set_address(options.get_advertised_address());
+    request.set_http_address(options.http_address);
+    request.set_rack(options.rack);
+    request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
+    request.set_catalog_version(core_->get_witness().get_catalog_version());
+    master_client_.send_call(
+        kRegisterServerMethod, request, registration_timeout_,
+        [this, server_id = get_server_id()](Result<pb::RegisterServerResponse> response) {
+          if (server_id == get_server_id()) handle_registration(std::move(response));
+        });
+  }
+
+  void handle_registration(Result<pb::RegisterServerResponse> response) {
+    if (!response) return handle_registration_error(response.error());
+    if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
+    registration_ = Registration::kAccepted;
+    cluster_id_ = {response->cluster_id()};
+    is_ready() ? heartbeater_->start_heartbeats() : evaluate_claim();
+  }
+
+  void handle_registration_error(const Error& error) {
+    const bool is_refusal =
+        error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
+    if (is_refusal && !is_ready()) return environment_.abort_process(error);
+    if (std::exchange(registration_, Registration::kTimedOut) != Registration::kTimedOut) {
+      spdlog::warn("cannot register with the masters: {}", error);
+    }
+    registration_timeout_ = 10 * kRegistrationTimeout;
+    environment_.get_loop().start_timer(200ms, [this, server_id = get_server_id()] {
+      if (server_id == get_server_id()) send_registration();
+    });
+    if (!is_ready()) evaluate_claim();
+  }
+
+  void evaluate_claim() {
+    if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
+    if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
+    const size_t peer_count = poll_->get_witness_count();
+    const bool has_peer_majority =
+        peer_count > 0 && 2 * (poll_->get_acceptance_count() + 1) > peer_count + 1;
+    if (registration_ == Registration::kAccepted || has_peer_majority) start_service();
+  }
+
+  void handle_outdated_disk(std::string_view verdict) {
+    const std::string reason = fmt::format(
+        "the disk is older than what this server has reported: incarnation={} "
+        "wal_position={}: {}",
+        claim_.claim().incarnation(), claim_.claim().wal_position(), verdict);
+    if (is_ready()) {
+      // The host is running, so only the next process can use the new identity.
+      const Result<void> replaced = core_->get_directory().replace_identity();
+      return environment_.abort_process(replaced.error_or(Error{ErrorCode::kCorruption, reason}));
+    }
+    if (const Result<void> replaced = core_->replace_identity(reason); !replaced) {
+      return environment_.abort_process(replaced.error());
+    }
+    present_claim();
+  }
+
+  void start_service() {
+    poll_.reset();
+    if (const auto saved = core_->get_directory().accept_incarnation(cluster_id_); !saved) {
+      return environment_.abort_process(saved.error());
+    }
+    service_.start_service(core_->get_rpc_server(), core_->get_host());
+    core_->get_host().start_replication();
+    command_executor_.emplace(*core_, service_, *heartbeater_);
+    if (registration_ == Registration::kAccepted) heartbeater_->start_heartbeats();
+    spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
+                 format_hex_id(core_->get_cluster_id().value));
+  }
+
+  Environment& environment_;
+  TabletService& service_;
+  MasterClient master_client_;
+  std::unique_ptr<ServerCore> core_;
+  /// Fixed before the host starts, so that the masters judge the disk as it was found.
+  pb::CheckClaimRequest claim_;
+  std::optional<WitnessPoll> poll_;
+  Registration registration_ = Registration::kPending;
+  Duration registration_timeout_ = kRegistrationTimeout;
+  ClusterId cluster_id_;
+  std::optional<Heartbeater> heartbeater_;
+  std::optional<CommandExecutor> command_executor_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterMember>> ClusterMember::start_member(Environment& environment,
+                                                                   const ServerOptions& options,
+                                                                   StateMachineFactory& factory,
+                                                                   TabletService& service) {
+  if (options.master_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "master_addresses is empty");
+  }
+  auto member = std::make_unique<ClusterMemberImpl>(environment, options, service);
+  RETURN_IF_ERROR(member->open_member(options, factory));
+  return member;
+}
+
+}  // namespace nyala

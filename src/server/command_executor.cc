@@ -1,0 +1,133 @@
+#include "server/command_executor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace nyala {
+namespace {
+
+Result<const pb::TableDefinition*> find_table(const pb::ExecuteCommandsRequest& request,
+                                              uint32_t table_index) {
+  if (table_index < static_cast<uint32_t>(request.tables_size())) {
+    return &request.tables(static_cast<int>(table_index));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "table_index={} table_count={}", table_index,
+                    request.tables_size());
+}
+
+Result<ConfigurationChange> convert_from_message(const pb::ChangeMembership& message) {
+  using enum ConfigurationChange::Kind;
+  const LogIndex index{message.expected_index()};
+  switch (message.change_case()) {
+    case pb::ChangeMembership::kAddLearner:
+      return ConfigurationChange{
+          kAddLearner, {message.add_learner().server_id()}, message.add_learner().address(), index};
+    case pb::ChangeMembership::kPromoteLearner:
+      return ConfigurationChange{kPromoteLearner, {message.promote_learner()}, {}, index};
+    case pb::ChangeMembership::kRemoveMember:
+      return ConfigurationChange{kRemoveMember, {message.remove_member()}, {}, index};
+    case pb::ChangeMembership::kSetPreferredLeader:
+      return ConfigurationChange{kSetPreferredLeader, {message.set_preferred_leader()}, {}, index};
+    case pb::ChangeMembership::kSetAddress:
+      return ConfigurationChange{
+          kSetAddress, {message.set_address().server_id()}, message.set_address().address(), index};
+    default:
+      return make_error(ErrorCode::kUnsupported, "unknown membership change");
+  }
+}
+
+}  // namespace
+
+CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater)
+    : core_(core), service_(service), heartbeater_(heartbeater) {
+  core.get_rpc_server().register_handler(
+      kExecuteCommandsMethod, PeerRole::kServer, [this](SharedBytes bytes, RpcResponder) {
+        const auto request = parse_message<pb::ExecuteCommandsRequest>(bytes.get_view());
+        if (request && request->server_id() == core_.get_server_id().value) {
+          execute_commands(*request);
+        }
+      });
+}
+
+void CommandExecutor::execute_commands(const pb::ExecuteCommandsRequest& request) {
+  core_.get_witness().observe_catalog_version(request.catalog_version());
+  // Tablets that replace truncated ones must stamp their writes above the old tablets' writes.
+  for (const pb::TableDefinition& table : request.tables()) {
+    core_.get_host().observe_server_timestamp({table.earliest_snapshot()});
+  }
+  for (const pb::TabletCommand& command : request.commands()) {
+    if (command.tablet_id() <= kCatalogTabletId.value) continue;
+    if (Result<void> started = execute_command(request, command); !started) {
+      make_completion({command.tablet_id()})(std::move(started));
+    }
+  }
+}
+
+Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& request,
+                                              const pb::TabletCommand& command) {
+  const TabletId tablet_id{command.tablet_id()};
+  switch (command.command_case()) {
+    case pb::TabletCommand::kCreateReplica: {
+      ASSIGN_OR_RETURN(const auto* table,
+                       find_table(request, command.create_replica().table_index()));
+      return create_replica(tablet_id, *table, command.create_replica());
+    }
+    case pb::TabletCommand::kDeleteReplica:
+      delete_replica(tablet_id, command.delete_replica());
+      return {};
+    case pb::TabletCommand::kAlterSchema: {
+      ASSIGN_OR_RETURN(const auto* table,
+                       find_table(request, command.alter_schema().table_index()));
+      ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
+      service_.alter_schema(*leader, *table);
+      heartbeater_.report_tablet(tablet_id);
+      return {};
+    }
+    case pb::TabletCommand::kChangeMembership: {
+      ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
+      ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
+      leader->change_configuration(change, make_completion(tablet_id));
+      return {};
+    }
+    default:
+      return make_error(ErrorCode::kUnsupported, "unknown command");
+  }
+}
+
+Result<void> CommandExecutor::create_replica(TabletId tablet_id, const pb::TableDefinition& table,
+                                             const pb::CreateReplica& command) {
+  Configuration configuration = convert_from_message(command.membership());
+  RETURN_IF_ERROR(validate_configuration(configuration));
+  ASSIGN_OR_RETURN(std::string metadata,
+                   service_.encode_replica_metadata(table, command.partition()));
+  core_.get_host().create_replica(tablet_id, std::move(configuration), std::move(metadata),
+                                  make_completion(tablet_id));
+  return {};
+}
+
+void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica& command) {
+  if (!command.is_dropped()) {
+    return core_.get_host().remove_replica(tablet_id, {command.membership_index()},
+                                           make_completion(tablet_id));
+  }
+  core_.get_host().drop_replica(tablet_id, [this, tablet_id](Result<void> dropped) {
+    if (dropped) heartbeater_.report_dropped_tablet(tablet_id);
+    make_completion(tablet_id)(std::move(dropped));
+  });
+}
+
+Result<Replica*> CommandExecutor::find_leader(TabletId tablet_id) {
+  Replica* replica = core_.get_host().find_replica(tablet_id);
+  if (replica != nullptr && replica->is_leader()) return replica;
+  return make_error(ErrorCode::kNotLeader, "this server does not lead the tablet");
+}
+
+CompletionCallback CommandExecutor::make_completion(TabletId tablet_id) {
+  return [this, tablet_id](Result<void> result) {
+    if (!result) {
+      spdlog::info("master command failed: tablet_id={}: {}", tablet_id, result.error());
+    }
+    heartbeater_.report_tablet(tablet_id);
+  };
+}
+
+}  // namespace nyala

@@ -1,0 +1,56 @@
+// A server's data directory and the identity that it stores.
+//
+//   identity          pb::ServerIdentity
+//   witness           pb::WitnessState
+//   replicas-<ID>/    the ReplicaHost of the server with that hexadecimal ID
+//
+// A replicas directory with another ID than the identity's is suspect data: it belongs to an
+// identity that was given up, and is never read.
+#pragma once
+
+#include <string>
+
+#include "io/environment.h"
+#include "server/server.pb.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop. Methods that change the identity block until it is durable.
+class DataDirectory {
+ public:
+  /// Creates and locks `path`, and begins an incarnation. An absent or damaged identity is replaced
+  /// by a new one. Errors: kAlreadyExists if another process uses `path`, kUnsupported for a newer
+  /// format, kInvalidArgument for the directory of another role.
+  static Result<DataDirectory> open_directory(Environment& environment, std::string path,
+                                              pb::ServerIdentity::Role role);
+
+  const pb::ServerIdentity& get_identity() const { return identity_; }
+  const std::string& get_path() const { return path_; }
+  std::string get_replicas_path() const;
+  bool has_suspect_data() const { return has_suspect_data_; }
+
+  /// Records that the witnesses have accepted the incarnation. `cluster_id` may be 0 if unknown.
+  Result<void> accept_incarnation(ClusterId cluster_id);
+  /// Takes a new server ID in the same cluster, which makes the current replicas suspect data.
+  Result<void> replace_identity();
+  /// Removes the suspect data on the executor.
+  void remove_suspect_data();
+
+ private:
+  DataDirectory(Environment& environment, std::string path)
+      : environment_(&environment), path_(std::move(path)) {}
+
+  Result<void> load_identity(pb::ServerIdentity::Role role);
+  Result<void> begin_incarnation();
+  Result<void> save_identity() const;
+
+  Environment* environment_;
+  std::string path_;
+  pb::ServerIdentity identity_;
+  bool has_suspect_data_ = false;
+};
+
+/// Returns the 16 hexadecimal digits by which logs and tools name a server or a cluster.
+std::string format_hex_id(uint64_t id);
+
+}  // namespace nyala

@@ -1,0 +1,204 @@
+#include "server/heartbeater.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 500ms;
+/// Lets the changes of many replicas share one heartbeat.
+constexpr Duration kReportDelay = 5ms;
+constexpr Duration kStatisticsInterval = 2s;
+constexpr Duration kHeartbeatTimeout = 5s;
+
+pb::ReplicaState convert_to_message(ReplicaState state) {
+  switch (state) {
+    case ReplicaState::kOpening:
+      return pb::REPLICA_STATE_OPENING;
+    case ReplicaState::kRunning:
+      return pb::REPLICA_STATE_RUNNING;
+    case ReplicaState::kCopying:
+      return pb::REPLICA_STATE_COPYING;
+    case ReplicaState::kFailed:
+      return pb::REPLICA_STATE_FAILED;
+    default:
+      return pb::REPLICA_STATE_ABSENT;
+  }
+}
+
+/// Returns the upper bound of the bucket that holds the 99th percentile of the observations since
+/// `previous_counts`, which it updates, or 0 if there were none.
+double compute_recent_p99(const prometheus::ClientMetric::Histogram& histogram,
+                          std::vector<uint64_t>& previous_counts) {
+  previous_counts.resize(histogram.bucket.size());
+  const uint64_t total_count = histogram.sample_count - previous_counts.back();
+  double p99 = 0;
+  for (size_t index = histogram.bucket.size(); index-- > 0;) {
+    const auto& bucket = histogram.bucket[index];
+    const uint64_t count =
+        bucket.cumulative_count - std::exchange(previous_counts[index], bucket.cumulative_count);
+    if (total_count > 0 && count * 100 >= total_count * 99 && std::isfinite(bucket.upper_bound)) {
+      p99 = bucket.upper_bound;
+    }
+  }
+  return p99;
+}
+
+/// Adds counters and gauges by name, and each histogram as NAME_count and NAME_p99.
+void add_metrics(pb::HeartbeatRequest& request, const MetricRegistry& registry,
+                 std::map<std::string, std::vector<uint64_t>>& reported_buckets) {
+  const auto add_metric = [&](const std::string& name, double value) {
+    pb::Metric& metric = *request.add_metrics();
+    metric.set_name(name);
+    metric.set_value(value);
+  };
+  for (const prometheus::MetricFamily& family : registry.Collect()) {
+    if (family.metric.empty()) continue;
+    const prometheus::ClientMetric& metric = family.metric.front();
+    if (family.type == prometheus::MetricType::Counter) {
+      add_metric(family.name, metric.counter.value);
+    } else if (family.type == prometheus::MetricType::Gauge) {
+      add_metric(family.name, metric.gauge.value);
+    } else if (family.type == prometheus::MetricType::Histogram) {
+      add_metric(family.name + "_count", static_cast<double>(metric.histogram.sample_count));
+      add_metric(family.name + "_p99",
+                 compute_recent_p99(metric.histogram, reported_buckets[family.name]));
+    }
+  }
+}
+
+}  // namespace
+
+Heartbeater::Heartbeater(ServerCore& core, MasterClient& master_client, TabletService& service,
+                         std::function<void()> on_needs_registration)
+    : core_(core),
+      loop_(core.get_environment().get_loop()),
+      master_client_(master_client),
+      service_(service),
+      on_needs_registration_(std::move(on_needs_registration)) {}
+
+void Heartbeater::start_heartbeats() {
+  needs_full_report_ = true;
+  schedule_heartbeat({});
+}
+
+void Heartbeater::report_tablet(TabletId tablet_id) {
+  changed_tablets_.insert(tablet_id);
+  if (timer_ && is_master_reachable_) schedule_heartbeat(kReportDelay);
+}
+
+void Heartbeater::report_dropped_tablet(TabletId tablet_id) {
+  dropped_tablets_.insert(tablet_id);
+  report_tablet(tablet_id);
+}
+
+void Heartbeater::schedule_heartbeat(Duration delay) {
+  const MonotonicTime deadline = loop_.get_monotonic_time() + delay;
+  if (timer_) {
+    if (timer_deadline_ <= deadline) return;
+    loop_.cancel_timer(timer_);
+  }
+  timer_deadline_ = deadline;
+  timer_ = loop_.start_timer(delay, [this] { send_heartbeat(); });
+}
+
+void Heartbeater::send_heartbeat() {
+  timer_ = {};
+  ReplicaHost& host = core_.get_host();
+  pb::HeartbeatRequest request;
+  request.set_cluster_id(core_.get_cluster_id().value);
+  request.set_server_id(core_.get_server_id().value);
+  request.set_incarnation(core_.get_directory().get_identity().incarnation());
+  request.set_sequence(++sequence_);
+  request.set_durable_wal_position(host.get_wal_position().value);
+  request.set_timestamp(host.read_clock().value);
+  request.set_catalog_version(core_.get_witness().get_catalog_version());
+  request.set_is_full_report(std::exchange(needs_full_report_, false));
+  if (request.is_full_report()) {
+    led_tablets_.clear();
+    for (const ReplicaStatus& status : host.get_replica_statuses()) {
+      if (status.state != ReplicaState::kTombstone) add_report(request, status);
+    }
+  } else {
+    for (const TabletId tablet_id : changed_tablets_) {
+      add_report(request, host.get_replica_status(tablet_id).value_or(
+                              ReplicaStatus{tablet_id, ReplicaState::kDropped}));
+    }
+  }
+  for (const TabletId tablet_id : dropped_tablets_) {
+    pb::TabletReport& report = *request.add_tablets();
+    report.set_tablet_id(tablet_id.value);
+    report.set_state(pb::REPLICA_STATE_DROPPED);
+  }
+  changed_tablets_.clear();
+  dropped_tablets_.clear();
+  if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
+    add_statistics(request);
+  }
+  master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
+                           std::bind_front(&Heartbeater::handle_response, this));
+}
+
+void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status) {
+  pb::TabletReport& report = *request.add_tablets();
+  report.set_tablet_id(status.tablet_id.value);
+  report.set_state(convert_to_message(status.state));
+  report.set_term(status.term.value);
+  report.set_is_leader(status.is_leader);
+  report.set_last_index(status.last_index.value);
+  *report.mutable_membership() = convert_to_message(status.configuration);
+  for (const MemberProgress& progress : status.progress) {
+    if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
+  }
+  if (Replica* replica = core_.get_host().find_replica(status.tablet_id)) {
+    report.set_schema_version(service_.get_tablet_summary(*replica).schema_version);
+  }
+  if (status.is_leader) {
+    led_tablets_.insert(status.tablet_id);
+  } else {
+    led_tablets_.erase(status.tablet_id);
+  }
+}
+
+void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
+  next_statistics_time_ = loop_.get_monotonic_time() + kStatisticsInterval;
+  for (const TabletId tablet_id : led_tablets_) {
+    Replica* replica = core_.get_host().find_replica(tablet_id);
+    if (replica == nullptr) continue;
+    const TabletSummary summary = service_.get_tablet_summary(*replica);
+    pb::TabletStatistics& statistics = *request.add_statistics();
+    statistics.set_tablet_id(tablet_id.value);
+    statistics.set_row_count(summary.row_count);
+    statistics.set_disk_bytes(summary.disk_bytes);
+  }
+  if (!core_.get_options().http_address.empty()) {
+    add_metrics(request, core_.get_environment().get_metrics(), reported_buckets_);
+  }
+}
+
+void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
+  const bool was_reachable = std::exchange(is_master_reachable_, response.has_value());
+  if (!response) {
+    if (was_reachable) spdlog::warn("heartbeat failed: {}", response.error());
+    needs_full_report_ = true;
+    return schedule_heartbeat(kHeartbeatInterval);
+  }
+  if (!was_reachable) spdlog::info("heartbeats have resumed");
+  if (response->needs_registration()) return on_needs_registration_();
+
+  Witness& witness = core_.get_witness();
+  witness.observe_catalog_version(response->catalog_version());
+  witness.set_master_addresses(
+      {response->master_addresses().begin(), response->master_addresses().end()});
+  master_client_.add_addresses(witness.get_master_addresses());
+  if (response->can_remove_suspect_data()) core_.get_directory().remove_suspect_data();
+  needs_full_report_ = response->needs_full_report();
+  const bool has_changes = needs_full_report_ || !changed_tablets_.empty();
+  schedule_heartbeat(has_changes ? kReportDelay : kHeartbeatInterval);
+}
+
+}  // namespace nyala

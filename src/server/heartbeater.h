@@ -1,0 +1,55 @@
+// A tablet server's heartbeats to the leading master.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/master_client.h"
+#include "server/cluster_member.h"
+#include "server/server_core.h"
+
+namespace nyala {
+
+/// Sends a heartbeat twice a second, and a few milliseconds after a replica has changed. At most
+/// one is in flight. Thread ownership: the event loop.
+class Heartbeater {
+ public:
+  /// `on_needs_registration` runs when the master does not know this incarnation. Heartbeats then
+  /// stop until start_heartbeats is called again. All references must outlive this object.
+  Heartbeater(ServerCore& core, MasterClient& master_client, TabletService& service,
+              std::function<void()> on_needs_registration);
+
+  /// Requires that the server has registered and its host has started.
+  void start_heartbeats();
+  void report_tablet(TabletId tablet_id);
+  /// Reports that the replica is durably dropped.
+  void report_dropped_tablet(TabletId tablet_id);
+
+ private:
+  void schedule_heartbeat(Duration delay);
+  void send_heartbeat();
+  void add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status);
+  void add_statistics(pb::HeartbeatRequest& request);
+  void handle_response(Result<pb::HeartbeatResponse> response);
+
+  ServerCore& core_;
+  EventLoop& loop_;
+  MasterClient& master_client_;
+  TabletService& service_;
+  const std::function<void()> on_needs_registration_;
+
+  /// Absent while heartbeats are stopped or one is in flight.
+  TimerId timer_;
+  MonotonicTime timer_deadline_;
+  uint64_t sequence_ = 0;
+  bool needs_full_report_ = true;
+  bool is_master_reachable_ = true;
+  std::set<TabletId> changed_tablets_;
+  std::set<TabletId> dropped_tablets_;
+  std::set<TabletId> led_tablets_;
+  MonotonicTime next_statistics_time_;
+  /// The cumulative bucket counts of each histogram at the previous report.
+  std::map<std::string, std::vector<uint64_t>> reported_buckets_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,37 @@
+// A server's HTTP endpoint: /health, /metrics, and the pages of Server::serve_page. It uses threads
+// and sockets of its own, so it is not part of the simulation.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "server/server.h"
+
+namespace nyala {
+
+struct HttpEndpointOptions {
+  Address address;
+  /// If not empty, every page but /health requires basic authentication with the file's first line
+  /// as the password, and any user name.
+  std::string password_file;
+  /// Supplies the certificate for HTTPS, which is used on any address but loopback.
+  std::string credentials_directory;
+  /// Allows an address other than loopback without a password or credentials.
+  bool is_insecure = false;
+};
+
+/// Destroying it stops its threads.
+class HttpEndpoint {
+ public:
+  /// `environment` and `server` must outlive the result.
+  static Result<std::unique_ptr<HttpEndpoint>> start_endpoint(const HttpEndpointOptions& options,
+                                                              Environment& environment,
+                                                              Server& server);
+  virtual ~HttpEndpoint() = default;
+};
+
+/// Returns the status code of a GET request for /health on a loopback address, or 0 if there is no
+/// response within `timeout`. 200 means that the server is ready.
+int fetch_health_status(const Address& address, Duration timeout);
+
+}  // namespace nyala

@@ -1,0 +1,102 @@
+#include "server/server_core.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+namespace nyala {
+
+Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
+    Environment& environment, const ServerOptions& options, pb::ServerIdentity::Role role,
+    bool is_irreplaceable, StateMachineFactory& factory,
+    std::function<void(TabletId)> on_status_change) {
+  ASSIGN_OR_RETURN(DataDirectory directory,
+                   DataDirectory::open_directory(environment, options.data_directory, role));
+  std::unique_ptr<ServerCore> core(
+      new ServerCore(environment, options, std::move(directory), factory));
+  core->options_.replication.on_status_change = std::move(on_status_change);
+  if (const Result<void> opened = core->open_host(); !opened) {
+    if (opened.error().code != ErrorCode::kCorruption || is_irreplaceable) {
+      return add_context(opened.error(), "recover the WAL");
+    }
+    RETURN_IF_ERROR(core->replace_identity(opened.error().message));
+  }
+  RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
+  spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",
+               options.listen_address, format_hex_id(core->get_server_id().value),
+               core->directory_.get_identity().incarnation(), core->host_->get_wal_position());
+  return core;
+}
+
+ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDirectory directory,
+                       StateMachineFactory& factory)
+    : environment_(environment),
+      options_(std::move(options)),
+      directory_(std::move(directory)),
+      factory_(factory),
+      rpc_server_(environment),
+      witness_(environment, rpc_server_, directory_.get_path() + "/witness",
+               {.get_cluster_id = [this] { return get_cluster_id(); },
+                .get_peers =
+                    [this] { return host_ ? host_->get_peers() : std::vector<PeerStatus>(); }}) {}
+
+Result<void> ServerCore::open_host() {
+  ReplicaHostOptions host_options = options_.replication;
+  host_options.server_id = get_server_id();
+  host_options.address = options_.get_advertised_address();
+  host_options.directory = directory_.get_replicas_path();
+  ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
+                                                     std::move(host_options)));
+  host_ = std::move(host);
+  return {};
+}
+
+Result<void> ServerCore::replace_identity(std::string_view reason) {
+  spdlog::error("taking a new identity and keeping the suspect data: path={} reason={}",
+                directory_.get_replicas_path(), reason);
+  RETURN_IF_ERROR(directory_.replace_identity());
+  return open_host();
+}
+
+pb::CheckClaimRequest ServerCore::make_claim() const {
+  const pb::ServerIdentity& identity = directory_.get_identity();
+  pb::CheckClaimRequest request;
+  request.set_cluster_id(identity.cluster_id());
+  pb::IncarnationClaim& claim = *request.mutable_claim();
+  claim.set_server_id(identity.server_id());
+  claim.set_incarnation(identity.incarnation());
+  claim.set_token(identity.token());
+  claim.set_wal_position(host_->get_wal_position().value);
+  return request;
+}
+
+std::vector<Address> ServerCore::list_peer_addresses() const {
+  std::set<Address> addresses;
+  for (const PeerStatus& peer : host_->get_peers()) addresses.insert(peer.address);
+  addresses.erase(options_.get_advertised_address());
+  return {addresses.begin(), addresses.end()};
+}
+
+pb::Membership convert_to_message(const Configuration& configuration) {
+  pb::Membership membership;
+  membership.set_index(configuration.index.value);
+  membership.set_preferred_leader(configuration.preferred_leader.value);
+  for (const Member& member : configuration.members) {
+    pb::Member& message = *membership.add_members();
+    message.set_server_id(member.server_id.value);
+    message.set_address(member.address);
+    message.set_is_learner(!member.is_voter);
+  }
+  return membership;
+}
+
+Configuration convert_from_message(const pb::Membership& membership) {
+  Configuration configuration{.index = {membership.index()},
+                              .preferred_leader = {membership.preferred_leader()}};
+  for (const pb::Member& member : membership.members()) {
+    configuration.members.push_back({{member.server_id()}, member.address(), !member.is_learner()});
+  }
+  return configuration;
+}
+
+}  // namespace nyala

@@ -1,0 +1,57 @@
+// The parts that a master and a tablet server both own: the data directory, the RPC server, the
+// replica host and the witness.
+#pragma once
+
+#include <memory>
+
+#include "server/data_directory.h"
+#include "server/server.h"
+#include "server/witness.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop. The host stays passive until the owner starts it, which it
+/// must not do before the witnesses have accepted make_claim().
+class ServerCore {
+ public:
+  /// Opens the data directory, recovers the WAL and listens, blocking. A damaged WAL makes the disk
+  /// an old disk, so the identity is replaced, unless `is_irreplaceable`: then it is an error.
+  static Result<std::unique_ptr<ServerCore>> open_core(
+      Environment& environment, const ServerOptions& options, pb::ServerIdentity::Role role,
+      bool is_irreplaceable, StateMachineFactory& factory,
+      std::function<void(TabletId)> on_status_change);
+
+  Environment& get_environment() { return environment_; }
+  const ServerOptions& get_options() const { return options_; }
+  DataDirectory& get_directory() { return directory_; }
+  RpcServer& get_rpc_server() { return rpc_server_; }
+  ReplicaHost& get_host() { return *host_; }
+  Witness& get_witness() { return witness_; }
+  ServerId get_server_id() const { return {directory_.get_identity().server_id()}; }
+  ClusterId get_cluster_id() const { return {directory_.get_identity().cluster_id()}; }
+
+  pb::CheckClaimRequest make_claim() const;
+  /// Returns the distinct addresses of the other members of this server's Raft groups.
+  std::vector<Address> list_peer_addresses() const;
+  /// Continues with a new identity and an empty host. Requires that the host is passive.
+  Result<void> replace_identity(std::string_view reason);
+
+ private:
+  ServerCore(Environment& environment, ServerOptions options, DataDirectory directory,
+             StateMachineFactory& factory);
+
+  Result<void> open_host();
+
+  Environment& environment_;
+  ServerOptions options_;
+  DataDirectory directory_;
+  StateMachineFactory& factory_;
+  RpcServer rpc_server_;
+  std::unique_ptr<ReplicaHost> host_;
+  Witness witness_;
+};
+
+pb::Membership convert_to_message(const Configuration& configuration);
+Configuration convert_from_message(const pb::Membership& membership);
+
+}  // namespace nyala

@@ -1,0 +1,182 @@
+#include "server/witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RpcMethod kCheckClaimMethod{251};
+constexpr uint32_t kWitnessFormatVersion = 1;
+constexpr Duration kSaveInterval = 2s;
+constexpr Duration kGracePeriod = 1s;
+constexpr Duration kClaimTimeout = 5s;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim) {
+  return claim.wal_position() < known.wal_position() || claim.incarnation() < known.incarnation() ||
+         (claim.incarnation() == known.incarnation() && claim.token() != known.token());
+}
+
+Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string path,
+                 Callbacks callbacks)
+    : environment_(environment), path_(std::move(path)), callbacks_(std::move(callbacks)) {
+  const Result<pb::WitnessState> state =
+      read_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
+          .and_then(parse_message<pb::WitnessState>);
+  if (state) {
+    for (const pb::IncarnationClaim& claim : state->claims()) {
+      claims_[ServerId{claim.server_id()}] = claim;
+    }
+    catalog_version_ = state->catalog_version();
+    master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
+  } else if (state.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("discarding the witness state: {}", state.error());
+  }
+  rpc_server.register_handler(kCheckClaimMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_claim, this));
+  environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
+}
+
+void Witness::observe_catalog_version(uint64_t catalog_version) {
+  if (catalog_version <= catalog_version_) return;
+  catalog_version_ = catalog_version;
+  is_dirty_ = true;
+}
+
+void Witness::set_master_addresses(std::vector<Address> addresses) {
+  if (addresses == master_addresses_) return;
+  master_addresses_ = std::move(addresses);
+  is_dirty_ = true;
+}
+
+void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
+  const auto request = parse_message<pb::CheckClaimRequest>(request_bytes.get_view());
+  if (!request) return responder.send_error(request.error());
+  collect_peer_positions();
+  pb::IncarnationClaim& known = claims_[ServerId{request->claim().server_id()}];
+  if (is_claim_outdated(known, request->claim())) return send_response(responder, true);
+  known = request->claim();
+  is_dirty_ = true;
+  waiting_responders_.push_back(std::move(responder));
+  start_save();
+}
+
+void Witness::send_response(const RpcResponder& responder, bool is_disk_outdated) const {
+  pb::CheckClaimResponse response;
+  response.set_cluster_id(callbacks_.get_cluster_id().value);
+  response.set_is_disk_outdated(is_disk_outdated);
+  responder.send_response(response.SerializeAsString());
+}
+
+void Witness::collect_peer_positions() {
+  for (const PeerStatus& peer : callbacks_.get_peers()) {
+    pb::IncarnationClaim& known = claims_[peer.server_id];
+    known.set_server_id(peer.server_id.value);
+    if (peer.wal_position.value <= known.wal_position()) continue;
+    known.set_wal_position(peer.wal_position.value);
+    is_dirty_ = true;
+  }
+}
+
+void Witness::run_periodic_save() {
+  collect_peer_positions();
+  start_save();
+  environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
+}
+
+void Witness::start_save() {
+  if (is_saving_ || !is_dirty_) return;
+  is_saving_ = true;
+  is_dirty_ = false;
+  pb::WitnessState state;
+  for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
+  state.set_catalog_version(catalog_version_);
+  state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
+  auto finish_save = [this, responders =
+                                std::exchange(waiting_responders_, {})](const Result<void>& saved) {
+    is_saving_ = false;
+    is_dirty_ |= !saved;
+    for (const RpcResponder& responder : responders) {
+      saved ? send_response(responder, false) : responder.send_error(saved.error());
+    }
+    if (!waiting_responders_.empty()) start_save();
+  };
+  environment_.get_executor().submit_task(
+      TaskPriority::kLongScan,
+      [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
+        Result<void> saved = write_metadata_file(environment_.get_file_system(), path_,
+                                                 kWitnessFormatVersion, contents);
+        environment_.get_loop().post_task(std::bind_front(std::move(finish_save), saved));
+      });
+}
+
+WitnessPoll::WitnessPoll(Environment& environment, const pb::CheckClaimRequest& request,
+                         std::vector<Address> addresses, std::function<void()> on_progress)
+    : loop_(environment.get_loop()),
+      rpc_client_(environment),
+      request_(request.SerializeAsString()),
+      claimed_cluster_id_{request.cluster_id()},
+      addresses_(std::move(addresses)),
+      on_progress_(std::move(on_progress)),
+      retry_timers_(addresses_.size()) {
+  grace_timer_ = loop_.start_timer(kGracePeriod, [this] {
+    grace_timer_ = {};
+    report_progress();
+  });
+  for (size_t index = 0; index < addresses_.size(); ++index) send_claim(index);
+  report_progress();
+}
+
+WitnessPoll::~WitnessPoll() {
+  retry_timers_.insert(retry_timers_.end(), {grace_timer_, progress_timer_});
+  for (const TimerId timer : retry_timers_) {
+    if (timer) loop_.cancel_timer(timer);
+  }
+}
+
+bool WitnessPoll::has_waited_for_all() const {
+  return !grace_timer_ || acceptance_count_ + foreign_count_ == addresses_.size();
+}
+
+void WitnessPoll::send_claim(size_t index) {
+  rpc_client_.send_call(addresses_[index], kCheckClaimMethod, request_, kClaimTimeout,
+                        std::bind_front(&WitnessPoll::handle_response, this, index));
+}
+
+void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_bytes) {
+  const auto response = response_bytes.and_then([](const SharedBytes& bytes) {
+    return parse_message<pb::CheckClaimResponse>(bytes.get_view());
+  });
+  if (!response) {
+    const Duration delay = grace_timer_ ? kRetryDelay : 10 * kRetryDelay;
+    retry_timers_[index] = loop_.start_timer(delay, [this, index] { send_claim(index); });
+    return;
+  }
+  const ClusterId cluster_id{response->cluster_id()};
+  if (cluster_id && claimed_cluster_id_ && cluster_id != claimed_cluster_id_) {
+    ++foreign_count_;
+  } else if (response->is_disk_outdated()) {
+    is_disk_outdated_ = true;
+  } else {
+    ++acceptance_count_;
+    if (cluster_id) cluster_id_ = cluster_id;
+  }
+  report_progress();
+}
+
+void WitnessPoll::report_progress() {
+  if (progress_timer_) return;
+  // A timer of its own, so that the callback does not destroy rpc_client_ inside an RPC callback.
+  progress_timer_ = loop_.start_timer({}, [this, on_progress = on_progress_] {
+    progress_timer_ = {};
+    on_progress();
+  });
+}
+
+}  // namespace nyala

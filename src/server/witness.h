@@ -1,0 +1,99 @@
+// Detection of old disks. A server that was restored from an image has the right identity and has
+// forgotten acknowledgements and votes, so before it joins its Raft groups it presents a claim (its
+// incarnation and WAL position) to servers that remember what it reported earlier.
+//
+// Thread ownership: everything here belongs to the event loop.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/rpc.h"
+#include "replication/replica_host.h"
+#include "server/server.pb.h"
+
+namespace nyala {
+
+/// Returns true if `claim` comes from an older disk than the one that reported `known`.
+bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim);
+
+/// Answers the claims of this server's Raft peers, and persists what it has seen of them.
+class Witness {
+ public:
+  struct Callbacks {
+    std::function<ClusterId()> get_cluster_id;
+    std::function<std::vector<PeerStatus>()> get_peers;
+  };
+
+  /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
+  Witness(Environment& environment, RpcServer& rpc_server, std::string path, Callbacks callbacks);
+
+  /// The highest catalog version seen, by which a master detects that its catalog is outdated.
+  uint64_t get_catalog_version() const { return catalog_version_; }
+  void observe_catalog_version(uint64_t catalog_version);
+  /// The masters as last reported, which may differ from the configured ones.
+  const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
+  void set_master_addresses(std::vector<Address> addresses);
+
+ private:
+  void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
+  void collect_peer_positions();
+  void run_periodic_save();
+  void start_save();
+  void send_response(const RpcResponder& responder, bool is_disk_outdated) const;
+
+  Environment& environment_;
+  const std::string path_;
+  const Callbacks callbacks_;
+  std::map<ServerId, pb::IncarnationClaim> claims_;
+  uint64_t catalog_version_ = 0;
+  std::vector<Address> master_addresses_;
+  bool is_dirty_ = false;
+  bool is_saving_ = false;
+  /// Accepted claims, which are answered after the next save.
+  std::vector<RpcResponder> waiting_responders_;
+};
+
+/// Presents one claim to a set of witnesses, and retries each until it has answered.
+class WitnessPoll {
+ public:
+  /// `on_progress` runs after each answer and when the grace period ends. It may destroy the poll.
+  WitnessPoll(Environment& environment, const pb::CheckClaimRequest& request,
+              std::vector<Address> addresses, std::function<void()> on_progress);
+  ~WitnessPoll();
+
+  bool is_disk_outdated() const { return is_disk_outdated_; }
+  size_t get_witness_count() const { return addresses_.size(); }
+  size_t get_acceptance_count() const { return acceptance_count_; }
+  /// The number of witnesses that belong to another cluster.
+  size_t get_foreign_count() const { return foreign_count_; }
+  /// The cluster of an accepting witness, or 0 if none of them has joined one.
+  ClusterId get_cluster_id() const { return cluster_id_; }
+  /// True once every witness has answered or the grace period has ended. A single witness may be
+  /// the only one that saw a lost acknowledgement, so a quorum is not a reason to stop earlier.
+  bool has_waited_for_all() const;
+
+ private:
+  void send_claim(size_t index);
+  void handle_response(size_t index, Result<SharedBytes> response_bytes);
+  void report_progress();
+
+  EventLoop& loop_;
+  RpcClient rpc_client_;
+  const std::string request_;
+  const ClusterId claimed_cluster_id_;
+  const std::vector<Address> addresses_;
+  const std::function<void()> on_progress_;
+  std::vector<TimerId> retry_timers_;
+  TimerId grace_timer_;
+  TimerId progress_timer_;
+  bool is_disk_outdated_ = false;
+  size_t acceptance_count_ = 0;
+  size_t foreign_count_ = 0;
+  ClusterId cluster_id_;
+};
+
+}  // namespace nyala
