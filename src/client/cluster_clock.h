@@ -16,6 +16,7 @@ class ClusterClock {
   /// Returns the greatest server clock seen, if one was seen recently enough to leave a write most
   /// of its retry window.
   std::optional<Timestamp> find_recent_clock() const;
+  Timestamp get_greatest_clock() const { return greatest_clock_; }
   /// Extrapolates from a recent response. Requires an earlier observe_clock to be meaningful.
   Timestamp estimate_time() const;
   /// Returns a timestamp that probably exceeds every commit that precedes the arrival of a request

@@ -41,6 +41,7 @@ void FanOut::start_calls(Callback<void> on_done) {
 RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded,
                                     MonotonicTime now) {
   const RemoteTablet& tablet = *tablets_.tablets[position];
+  if (options_.routing == Routing::kFixedServer) return *options_.fixed_server;
   if (options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce) {
     return *tablet.leader;
   }
@@ -101,7 +102,13 @@ void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
   cursor_ = 0;
   current_positions_.clear();
   const size_t previous_unserved_count = unserved_count_;
-  const Result<std::vector<TabletError>> failures = handle_response(response);
+  Result<std::vector<TabletError>> failures = handle_response(response);
+  // A server refuses a timestamp far ahead of its clock. If another server issued it, that clock is
+  // merely behind, and will adopt the other's.
+  if (!response && response.error().code == ErrorCode::kInvalidArgument && options_.snapshot &&
+      options_.snapshot <= context_.clock.get_greatest_clock()) {
+    failures = make_error(ErrorCode::kReplicaLagging, "{}", response.error().message);
+  }
   if (!failures && unserved_count_ != previous_unserved_count) {
     return finish_fan_out(std::unexpected(failures.error()));
   }

@@ -25,16 +25,21 @@ enum class Routing : uint8_t {
   /// Any replica. A dead or slow server's tablets are reissued to others.
   kLeaderFirst,
   kFollowerFirst,
+  /// Only FanOutOptions::fixed_server.
+  kFixedServer,
 };
 
 struct FanOutOptions {
   RpcMethod method;
   Routing routing = Routing::kLeader;
+  RemoteServer* fixed_server = nullptr;
   /// How long one tablet may keep failing.
   Duration retry_timeout{};
   /// If not zero, a tablet that requires a later version gives kSchemaMismatch once the router has
   /// loaded one.
   uint32_t schema_version = 0;
+  /// The timestamp that the request names, if any.
+  Timestamp snapshot;
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly

@@ -26,7 +26,8 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
              {.method = method,
               .routing = choose_routing(settings),
               .retry_timeout = settings.retry_timeout,
-              .schema_version = settings.plan->get_routes()->table->schema.version}),
+              .schema_version = settings.plan->get_routes()->table->schema.version,
+              .snapshot = settings.timestamp}),
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {

@@ -1,0 +1,198 @@
+#include "client/cluster_check.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <ranges>
+
+#include "client/context.h"
+#include "client/latest_snapshot.h"
+#include "client/master_call.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A schema change between two replicas' checksums makes them incomparable.
+constexpr int kMaxAttemptCount = 3;
+
+using ReplicaChecksums = std::map<Address, TabletChecksum>;
+
+class ChecksumRead : public FanOut {
+ public:
+  ChecksumRead(Context& context, TabletSet tablets, RemoteServer& server, Timestamp timestamp,
+               std::map<TabletId, ReplicaChecksums>& checksums)
+      : FanOut(context, std::move(tablets),
+               {.method = kChecksumMethod,
+                .routing = Routing::kFixedServer,
+                .fixed_server = &server,
+                .retry_timeout = context.options.default_timeout,
+                .snapshot = timestamp}),
+        address_(server.address),
+        timestamp_(timestamp),
+        checksums_(checksums) {}
+
+ private:
+  std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override {
+    return encode_message(ChecksumRequest{timeout, timestamp_, get_tablet_ids(positions)});
+  }
+
+  Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override {
+    ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ChecksumResponse>(bytes));
+    for (const TabletChecksum& checksum : response.checksums) {
+      RETURN_IF_ERROR(claim_tablets({&checksum.tablet_id, 1}));
+      checksums_[checksum.tablet_id][address_] = checksum;
+    }
+    return std::move(response.errors);
+  }
+
+  Address address_;
+  Timestamp timestamp_;
+  std::map<TabletId, ReplicaChecksums>& checksums_;
+};
+
+class TableChecker {
+ public:
+  TableChecker(Context& context, const pb::ListTablesResponse::Entry& entry)
+      : context_(context), entry_(entry), check_{.name = entry.table().name()} {}
+
+  /// Returns false if the schema changed during the check.
+  bool check_table() {
+    check_health();
+    if (Result<void> result = read_checksums(); !result) {
+      check_.problems.push_back(format_as(result.error()));
+    }
+    bool has_one_version = true;
+    for (const auto& [tablet_id, replicas] : checksums_) {
+      has_one_version &= compare_checksums(tablet_id, replicas);
+    }
+    return has_one_version;
+  }
+
+  const TableCheck& get_check() const { return check_; }
+
+ private:
+  void check_health() {
+    const pb::TabletHealth& health = entry_.health();
+    check_.tablet_count = health.tablet_count();
+    const auto add_problem = [&](uint32_t count, std::string_view description) {
+      if (count > 0) check_.problems.push_back(fmt::format("tablets {}: {}", description, count));
+    };
+    add_problem(health.unavailable_count(), "without a majority of running replicas");
+    add_problem(health.under_replicated_count(), "with too few running replicas");
+  }
+
+  void wait_until(const std::function<bool()>& is_done) {
+    while (!context_.scheduler.get_loop().run_until(is_done, 1h)) {
+    }
+  }
+
+  Result<Timestamp> get_latest_timestamp(const TableHandle& table) {
+    std::optional<Result<Snapshot>> snapshot;
+    const SnapshotTarget target{table};
+    const LatestSnapshotOperation operation(
+        context_, {&target, 1}, [&](Result<Snapshot> result) { snapshot = std::move(result); });
+    wait_until([&] { return snapshot.has_value(); });
+    return snapshot->transform([](const Snapshot& latest) { return latest.timestamp; });
+  }
+
+  Result<void> read_checksums() {
+    pb::GetTableRequest request;
+    request.set_table_id(entry_.table().table_id());
+    ASSIGN_OR_RETURN(
+        const TableHandle table,
+        context_.master.run_call(kGetTableMethod, request, context_.options.default_timeout)
+            .and_then(convert_table));
+    const RoutesHandle routes = context_.router.resolve_table(table);
+    std::map<Address, std::vector<RemoteTablet*>> tablets_by_server;
+    for (size_t index = 0; index < table->tablets.size(); ++index) {
+      for (const Address& address : table->tablets[index].replicas) {
+        tablets_by_server[address].push_back(routes->tablets.at(index).get());
+      }
+    }
+    ASSIGN_OR_RETURN(const Timestamp timestamp, get_latest_timestamp(table));
+    const RenewedLease lease(context_, describe_lease(context_, {table}, timestamp));
+
+    std::list<ChecksumRead> reads;
+    size_t finished_count = 0;
+    for (auto& [address, tablets] : tablets_by_server) {
+      reads
+          .emplace_back(context_, TabletSet{{routes}, std::move(tablets)},
+                        context_.servers.get_server(address), timestamp, checksums_)
+          .start_calls([&, address](const Result<void>& result) {
+            ++finished_count;
+            if (result) return;
+            check_.problems.push_back(
+                fmt::format("no checksum from {}: {}", address, result.error()));
+          });
+    }
+    wait_until([&] { return finished_count == reads.size(); });
+    return {};
+  }
+
+  bool compare_checksums(TabletId tablet_id, const ReplicaChecksums& replicas) {
+    const TabletChecksum& first = replicas.begin()->second;
+    check_.row_count += first.row_count;
+    bool has_one_version = true;
+    bool is_equal = true;
+    std::vector<std::string> descriptions;
+    for (const auto& [address, checksum] : replicas) {
+      has_one_version &= checksum.schema_version == first.schema_version;
+      is_equal &= checksum == first;
+      descriptions.push_back(fmt::format("{} has schema_version={} row_count={} checksum={:016x}",
+                                         address, checksum.schema_version, checksum.row_count,
+                                         checksum.checksum));
+    }
+    if (!is_equal) {
+      check_.problems.push_back(fmt::format("the replicas of tablet {} differ: {}", tablet_id,
+                                            fmt::join(descriptions, "; ")));
+    }
+    return has_one_version;
+  }
+
+  Context& context_;
+  const pb::ListTablesResponse::Entry& entry_;
+  TableCheck check_;
+  std::map<TabletId, ReplicaChecksums> checksums_;
+};
+
+TableCheck check_table(Environment& environment, const ClientOptions& options,
+                       const pb::ListTablesResponse::Entry& entry) {
+  for (int attempt = 1;; ++attempt) {
+    // A new context has no routes other than the master's.
+    Context context(environment, options);
+    TableChecker checker(context, entry);
+    if (checker.check_table() || attempt == kMaxAttemptCount) return checker.get_check();
+  }
+}
+
+}  // namespace
+}  // namespace nyala::client_internal
+
+namespace nyala {
+
+Result<std::vector<TableCheck>> check_cluster(Environment& environment,
+                                              const ClientOptions& options,
+                                              const std::vector<std::string>& table_names) {
+  MasterClient master(environment, options.master_addresses);
+  ASSIGN_OR_RETURN(const pb::ListTablesResponse catalog,
+                   master.run_call(kListTablesMethod, {}, options.default_timeout));
+  const auto get_name = [](const auto& entry) { return entry.table().name(); };
+  for (const std::string& name : table_names) {
+    if (!std::ranges::contains(catalog.tables(), name, get_name)) {
+      return make_error(ErrorCode::kNotFound, "there is no table named {}", name);
+    }
+  }
+  std::vector<TableCheck> checks;
+  for (const auto& entry : catalog.tables()) {
+    if (table_names.empty() || std::ranges::contains(table_names, get_name(entry))) {
+      checks.push_back(client_internal::check_table(environment, options, entry));
+    }
+  }
+  return checks;
+}
+
+}  // namespace nyala
