@@ -1,0 +1,336 @@
+#include "master/catalog.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "master/table_change.h"
+#include "server/witness.h"
+
+namespace nyala {
+namespace {
+
+std::unexpected<Error> make_table_not_found(TableId table_id, const std::string& name) {
+  return table_id ? make_error(ErrorCode::kNotFound, "table with ID {} does not exist", table_id)
+                  : make_error(ErrorCode::kNotFound, "table \"{}\" does not exist", name);
+}
+
+std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
+  std::set<TabletId> tablet_ids;
+  for (const pb::RangeRecord& range : table.ranges()) {
+    tablet_ids.insert_range(list_tablet_ids(table, range));
+  }
+  return tablet_ids;
+}
+
+}  // namespace
+
+/// Applies table changes to copies of the records, so that a failed request changes nothing.
+class Catalog::Transaction {
+ public:
+  Transaction(Catalog& catalog, uint64_t timestamp)
+      : catalog_(catalog), timestamp_(timestamp), next_id_(catalog.next_id_) {}
+
+  Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change) {
+    ASSIGN_OR_RETURN(const TableId table_id,
+                     change.has_create_table() ? create_table(change) : stage_table(change));
+    std::optional<pb::TableRecord>& table = staged_tables_[table_id];
+    const std::string name = table->definition().name();
+    if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
+    if (!change.has_create_table() && !change.has_drop_table()) {
+      if (auto altered = alter_table_record(*table, change, timestamp_, next_id_); !altered) {
+        return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
+      }
+    }
+    pb::DdlEntry::AppliedChange applied;
+    *applied.mutable_change() = change;
+    applied.mutable_change()->set_table_id(table_id.value);
+    applied.mutable_change()->set_table_name(name);
+    *applied.mutable_table() = table->definition();
+    staged_table_ids_[name] = {};
+    if (change.has_drop_table()) {
+      table.reset();
+    } else {
+      staged_table_ids_[table->definition().name()] = table_id;
+    }
+    return applied;
+  }
+
+  void commit_changes() {
+    catalog_.next_id_ = next_id_;
+    for (auto& [table_id, table] : staged_tables_) {
+      catalog_.store_table(table_id, table ? &*table : nullptr);
+    }
+    for (const auto& [name, table_id] : staged_table_ids_) {
+      if (table_id) {
+        catalog_.table_ids_[name] = table_id;
+      } else {
+        catalog_.table_ids_.erase(name);
+      }
+    }
+  }
+
+ private:
+  TableId find_table_id(const std::string& name) const {
+    for (const auto* table_ids : {&staged_table_ids_, &std::as_const(catalog_.table_ids_)}) {
+      if (const auto entry = table_ids->find(name); entry != table_ids->end()) return entry->second;
+    }
+    return {};
+  }
+
+  Result<void> check_name_is_free(const std::string& name) const {
+    if (!find_table_id(name)) return {};
+    return make_error(ErrorCode::kAlreadyExists, "table \"{}\" already exists", name);
+  }
+
+  Result<TableId> create_table(const pb::TableChange& change) {
+    RETURN_IF_ERROR(check_name_is_free(change.table_name()));
+    Result<pb::TableRecord> table =
+        make_table_record(change.table_name(), change.create_table(), next_id_);
+    if (!table) {
+      return add_context(table.error(), fmt::format("create table \"{}\"", change.table_name()));
+    }
+    const TableId table_id{table->definition().table_id()};
+    staged_tables_[table_id] = *std::move(table);
+    return table_id;
+  }
+
+  Result<TableId> stage_table(const pb::TableChange& change) {
+    const TableId table_id =
+        change.table_id() ? TableId{change.table_id()} : find_table_id(change.table_name());
+    if (const auto stored = catalog_.tables_.find(table_id); stored != catalog_.tables_.end()) {
+      staged_tables_.try_emplace(table_id, stored->second);
+    }
+    if (staged_tables_[table_id]) return table_id;
+    return make_table_not_found({change.table_id()}, change.table_name());
+  }
+
+  Catalog& catalog_;
+  const uint64_t timestamp_;
+  uint64_t next_id_;
+  /// An absent record is a dropped table.
+  std::map<TableId, std::optional<pb::TableRecord>> staged_tables_;
+  /// An ID of 0 is a name that was released.
+  std::map<std::string, TableId> staged_table_ids_;
+};
+
+Catalog::Catalog(const pb::CatalogState& state)
+    : cluster_id_{state.cluster_id()},
+      next_id_(state.next_id()),
+      is_bootstrapped_(state.is_bootstrapped()) {
+  for (const pb::TableRecord& table : state.tables()) {
+    const TableId table_id{table.definition().table_id()};
+    tables_[table_id] = table;
+    table_ids_[table.definition().name()] = table_id;
+  }
+  for (const pb::TabletRecord& tablet : state.tablets()) {
+    tablets_[{tablet.tablet_id()}] = tablet;
+    if (tablet.is_dropped()) ++unfenced_counts_[{tablet.table_id()}];
+  }
+  for (const pb::ServerRecord& server : state.servers()) {
+    servers_[{server.claim().server_id()}] = server;
+  }
+  for (const pb::DdlEntry& entry : state.ddl_log()) {
+    ddl_indexes_by_request_[entry.request_id()] = ddl_log_.size();
+    ddl_log_.push_back(entry);
+  }
+}
+
+pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
+  pb::CatalogState state;
+  state.set_cluster_id(cluster_id.value);
+  state.set_next_id(kCatalogTabletId.value + 1);
+  return state;
+}
+
+pb::CatalogState Catalog::make_state() const {
+  pb::CatalogState state = make_initial_state(cluster_id_);
+  state.set_next_id(next_id_);
+  state.set_is_bootstrapped(is_bootstrapped_);
+  for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
+  for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
+  for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
+  for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
+  return state;
+}
+
+Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
+  switch (entry.entry_case()) {
+    case pb::CatalogEntry::kChangeTables:
+      return change_tables(entry.change_tables());
+    case pb::CatalogEntry::kUpdateCluster:
+      update_cluster(entry.update_cluster());
+      return {};
+    case pb::CatalogEntry::kRegisterServer:
+      return register_server(entry.register_server());
+    case pb::CatalogEntry::kSetServerMode:
+      return set_server_mode(entry.set_server_mode());
+    case pb::CatalogEntry::kFinishBootstrap:
+      is_bootstrapped_ = true;
+      return {};
+    default:
+      return make_error(ErrorCode::kUnsupported, "unknown catalog entry");
+  }
+}
+
+Result<const pb::TableRecord*> Catalog::find_table(TableId table_id,
+                                                   const std::string& name) const {
+  const auto named = table_ids_.find(name);
+  const auto table = tables_.find(table_id || named == table_ids_.end() ? table_id : named->second);
+  if (table == tables_.end()) return make_table_not_found(table_id, name);
+  return &table->second;
+}
+
+const pb::DdlEntry* Catalog::find_ddl_entry(uint64_t request_id) const {
+  const auto index = ddl_indexes_by_request_.find(request_id);
+  return index == ddl_indexes_by_request_.end() ? nullptr : &ddl_log_[index->second];
+}
+
+Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {
+  const pb::ChangeCatalogRequest& request = entry.request();
+  if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
+  if (find_ddl_entry(request.request_id()) != nullptr) return {};
+  if (request.has_expected_position() && request.expected_position() != get_version()) {
+    return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
+                      request.expected_position(), get_version());
+  }
+  Transaction transaction(*this, entry.timestamp());
+  pb::DdlEntry ddl_entry;
+  for (const pb::TableChange& change : request.changes()) {
+    ASSIGN_OR_RETURN(*ddl_entry.add_changes(), transaction.apply_change(change));
+  }
+  transaction.commit_changes();
+  ddl_entry.set_position(get_version() + 1);
+  ddl_entry.set_request_id(request.request_id());
+  ddl_entry.set_sql_payload(request.sql_payload());
+  ddl_indexes_by_request_[request.request_id()] = ddl_log_.size();
+  ddl_log_.push_back(std::move(ddl_entry));
+  return {};
+}
+
+void Catalog::store_table(TableId table_id, pb::TableRecord* table) {
+  std::set<TabletId> dropped_ids = collect_tablet_ids(tables_[table_id]);
+  if (table == nullptr) {
+    tables_.erase(table_id);
+  } else {
+    for (const TabletId tablet_id : collect_tablet_ids(*table)) {
+      if (dropped_ids.erase(tablet_id) > 0) continue;
+      pb::TabletRecord& tablet = tablets_[tablet_id];
+      tablet.set_tablet_id(tablet_id.value);
+      tablet.set_table_id(table_id.value);
+    }
+    tables_[table_id] = std::move(*table);
+  }
+  for (const TabletId tablet_id : dropped_ids) {
+    tablets_.at(tablet_id).set_is_dropped(true);
+    ++unfenced_counts_[table_id];
+  }
+}
+
+void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
+  for (const pb::IncarnationClaim& position : entry.positions()) {
+    if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
+      pb::IncarnationClaim& claim = *server->second.mutable_claim();
+      claim.set_wal_position(std::max(claim.wal_position(), position.wal_position()));
+    }
+  }
+  for (const pb::TabletRecord& update : entry.memberships()) {
+    const auto tablet = tablets_.find({update.tablet_id()});
+    if (tablet != tablets_.end() &&
+        update.membership().index() > tablet->second.membership().index()) {
+      *tablet->second.mutable_membership() = update.membership();
+    }
+  }
+  for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
+    remove_fenced_tablet({tablet_id}, entry.timestamp());
+  }
+  for (const auto& placement : entry.placements()) place_range(placement);
+}
+
+void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement) {
+  const TableId table_id{placement.table_id()};
+  if (!tables_.contains(table_id) || has_unfenced_tablets(table_id)) return;
+  pb::TableRecord& table = tables_.at(table_id);
+  auto& ranges = *table.mutable_ranges();
+  const auto range =
+      std::ranges::find(ranges, placement.first_tablet_id(), &pb::RangeRecord::first_tablet_id);
+  if (range == ranges.end() || range->has_initial_table()) return;
+  *range->mutable_initial_table() = table.definition();
+  for (const auto& [tablet_id, membership] :
+       std::views::zip(list_tablet_ids(table, *range), placement.memberships())) {
+    *tablets_.at(tablet_id).mutable_membership() = membership;
+  }
+}
+
+void Catalog::remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp) {
+  const auto tablet = tablets_.find(tablet_id);
+  if (tablet == tablets_.end() || !tablet->second.is_dropped()) return;
+  const TableId table_id{tablet->second.table_id()};
+  tablets_.erase(tablet);
+  if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
+  if (const auto table = tables_.find(table_id); table != tables_.end()) {
+    pb::TableDefinition& definition = *table->second.mutable_definition();
+    definition.set_earliest_snapshot(std::max(definition.earliest_snapshot(), timestamp));
+  }
+}
+
+Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) {
+  const ServerId server_id{request.claim().server_id()};
+  const auto [entry, is_new] = servers_.try_emplace(server_id);
+  pb::ServerRecord& server = entry->second;
+  if (!is_new && is_claim_outdated(server.claim(), request.claim())) {
+    return make_error(ErrorCode::kConflict, "the disk is outdated");
+  }
+  *server.mutable_claim() = request.claim();
+  server.set_address(request.address());
+  server.set_http_address(request.http_address());
+  server.set_rack(request.rack());
+  server.set_is_replaced(false);
+  // Known servers that exchange addresses replace nobody.
+  if (!is_new) return {};
+  for (auto& [other_id, other] : servers_) {
+    if (other_id != server_id &&
+        (other.address() == request.address() || other_id.value == request.predecessor_id())) {
+      other.set_is_replaced(true);
+    }
+  }
+  return {};
+}
+
+Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
+  if (!pb::ServerMode_IsValid(request.mode())) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown server mode");
+  }
+  std::vector<pb::ServerRecord*> selected;
+  uint32_t remaining_count = 0;
+  for (auto& [server_id, server] : servers_) {
+    if (server.address() == request.address()) {
+      selected.push_back(&server);
+    } else if (!server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING) {
+      ++remaining_count;
+    }
+  }
+  if (selected.empty()) {
+    return make_error(ErrorCode::kNotFound, "no tablet server has the address {}",
+                      request.address());
+  }
+  for (const auto& [table_id, table] : tables_) {
+    if (request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+        table.definition().replication_factor() > remaining_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table \"{}\" needs {} tablet servers and {} would remain: add one first",
+                        table.definition().name(), table.definition().replication_factor(),
+                        remaining_count);
+    }
+  }
+  for (pb::ServerRecord* server : selected) server->set_mode(request.mode());
+  return {};
+}
+
+const pb::Member* find_member(const pb::Membership& membership, ServerId server_id) {
+  const auto member =
+      std::ranges::find(membership.members(), server_id.value, &pb::Member::server_id);
+  return member == membership.members().end() ? nullptr : &*member;
+}
+
+}  // namespace nyala

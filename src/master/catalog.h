@@ -1,0 +1,87 @@
+// The masters' replicated state: tables, tablets, tablet servers and the DDL log. Sans-IO.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <ranges>
+#include <string>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "master/catalog.pb.h"
+
+namespace nyala {
+
+/// Invariants:
+/// 1. Every tablet ID of a table's ranges has a record that is not dropped.
+/// 2. IDs are never reused, so an allocated ID without a record belongs to a dropped tablet. That
+///    holds even in an outdated copy of the catalog, which may therefore drop such replicas.
+class Catalog {
+ public:
+  explicit Catalog(const pb::CatalogState& state);
+  /// The state of a new cluster.
+  static pb::CatalogState make_initial_state(ClusterId cluster_id);
+  /// Leaves applied_index unset.
+  pb::CatalogState make_state() const;
+
+  /// Deterministic. An entry that returns an error has changed nothing. kConflict for a
+  /// register_server entry means that the server's disk is outdated.
+  Result<void> apply_entry(const pb::CatalogEntry& entry);
+
+  ClusterId get_cluster_id() const { return cluster_id_; }
+  bool is_bootstrapped() const { return is_bootstrapped_; }
+  bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
+  uint64_t get_version() const { return ddl_log_.size(); }
+
+  const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
+  const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
+  const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
+  const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
+  /// The entry at position P has index P - 1.
+  const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
+
+  /// Finds the table by `table_id` unless that is 0, and otherwise by `name`. Errors: kNotFound.
+  Result<const pb::TableRecord*> find_table(TableId table_id, const std::string& name) const;
+  /// Returns null if no request with that ID has succeeded.
+  const pb::DdlEntry* find_ddl_entry(uint64_t request_id) const;
+  /// True while a dropped tablet of the table, which may itself be dropped, can still serve.
+  bool has_unfenced_tablets(TableId table_id) const { return unfenced_counts_.contains(table_id); }
+
+ private:
+  class Transaction;
+
+  Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
+  /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
+  void store_table(TableId table_id, pb::TableRecord* table);
+  void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
+  void place_range(const pb::CatalogEntry::PlaceRange& placement);
+  void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
+  Result<void> register_server(const pb::RegisterServerRequest& request);
+  Result<void> set_server_mode(const pb::SetServerModeRequest& request);
+
+  ClusterId cluster_id_;
+  uint64_t next_id_;
+  bool is_bootstrapped_;
+  std::map<TableId, pb::TableRecord> tables_;
+  std::map<TabletId, pb::TabletRecord> tablets_;
+  std::map<ServerId, pb::ServerRecord> servers_;
+  std::deque<pb::DdlEntry> ddl_log_;
+
+  // Derived from the above.
+  std::map<std::string, TableId> table_ids_;
+  std::map<uint64_t, size_t> ddl_indexes_by_request_;
+  std::map<TableId, size_t> unfenced_counts_;
+};
+
+/// Returns the IDs of the range's tablets, in bucket order.
+inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord& range) {
+  const uint64_t first_id = range.first_tablet_id();
+  return std::views::iota(first_id,
+                          first_id + table.definition().partition_schema().bucket_count()) |
+         std::views::transform([](uint64_t id) { return TabletId{id}; });
+}
+
+/// Returns null if `server_id` is not a member.
+const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
+
+}  // namespace nyala

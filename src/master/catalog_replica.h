@@ -1,0 +1,47 @@
+// This master's replica of the catalog: its Raft state machine and its checkpoint file.
+#pragma once
+
+#include <functional>
+
+#include "master/catalog.h"
+#include "replication/replica_host.h"
+
+namespace nyala {
+
+/// Outlives the state machines that the host creates and destroys, and refers to the running one.
+/// Thread ownership: the event loop, except for the StateMachineFactory methods.
+class CatalogReplica final : public StateMachineFactory {
+ public:
+  /// See StateMachine::handle_leadership_change for `on_leadership_change`.
+  CatalogReplica(Environment& environment, std::function<void(bool)> on_leadership_change)
+      : environment_(environment), on_leadership_change_(std::move(on_leadership_change)) {}
+
+  /// True if this replica believes that it leads, and has applied every entry of earlier terms.
+  bool is_leader() const { return is_leader_; }
+  /// These require is_leader().
+  const Catalog& get_catalog() const;
+  Replica& get_replica();
+  /// `on_done` gets the result of Catalog::apply_entry or an error of Replica::propose_entry,
+  /// possibly inside this call. This replica may have stopped leading by then.
+  void propose_entry(const pb::CatalogEntry& entry, CompletionCallback on_done);
+
+  /// `metadata` is a pb::CatalogState in both.
+  Result<void> create_state(TabletId tablet_id, const std::string& directory,
+                            std::string_view metadata) override;
+  Result<void> install_checkpoint(TabletId tablet_id, const std::string& directory, LogIndex index,
+                                  std::string_view metadata) override;
+  Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
+                                                   const std::string& directory) override;
+
+ private:
+  class Machine;
+
+  void set_leadership(bool is_leader);
+
+  Environment& environment_;
+  const std::function<void(bool)> on_leadership_change_;
+  Machine* machine_ = nullptr;
+  bool is_leader_ = false;
+};
+
+}  // namespace nyala

@@ -1,0 +1,118 @@
+#include "master/cluster_load.h"
+
+#include <algorithm>
+
+#include "raft/configuration.h"
+
+namespace nyala {
+namespace {
+
+uint32_t intern_label(std::map<std::string, uint32_t>& indexes, const std::string& label) {
+  return indexes.try_emplace(label, indexes.size() + 1).first->second;
+}
+
+}  // namespace
+
+ReplicaCounts ServerLoad::get_table_counts(TableId table_id) const {
+  const auto counts = tables.find(table_id);
+  return counts == tables.end() ? ReplicaCounts{} : counts->second;
+}
+
+void ServerLoad::add_replicas(TableId table_id, int count) {
+  total.replica_count += count;
+  tables[table_id].replica_count += count;
+}
+
+void ServerLoad::add_leaders(TableId table_id, int count) {
+  total.leader_count += count;
+  tables[table_id].leader_count += count;
+}
+
+pb::Member ServerLoad::make_member() const {
+  pb::Member member;
+  member.set_server_id(server_id.value);
+  member.set_address(record->address());
+  return member;
+}
+
+ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
+                         const MasterOptions& options)
+    : unknown_server_{.record = &pb::ServerRecord::default_instance(), .has_failed = true} {
+  std::map<std::string, uint32_t> rack_indexes;
+  std::map<std::string, uint32_t> host_indexes;
+  for (const auto& [server_id, record] : catalog.get_servers()) {
+    const std::string host = record.address().substr(0, record.address().rfind(':'));
+    const bool is_live = view.is_server_live(server_id);
+    const bool is_overdue = record.mode() != pb::SERVER_MODE_MAINTENANCE &&
+                            view.get_silence_duration(server_id) > options.repair_grace_period;
+    indexes_[server_id] = servers_.size();
+    servers_.push_back(
+        {.server_id = server_id,
+         .record = &record,
+         .rack_index = intern_label(rack_indexes, record.rack().empty() ? host : record.rack()),
+         .host_index = intern_label(host_indexes, host),
+         .is_live = is_live,
+         .has_failed = !is_live && (record.is_replaced() || is_overdue)});
+  }
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+  }
+}
+
+ServerLoad& ClusterLoad::get_server(ServerId server_id) {
+  const auto index = indexes_.find(server_id);
+  return index == indexes_.end() ? unknown_server_ : servers_[index->second];
+}
+
+ServerList ClusterLoad::list_voters(const pb::Membership& membership) {
+  ServerList voters;
+  for (const pb::Member& member : membership.members()) {
+    if (!member.is_learner()) voters.push_back(&get_server({member.server_id()}));
+  }
+  return voters;
+}
+
+std::vector<ServerLoad*> ClusterLoad::list_assignable_servers() {
+  std::vector<ServerLoad*> servers;
+  for (ServerLoad& server : servers_) {
+    if (server.is_assignable()) servers.push_back(&server);
+  }
+  return servers;
+}
+
+void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
+                             const pb::Membership& membership) {
+  for (const pb::Member& member : membership.members()) {
+    ServerLoad& server = get_server({member.server_id()});
+    server.add_replicas(table_id, 1);
+    if (member.server_id() == membership.preferred_leader()) server.add_leaders(table_id, 1);
+    if (member.is_learner()) ++server.incoming_copy_count;
+    server.tablet_ids.push_back(tablet_id);
+    for (const pb::Member& peer : membership.members()) {
+      if (&peer != &member) server.peer_ids.insert({peer.server_id()});
+    }
+  }
+}
+
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members) {
+  constexpr int kHostConflictWeight = kMaxMemberCount + 1;
+  int conflict_count = 0;
+  for (const ServerLoad* member : members) {
+    if (member->rack_index != candidate.rack_index) continue;
+    conflict_count += member->host_index == candidate.host_index ? kHostConflictWeight : 1;
+  }
+  return conflict_count;
+}
+
+int count_new_peers(const ServerLoad& candidate, const ServerList& members) {
+  return static_cast<int>(std::ranges::count_if(members, [&](const ServerLoad* member) {
+    return !candidate.peer_ids.contains(member->server_id);
+  }));
+}
+
+ServerList exclude_server(ServerList servers, const ServerLoad& excluded) {
+  servers.erase(std::ranges::remove(servers, &excluded).begin(), servers.end());
+  return servers;
+}
+
+}  // namespace nyala

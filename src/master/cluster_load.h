@@ -1,0 +1,82 @@
+// The tablet servers with the replicas assigned to them: the input of placement, repair and
+// balancing. It is computed for one pass, and updated with the decisions of that pass.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <vector>
+
+#include "master/catalog.h"
+#include "master/cluster_view.h"
+
+namespace nyala {
+
+struct ReplicaCounts {
+  int replica_count = 0;
+  /// Counts preferred leaders, to which leadership returns by itself.
+  int leader_count = 0;
+};
+
+struct ServerLoad {
+  ServerId server_id;
+  const pb::ServerRecord* record = nullptr;
+  /// Equal for the servers of one rack and of one machine.
+  uint32_t rack_index = 0;
+  uint32_t host_index = 0;
+  bool is_live = false;
+  /// Its replicas must be replaced: it has been silent beyond the grace period, or was replaced.
+  bool has_failed = false;
+  ReplicaCounts total;
+  absl::btree_map<TableId, ReplicaCounts> tables;
+  uint32_t incoming_copy_count = 0;
+  /// The servers with which it shares a tablet.
+  absl::btree_set<ServerId> peer_ids;
+  std::vector<TabletId> tablet_ids;
+
+  bool is_active() const { return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed; }
+  /// True if it may be given replicas and leaderships.
+  bool is_assignable() const { return is_live && is_active(); }
+  /// True if its replicas do not count towards the replication factor.
+  bool is_leaving() const {
+    return has_failed || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
+  }
+  ReplicaCounts get_table_counts(TableId table_id) const;
+  void add_replicas(TableId table_id, int count);
+  void add_leaders(TableId table_id, int count);
+  pb::Member make_member() const;
+};
+
+using ServerList = absl::InlinedVector<ServerLoad*, 4>;
+
+class ClusterLoad {
+ public:
+  /// Refers to `catalog`, and is invalid once that changes.
+  ClusterLoad(const Catalog& catalog, const ClusterView& view, const MasterOptions& options);
+
+  /// Ordered by server ID.
+  std::span<ServerLoad> get_servers() { return servers_; }
+  /// A server that the catalog does not know has failed.
+  ServerLoad& get_server(ServerId server_id);
+  ServerList list_voters(const pb::Membership& membership);
+  std::vector<ServerLoad*> list_assignable_servers();
+  /// Counts a tablet that has no replicas yet.
+  void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
+
+ private:
+  std::vector<ServerLoad> servers_;
+  absl::flat_hash_map<ServerId, size_t> indexes_;
+  ServerLoad unknown_server_;
+};
+
+/// Returns 0 if `candidate` shares no failure domain with `members`. A shared machine counts for
+/// more than any number of shared racks.
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members);
+/// Returns the number of `members` that are not yet Raft peers of `candidate`.
+int count_new_peers(const ServerLoad& candidate, const ServerList& members);
+ServerList exclude_server(ServerList servers, const ServerLoad& excluded);
+
+}  // namespace nyala

@@ -1,0 +1,24 @@
+// Describes tables and servers from the catalog and the servers' reports.
+#pragma once
+
+#include "master/catalog.h"
+#include "master/cluster_view.h"
+
+namespace nyala {
+
+/// True if every tablet has a leader with the current schema, and the dropped ones are fenced.
+bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table);
+
+pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& view,
+                                    const pb::TableRecord& table);
+
+pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view);
+
+pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view);
+
+/// Omits the servers that have left for good: replaced or decommissioned, down and without
+/// replicas.
+void describe_servers(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                      bool includes_metrics, pb::GetClusterStatusResponse& response);
+
+}  // namespace nyala

@@ -1,0 +1,140 @@
+#include "master/cluster_view.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+template <class Id, class View>
+const View& get_view_or_empty(const std::map<Id, View>& views, Id id) {
+  static const View kEmptyView;
+  const auto view = views.find(id);
+  return view == views.end() ? kEmptyView : view->second;
+}
+
+}  // namespace
+
+const ReplicaView* TabletView::find_replica(ServerId server_id) const {
+  const auto replica = std::ranges::find(replicas, server_id, &ReplicaView::server_id);
+  return replica == replicas.end() ? nullptr : &*replica;
+}
+
+void ClusterView::advance_time(MonotonicTime now) {
+  if (now - now_ > options_.liveness_timeout) start_time_ = now;
+  now_ = now;
+}
+
+void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
+  const ServerId server_id{request.server_id()};
+  ServerView& server = servers_[server_id];
+  const bool is_same_incarnation = request.incarnation() == server.incarnation;
+  if (is_same_incarnation && request.sequence() <= server.sequence) return;
+  if (!is_same_incarnation || !is_server_live(server_id)) arrival_time_ = now_;
+  // A gap means that another master received a report.
+  server.has_full_report =
+      request.is_full_report() ||
+      (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
+  server.heartbeat_time = now_;
+  server.incarnation = request.incarnation();
+  server.sequence = request.sequence();
+  server.wal_position = std::max(server.wal_position, request.durable_wal_position());
+  if (!request.metrics().empty()) server.metrics = request.metrics();
+  timestamp_ = std::max(timestamp_, Timestamp{request.timestamp()});
+  if (request.is_full_report()) {
+    for (const TabletId tablet_id : std::set(server.tablet_ids)) {
+      remove_replica(server_id, tablet_id);
+    }
+  }
+  for (const pb::TabletReport& report : request.tablets()) apply_report(server_id, report);
+  for (const pb::TabletStatistics& statistics : request.statistics()) {
+    if (const auto tablet = tablets_.find({statistics.tablet_id()}); tablet != tablets_.end()) {
+      tablet->second.row_count = statistics.row_count();
+      tablet->second.disk_bytes = statistics.disk_bytes();
+    }
+  }
+}
+
+void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& report) {
+  const TabletId tablet_id{report.tablet_id()};
+  if (report.state() == pb::REPLICA_STATE_ABSENT) return remove_replica(server_id, tablet_id);
+  ReplicaView replica{.server_id = server_id,
+                      .state = report.state(),
+                      .term = {report.term()},
+                      .last_index = {report.last_index()},
+                      .is_leader = report.is_leader(),
+                      .schema_version = report.schema_version()};
+  for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
+  TabletView& tablet = tablets_[tablet_id];
+  if (!report.membership().members().empty()) {
+    replica.membership_index = LogIndex{report.membership().index()};
+    if (report.membership().index() > tablet.newest_membership.index()) {
+      tablet.newest_membership = report.membership();
+    }
+  }
+  std::erase_if(tablet.replicas,
+                [&](const ReplicaView& old) { return old.server_id == server_id; });
+  tablet.replicas.push_back(std::move(replica));
+  servers_[server_id].tablet_ids.insert(tablet_id);
+}
+
+void ClusterView::remove_replica(ServerId server_id, TabletId tablet_id) {
+  servers_[server_id].tablet_ids.erase(tablet_id);
+  if (const auto tablet = tablets_.find(tablet_id); tablet != tablets_.end()) {
+    std::erase_if(tablet->second.replicas, [&](const ReplicaView& replica) {
+      return replica.server_id == server_id && replica.state != pb::REPLICA_STATE_DROPPED;
+    });
+  }
+}
+
+void ClusterView::mark_server_silent(ServerId server_id) {
+  servers_[server_id].has_full_report = false;
+}
+
+void ClusterView::remove_dropped_replicas(TabletId tablet_id) {
+  std::vector<ReplicaView>& replicas = tablets_.at(tablet_id).replicas;
+  std::erase_if(replicas, [&](const ReplicaView& replica) {
+    if (replica.state != pb::REPLICA_STATE_DROPPED) return false;
+    servers_[replica.server_id].tablet_ids.erase(tablet_id);
+    return true;
+  });
+  if (replicas.empty()) tablets_.erase(tablet_id);
+}
+
+const ServerView& ClusterView::get_server(ServerId server_id) const {
+  return get_view_or_empty(servers_, server_id);
+}
+
+const TabletView& ClusterView::get_tablet(TabletId tablet_id) const {
+  return get_view_or_empty(tablets_, tablet_id);
+}
+
+bool ClusterView::is_server_live(ServerId server_id) const {
+  const ServerView& server = get_server(server_id);
+  return server.has_full_report && now_ - *server.heartbeat_time < options_.liveness_timeout;
+}
+
+Duration ClusterView::get_silence_duration(ServerId server_id) const {
+  return now_ - std::max(start_time_, get_server(server_id).heartbeat_time.value_or(start_time_));
+}
+
+const ReplicaView* ClusterView::find_leader(const TabletView& tablet) const {
+  const ReplicaView* leader = nullptr;
+  Term highest_term;
+  for (const ReplicaView& replica : tablet.replicas) {
+    highest_term = std::max(highest_term, replica.term);
+  }
+  for (const ReplicaView& replica : tablet.replicas) {
+    if (replica.is_leader && replica.term == highest_term && is_server_live(replica.server_id)) {
+      leader = &replica;
+    }
+  }
+  return leader;
+}
+
+bool ClusterView::is_replica_healthy(const TabletView& tablet, ServerId server_id) const {
+  const ReplicaView* replica = tablet.find_replica(server_id);
+  return replica != nullptr && replica->state == pb::REPLICA_STATE_RUNNING &&
+         is_server_live(server_id);
+}
+
+}  // namespace nyala

@@ -1,0 +1,100 @@
+// What the leading master has learned from heartbeats in its term. Sans-IO, and never persisted.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "common/ids.h"
+#include "master/catalog.pb.h"
+#include "master/master_options.h"
+
+namespace nyala {
+
+struct ReplicaView {
+  ServerId server_id;
+  /// Never REPLICA_STATE_ABSENT: such a replica has no view.
+  pb::ReplicaState state = pb::REPLICA_STATE_OPENING;
+  Term term;
+  LogIndex last_index;
+  bool is_leader = false;
+  /// Absent if the replica has no data.
+  std::optional<LogIndex> membership_index;
+  uint32_t schema_version = 0;
+  std::vector<ServerId> caught_up_ids;
+};
+
+struct TabletView {
+  std::vector<ReplicaView> replicas;
+  /// The committed membership with the highest index that any replica has reported.
+  pb::Membership newest_membership;
+  uint64_t row_count = 0;
+  uint64_t disk_bytes = 0;
+
+  /// Returns null if the server has reported no replica.
+  const ReplicaView* find_replica(ServerId server_id) const;
+};
+
+struct ServerView {
+  std::optional<MonotonicTime> heartbeat_time;
+  uint64_t incarnation = 0;
+  uint64_t sequence = 0;
+  uint64_t wal_position = 0;
+  /// The views of its replicas are complete.
+  bool has_full_report = false;
+  std::set<TabletId> tablet_ids;
+  google::protobuf::RepeatedPtrField<pb::Metric> metrics;
+};
+
+class ClusterView {
+ public:
+  ClusterView(const MasterOptions& options, MonotonicTime now)
+      : options_(options), now_(now), start_time_(now), arrival_time_(now) {}
+
+  /// Sets the time for all other methods. Call it more often than liveness_timeout: a longer gap
+  /// means that this master was paused, so the silence of the servers is counted from `now`.
+  void advance_time(MonotonicTime now);
+  MonotonicTime get_time() const { return now_; }
+
+  /// Requires that the request's incarnation is the registered one.
+  void apply_heartbeat(const pb::HeartbeatRequest& request);
+  /// Makes the server not live until its next heartbeat, because another process has replaced it.
+  void mark_server_silent(ServerId server_id);
+  /// Forgets the dropped replicas of a tablet that the catalog no longer has.
+  void remove_dropped_replicas(TabletId tablet_id);
+
+  /// These return an empty view for an unknown ID.
+  const ServerView& get_server(ServerId server_id) const;
+  const TabletView& get_tablet(TabletId tablet_id) const;
+  const std::map<TabletId, TabletView>& get_tablets() const { return tablets_; }
+
+  /// True if the server has sent a full report and a recent heartbeat.
+  bool is_server_live(ServerId server_id) const;
+  /// The time since the server's last heartbeat, or since this view could have received one.
+  Duration get_silence_duration(ServerId server_id) const;
+  /// The time since a server last became live.
+  Duration get_stable_duration() const { return now_ - arrival_time_; }
+  /// Returns the replica on a live server that leads the highest term, or null.
+  const ReplicaView* find_leader(const TabletView& tablet) const;
+  /// True if the server is live and its replica is running.
+  bool is_replica_healthy(const TabletView& tablet, ServerId server_id) const;
+  /// The highest clock value in any heartbeat. The master's own clock is never given to tablet
+  /// servers or clients, so that it cannot drag cluster time along.
+  Timestamp get_timestamp() const { return timestamp_; }
+
+ private:
+  void apply_report(ServerId server_id, const pb::TabletReport& report);
+  /// Keeps a dropped replica, which is reported only once.
+  void remove_replica(ServerId server_id, TabletId tablet_id);
+
+  MasterOptions options_;
+  MonotonicTime now_;
+  MonotonicTime start_time_;
+  MonotonicTime arrival_time_;
+  Timestamp timestamp_;
+  std::map<ServerId, ServerView> servers_;
+  std::map<TabletId, TabletView> tablets_;
+};
+
+}  // namespace nyala

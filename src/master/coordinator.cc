@@ -1,0 +1,170 @@
+#include "master/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "master/cluster_report.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kIdlePassInterval = 1s;
+/// While commands are outstanding, so that they are repeated on time.
+constexpr Duration kBusyPassInterval = 100ms;
+/// A pass costs about a microsecond per tablet, so passes use at most a tenth of the event loop.
+constexpr Duration kPassSpacingPerTablet = 10us;
+/// Bounds how much newer than the last persisted position an undetected old disk can be.
+constexpr Duration kPositionUpdateInterval = 900ms;
+constexpr size_t kMaxWaiterCount = 10000;
+
+bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
+  return !update.positions().empty() || !update.memberships().empty() ||
+         !update.placements().empty() || !update.fenced_tablet_ids().empty();
+}
+
+void publish_health(MetricRegistry& registry, const pb::TabletHealth& health, size_t live_count,
+                    bool is_leader) {
+  const auto set_gauge = [&](std::string_view name, const std::string& help, size_t value) {
+    get_gauge(registry, fmt::format("nyala_master_{}", name), help).Set(static_cast<double>(value));
+  };
+  set_gauge("is_leader", "1 on the leading master; the other master gauges are 0 elsewhere",
+            is_leader);
+  set_gauge("live_servers", "Tablet servers that send heartbeats", live_count);
+  set_gauge("tablets", "Tablets of all tables", health.tablet_count());
+  set_gauge("leaderless_tablets", "Tablets without a leader", health.leaderless_count());
+  set_gauge("under_replicated_tablets", "Tablets with too few running replicas",
+            health.under_replicated_count());
+  set_gauge("unavailable_tablets", "Tablets without a running majority",
+            health.unavailable_count());
+  set_gauge("moving_tablets", "Tablets that are gaining or losing a replica",
+            health.moving_count());
+}
+
+}  // namespace
+
+Coordinator::Coordinator(Environment& environment, const MasterOptions& options,
+                         CatalogReplica& replica)
+    : environment_(environment),
+      loop_(environment.get_loop()),
+      options_(options),
+      replica_(replica),
+      dispatcher_(environment) {
+  publish_health(environment.get_metrics(), {}, 0, false);
+}
+
+void Coordinator::set_leadership(bool is_leader) {
+  spdlog::info("{} leading the masters", is_leader ? "started" : "stopped");
+  publish_health(environment_.get_metrics(), {}, 0, is_leader);
+  if (is_leader) {
+    term_.emplace(ClusterView(options_, loop_.get_monotonic_time()));
+    return schedule_pass();
+  }
+  term_.reset();
+  if (pass_timer_) loop_.cancel_timer(std::exchange(pass_timer_, {}));
+  while (!waiters_.empty()) {
+    finish_waiter(waiters_.begin()->first,
+                  make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+  }
+}
+
+ClusterView& Coordinator::get_view() {
+  term_->view.advance_time(loop_.get_monotonic_time());
+  return term_->view;
+}
+
+void Coordinator::schedule_pass() { start_pass_timer({}); }
+
+void Coordinator::start_pass_timer(Duration delay) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const auto tablet_count = static_cast<int64_t>(get_catalog().get_tablets().size());
+  const Duration spacing = std::min(kPassSpacingPerTablet * tablet_count, kIdlePassInterval);
+  const MonotonicTime deadline = std::max(now + delay, last_pass_time_ + spacing);
+  if (pass_timer_) {
+    if (pass_deadline_ <= deadline) return;
+    loop_.cancel_timer(pass_timer_);
+  }
+  pass_deadline_ = deadline;
+  pass_timer_ = loop_.start_timer(deadline - now, [this] { run_pass(); });
+}
+
+void Coordinator::run_pass() {
+  pass_timer_ = {};
+  ClusterView& view = get_view();
+  if (is_update_pending_) return start_pass_timer(kBusyPassInterval);
+  last_pass_time_ = view.get_time();
+  ReconciliationPlan plan =
+      reconcile_cluster(get_catalog(), view, options_, term_->reconciler_state);
+  dispatcher_.dispatch_commands(get_catalog(), plan.commands);
+  update_health();
+  const bool is_busy = !plan.commands.empty() || !is_view_complete(get_catalog(), view);
+  start_pass_timer(plan.needs_next_pass ? Duration{}
+                   : is_busy            ? kBusyPassInterval
+                                        : kIdlePassInterval);
+  const bool changes_tablets = has_changes(plan.update);
+  add_wal_positions(plan.update);
+  if (has_changes(plan.update)) {
+    pb::CatalogEntry entry;
+    *entry.mutable_update_cluster() = std::move(plan.update);
+    is_update_pending_ = changes_tablets;
+    replica_.propose_entry(entry, [this, changes_tablets](const Result<void>& result) {
+      if (!changes_tablets) return;
+      is_update_pending_ = false;
+      if (term_ && result) schedule_pass();
+    });
+  }
+  check_waiters();
+}
+
+void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
+  if (term_->view.get_time() < term_->next_position_update_time) return;
+  term_->next_position_update_time = term_->view.get_time() + kPositionUpdateInterval;
+  for (const auto& [server_id, server] : get_catalog().get_servers()) {
+    const uint64_t wal_position = term_->view.get_server(server_id).wal_position;
+    if (wal_position <= server.claim().wal_position()) continue;
+    pb::IncarnationClaim& position = *update.add_positions();
+    position.set_server_id(server_id.value);
+    position.set_wal_position(wal_position);
+  }
+}
+
+void Coordinator::update_health() {
+  const ClusterView& view = term_->view;
+  const pb::TabletHealth health = assess_cluster_health(get_catalog(), view);
+  term_->is_fully_replicated = health.under_replicated_count() == 0;
+  const size_t live_count =
+      std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
+                            [&](ServerId server_id) { return view.is_server_live(server_id); });
+  publish_health(environment_.get_metrics(), health, live_count, true);
+}
+
+void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,
+                             CompletionCallback on_done) {
+  if (timeout <= Duration{} || is_satisfied()) return on_done({});
+  if (waiters_.size() >= kMaxWaiterCount) {
+    return on_done(make_error(ErrorCode::kResourceExhausted, "{} requests are waiting already",
+                              waiters_.size()));
+  }
+  const uint64_t waiter_id = ++last_waiter_id_;
+  const TimerId timer = loop_.start_timer(timeout, [=, this] { finish_waiter(waiter_id, {}); });
+  waiters_[waiter_id] = {std::move(is_satisfied), std::move(on_done), timer};
+}
+
+void Coordinator::check_waiters() {
+  std::vector<uint64_t> satisfied_ids;
+  for (const auto& [waiter_id, waiter] : waiters_) {
+    if (waiter.is_satisfied()) satisfied_ids.push_back(waiter_id);
+  }
+  for (const uint64_t waiter_id : satisfied_ids) finish_waiter(waiter_id, {});
+}
+
+void Coordinator::finish_waiter(uint64_t waiter_id, Result<void> result) {
+  auto waiter = waiters_.extract(waiter_id);
+  if (!waiter) return;
+  loop_.cancel_timer(waiter.mapped().timer);
+  waiter.mapped().on_done(std::move(result));
+}
+
+}  // namespace nyala

@@ -1,0 +1,73 @@
+// The work of the leading master: it keeps the cluster view, runs the reconciler, and holds the
+// requests that wait for a condition.
+#pragma once
+
+#include <optional>
+
+#include "master/catalog_replica.h"
+#include "master/command_dispatcher.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop. Every method but set_leadership requires that this master
+/// leads.
+class Coordinator {
+ public:
+  /// The references must outlive this object.
+  Coordinator(Environment& environment, const MasterOptions& options, CatalogReplica& replica);
+
+  /// Starts a term with an empty view, or ends one and fails the waiting requests with kNotLeader.
+  void set_leadership(bool is_leader);
+  /// Runs a pass soon. Call it after the catalog or a report has changed.
+  void schedule_pass();
+
+  const MasterOptions& get_options() const { return options_; }
+  const Catalog& get_catalog() const { return replica_.get_catalog(); }
+  /// Returns the view at the current time.
+  ClusterView& get_view();
+  ReconcilerState& get_reconciler_state() { return term_->reconciler_state; }
+  /// As of the last pass, every tablet was fully replicated.
+  bool is_fully_replicated() const { return term_->is_fully_replicated; }
+
+  /// Runs `on_done` with success, possibly inside this call, once `is_satisfied` holds or `timeout`
+  /// has elapsed. The condition is checked after each pass and in check_waiters.
+  /// Errors: kNotLeader, kResourceExhausted.
+  void wait_until(std::function<bool()> is_satisfied, Duration timeout, CompletionCallback on_done);
+  void check_waiters();
+
+ private:
+  struct Waiter {
+    std::function<bool()> is_satisfied;
+    CompletionCallback on_done;
+    TimerId timer;
+  };
+
+  struct TermState {
+    ClusterView view;
+    ReconcilerState reconciler_state;
+    bool is_fully_replicated = false;
+    MonotonicTime next_position_update_time;
+  };
+
+  void start_pass_timer(Duration delay);
+  void run_pass();
+  void add_wal_positions(pb::CatalogEntry::UpdateCluster& update);
+  void update_health();
+  void finish_waiter(uint64_t waiter_id, Result<void> result);
+
+  Environment& environment_;
+  EventLoop& loop_;
+  const MasterOptions& options_;
+  CatalogReplica& replica_;
+  CommandDispatcher dispatcher_;
+  std::optional<TermState> term_;
+  TimerId pass_timer_;
+  MonotonicTime pass_deadline_;
+  MonotonicTime last_pass_time_;
+  /// A pass would repeat the decisions of an update that is not yet applied.
+  bool is_update_pending_ = false;
+  uint64_t last_waiter_id_ = 0;
+  std::map<uint64_t, Waiter> waiters_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,60 @@
+// Admits RPCs only while this master leads.
+#pragma once
+
+#include "master/catalog_replica.h"
+#include "protocol/master_client.h"
+#include "server/server_core.h"
+
+namespace nyala {
+
+/// Answers one call.
+template <class Response>
+using Reply = std::function<void(const Result<Response>&)>;
+
+/// What a handler may assume when it is called.
+enum class Admission : uint8_t {
+  /// This master believes that it leads. The other masters may not have joined yet.
+  kBootstrapping,
+  /// This master believes that it leads. Enough for a handler that proposes an entry.
+  kLeader,
+  /// A majority has confirmed that after the request arrived, so the catalog is current.
+  kConfirmedLeader,
+};
+
+/// Thread ownership: the event loop.
+class LeaderGate {
+ public:
+  /// The references must outlive this object.
+  LeaderGate(ServerCore& core, CatalogReplica& replica) : core_(core), replica_(replica) {}
+
+  /// Registers `(service.*handler)(request, reply)` for `method`.
+  template <class Request, class Response, class Service>
+  void register_handler(ProtobufMethod<Request, Response> method, Admission admission,
+                        Service& service,
+                        void (Service::*handler)(const Request&, Reply<Response>)) {
+    core_.get_rpc_server().register_handler(
+        method.id, method.required_role,
+        [=, this, &service](SharedBytes bytes, RpcResponder responder) {
+          admit_request(admission, [=, &service](const Result<void>& admitted) {
+            const auto request =
+                admitted.and_then([&] { return parse_message<Request>(bytes.get_view()); });
+            if (!request) return responder.send_error(request.error());
+            (service.*handler)(*request, [responder](const Result<Response>& response) {
+              if (!response) return responder.send_error(response.error());
+              responder.send_response(response->SerializeAsString());
+            });
+          });
+        });
+  }
+
+  /// Runs `on_done`, possibly inside this call. Errors: kNotLeader, kUnavailable.
+  void admit_request(Admission admission, CompletionCallback on_done);
+
+ private:
+  Result<void> check_leadership() const;
+
+  ServerCore& core_;
+  CatalogReplica& replica_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,25 @@
+// The master's policies.
+#pragma once
+
+#include "common/ids.h"
+
+namespace nyala {
+
+struct MasterOptions {
+  /// For tables that do not specify one.
+  uint32_t replication_factor = 3;
+  /// The number of Raft peers that placement aims to give each tablet server. Fewer peers batch
+  /// messages better, and more peers repair faster: see journal/copyset-placement.md.
+  uint32_t copyset_width = 10;
+  /// A tablet server without a heartbeat for this long is not live, and receives no replicas.
+  Duration liveness_timeout = std::chrono::seconds(3);
+  /// The replicas of a server that is silent for this long are replaced. It can be short, because
+  /// the copies are cancelled if the server returns.
+  Duration repair_grace_period = std::chrono::seconds(30);
+  /// Balancing waits this long after a server has become live, in case more are starting.
+  Duration balance_delay = std::chrono::seconds(5);
+  /// Bounds the replicas that one server receives at a time.
+  uint32_t max_copies_per_server = 4;
+};
+
+}  // namespace nyala

@@ -1,0 +1,202 @@
+#include "master/master_server.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "master/master_group.h"
+#include "master/server_service.h"
+#include "master/table_service.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kJoinTimeout = 10s;
+constexpr Duration kJoinStepDelay = 5ms;
+constexpr Duration kMaxJoinStepDelay = 500ms;
+constexpr Duration kResignTimeout = 3s;
+constexpr uint64_t kMaxSegmentBytes = 4 << 20;
+constexpr uint64_t kWalTargetBytes = 32 << 20;
+
+/// Starts in three steps: it presents its claim to the other masters, starts its replica once they
+/// accept it, and then asks the leader to make it a voter until it is one.
+class MasterServer final : public Server {
+ public:
+  MasterServer(Environment& environment, const ServerOptions& server_options,
+               const MasterOptions& options)
+      : environment_(environment),
+        options_(options),
+        master_client_(environment, server_options.master_addresses),
+        replica_(environment, std::bind_front(&Coordinator::set_leadership, &coordinator_)),
+        coordinator_(environment, options_, replica_) {}
+
+  Result<void> open_server(ServerOptions server_options) {
+    server_options.replication.max_segment_bytes =
+        std::min(server_options.replication.max_segment_bytes, kMaxSegmentBytes);
+    server_options.replication.wal_target_bytes =
+        std::min(server_options.replication.wal_target_bytes, kWalTargetBytes);
+    const bool is_sole_master = server_options.master_addresses.size() == 1;
+    ASSIGN_OR_RETURN(
+        core_, ServerCore::open_core(environment_, server_options, pb::ServerIdentity::ROLE_MASTER,
+                                     is_sole_master, replica_, nullptr));
+    master_client_.add_addresses(core_->list_peer_addresses());
+    present_claim();
+    return {};
+  }
+
+  bool is_ready() const override { return is_voter_; }
+
+  void prepare_shutdown(Task on_done) override {
+    if (poll_) return on_done();
+    core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
+  }
+
+ private:
+  struct Services {
+    Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
+        : gate(core, replica),
+          master_group(core, gate, replica),
+          table_service(gate, replica, coordinator),
+          server_service(core, gate, replica, coordinator) {}
+
+    LeaderGate gate;
+    MasterGroup master_group;
+    TableService table_service;
+    ServerService server_service;
+  };
+
+  const Address& get_address() const { return core_->get_options().get_advertised_address(); }
+
+  void present_claim() {
+    std::vector<Address> addresses = master_client_.get_addresses();
+    std::erase(addresses, get_address());
+    poll_.emplace(environment_, core_->make_claim(), addresses, [this] { evaluate_claim(); });
+  }
+
+  void evaluate_claim() {
+    if (poll_->is_disk_outdated()) {
+      if (check_start_step(core_->replace_identity("another master has seen a later disk"))) {
+        present_claim();
+      }
+      return;
+    }
+    // The configured count matters to an image from the time when the group was still smaller.
+    const size_t master_count =
+        std::max(core_->get_options().master_addresses.size(), count_known_voters());
+    if (2 * poll_->get_foreign_count() >= master_count) {
+      return environment_.abort_process(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("the data directory belongs to cluster {}, and the other masters do not: "
+                       "correct --masters or --data-directory",
+                       format_hex_id(core_->get_cluster_id().value))});
+    }
+    if (core_->get_cluster_id() || poll_->get_cluster_id()) {
+      if (poll_->has_waited_for_all() && 2 * (poll_->get_acceptance_count() + 1) > master_count) {
+        start_replica(poll_->get_cluster_id());
+      }
+    } else if (poll_->get_acceptance_count() == poll_->get_witness_count()) {
+      // Only an answer from every master shows that no cluster exists.
+      start_replica({});
+    }
+  }
+
+  size_t count_known_voters() const {
+    const std::vector<ReplicaStatus> statuses = core_->get_host().get_replica_statuses();
+    return statuses.empty() ? 0 : statuses.front().configuration.count_voters();
+  }
+
+  void start_replica(ClusterId cluster_id) {
+    poll_.reset();
+    if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
+    core_->get_host().start_replication();
+    const bool is_first = get_address() == std::ranges::min(core_->get_options().master_addresses);
+    !core_->get_cluster_id() && is_first ? create_cluster() : start_services();
+  }
+
+  void create_cluster() {
+    // Derived from the server ID, so that a start after a crash in these steps repeats them.
+    const ServerId server_id = core_->get_server_id();
+    const ClusterId cluster_id{hash_bytes(format_hex_id(server_id.value)) | 1};
+    spdlog::info("creating a cluster: cluster_id={}", format_hex_id(cluster_id.value));
+    core_->get_host().create_replica(
+        kCatalogTabletId, {.members = {{server_id, get_address()}}},
+        Catalog::make_initial_state(cluster_id).SerializeAsString(),
+        [this, cluster_id](const Result<void>& created) {
+          if (check_start_step(created) &&
+              check_start_step(core_->get_directory().accept_incarnation(cluster_id))) {
+            start_services();
+          }
+        });
+  }
+
+  void start_services() {
+    services_.emplace(*core_, replica_, coordinator_);
+    send_join_request();
+  }
+
+  void send_join_request() {
+    pb::JoinMastersRequest request;
+    request.set_cluster_id(core_->get_cluster_id().value);
+    request.mutable_member()->set_server_id(core_->get_server_id().value);
+    request.mutable_member()->set_address(get_address());
+    master_client_.send_call(kJoinMastersMethod, request, kJoinTimeout,
+                             std::bind_front(&MasterServer::handle_join_response, this));
+  }
+
+  void handle_join_response(const Result<pb::JoinMastersResponse>& response) {
+    if (!response) {
+      spdlog::warn("waiting for a leading master: {}", response.error());
+    } else if (!core_->get_cluster_id()) {
+      if (!check_start_step(core_->get_directory().accept_incarnation({response->cluster_id()}))) {
+        return;
+      }
+    } else if (response->is_voter()) {
+      spdlog::info("serving: server_id={} cluster_id={}",
+                   format_hex_id(core_->get_server_id().value),
+                   format_hex_id(core_->get_cluster_id().value));
+      is_voter_ = true;
+      return;
+    }
+    join_step_delay_ = std::min(join_step_delay_ * 9 / 8, kMaxJoinStepDelay);
+    environment_.get_loop().start_timer(join_step_delay_, [this] { send_join_request(); });
+  }
+
+  /// Ends the process and returns false if `result` is an error.
+  bool check_start_step(const Result<void>& result) {
+    if (!result) environment_.abort_process(result.error());
+    return result.has_value();
+  }
+
+  Environment& environment_;
+  const MasterOptions options_;
+  MasterClient master_client_;
+  CatalogReplica replica_;
+  Coordinator coordinator_;
+  std::unique_ptr<ServerCore> core_;
+  /// Present until the claim is accepted.
+  std::optional<WitnessPoll> poll_;
+  std::optional<Services> services_;
+  Duration join_step_delay_ = kJoinStepDelay;
+  bool is_voter_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> start_master_server(Environment& environment,
+                                                    const ServerOptions& server_options,
+                                                    const MasterOptions& master_options) {
+  const std::vector<Address>& addresses = server_options.master_addresses;
+  if (std::ranges::count(addresses, server_options.get_advertised_address()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--masters must list this master's address once: address={} masters={}",
+                      server_options.get_advertised_address(), fmt::join(addresses, ","));
+  }
+  auto server = std::make_unique<MasterServer>(environment, server_options, master_options);
+  RETURN_IF_ERROR(server->open_server(server_options));
+  return server;
+}
+
+}  // namespace nyala

@@ -1,0 +1,232 @@
+#include "master/membership_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "master/placement.h"
+
+namespace nyala {
+namespace {
+
+pb::ChangeMembership make_removal(ServerId server_id) {
+  pb::ChangeMembership change;
+  change.set_remove_member(server_id.value);
+  return change;
+}
+
+pb::ChangeMembership make_leader_change(ServerId server_id) {
+  pb::ChangeMembership change;
+  change.set_set_preferred_leader(server_id.value);
+  return change;
+}
+
+const pb::Member* find_learner(const pb::Membership& membership) {
+  const auto learner = std::ranges::find_if(membership.members(), &pb::Member::is_learner);
+  return learner == membership.members().end() ? nullptr : &*learner;
+}
+
+}  // namespace
+
+MembershipPlanner::MembershipPlanner(const Catalog& catalog, const ClusterView& view,
+                                     const MasterOptions& options, ClusterLoad& load,
+                                     PlannedMoves& moves)
+    : catalog_(catalog), view_(view), options_(options), load_(load), moves_(moves) {
+  std::erase_if(moves.replicas,
+                [&](const auto& entry) { return !adopt_replica_move(entry.first, entry.second); });
+  std::erase_if(moves.leaders,
+                [&](const auto& entry) { return !adopt_leader_move(entry.first, entry.second); });
+}
+
+const pb::TabletRecord* MembershipPlanner::find_tablet(TabletId tablet_id) const {
+  const auto tablet = catalog_.get_tablets().find(tablet_id);
+  const bool exists = tablet != catalog_.get_tablets().end() && !tablet->second.is_dropped();
+  return exists ? &tablet->second : nullptr;
+}
+
+bool MembershipPlanner::adopt_replica_move(TabletId tablet_id, const ReplicaMove& move) {
+  const pb::TabletRecord* tablet = find_tablet(tablet_id);
+  ServerLoad& target = load_.get_server(move.target_id);
+  if (tablet == nullptr || !target.is_assignable() ||
+      !view_.find_leader(view_.get_tablet(tablet_id))) {
+    return false;
+  }
+  const pb::Member* target_member = find_member(tablet->membership(), move.target_id);
+  const bool has_source = find_member(tablet->membership(), move.source_id) != nullptr;
+  if (target_member != nullptr && !target_member->is_learner() && !has_source) return false;
+  if (has_source) load_.get_server(move.source_id).add_replicas({tablet->table_id()}, -1);
+  if (target_member == nullptr) {
+    target.add_replicas({tablet->table_id()}, 1);
+    ++target.incoming_copy_count;
+    for (const pb::Member& peer : tablet->membership().members()) {
+      if (peer.server_id() != move.source_id.value) target.peer_ids.insert({peer.server_id()});
+    }
+  }
+  return true;
+}
+
+bool MembershipPlanner::adopt_leader_move(TabletId tablet_id, ServerId leader_id) {
+  const pb::TabletRecord* tablet = find_tablet(tablet_id);
+  ServerLoad& leader = load_.get_server(leader_id);
+  if (tablet == nullptr || !leader.is_assignable() ||
+      tablet->membership().preferred_leader() == leader_id.value ||
+      !std::ranges::contains(load_.list_voters(tablet->membership()), &leader) ||
+      !view_.find_leader(view_.get_tablet(tablet_id))) {
+    return false;
+  }
+  load_.get_server({tablet->membership().preferred_leader()}).add_leaders({tablet->table_id()}, -1);
+  leader.add_leaders({tablet->table_id()}, 1);
+  return true;
+}
+
+std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::TabletRecord& tablet,
+                                                                   const ReplicaView& leader,
+                                                                   uint32_t replication_factor) {
+  const TabletId tablet_id{tablet.tablet_id()};
+  const ServerList voters = load_.list_voters(tablet.membership());
+  const size_t healthy_count = count_healthy_replicas(tablet, voters);
+  const bool needs_repair = list_staying_voters(tablet).size() < replication_factor;
+  std::optional<pb::ChangeMembership> change = plan_member_update(tablet);
+  if (!change) change = plan_leader(tablet, voters);
+  if (!change) change = plan_addition(tablet, leader, needs_repair);
+  if (!change && !needs_repair && voters.size() > replication_factor) {
+    change = plan_removal(tablet, voters);
+  }
+  if (change) {
+    change->set_expected_index(tablet.membership().index());
+  } else if (!find_learner(tablet.membership()) && !moves_.replicas.contains(tablet_id)) {
+    if (needs_repair) {
+      repairs_.push_back({healthy_count, &tablet});
+    } else if (healthy_count == voters.size()) {
+      stable_tablets_[tablet_id] = &tablet;
+    }
+  }
+  return change;
+}
+
+std::optional<pb::ChangeMembership> MembershipPlanner::plan_member_update(
+    const pb::TabletRecord& tablet) {
+  for (const pb::Member& member : tablet.membership().members()) {
+    const ServerLoad& server = load_.get_server({member.server_id()});
+    // A replaced server has no data to contribute, and its successor may have its address.
+    if (server.has_failed && server.record->is_replaced()) return make_removal(server.server_id);
+    if (server.is_live && server.record->address() != member.address()) {
+      pb::ChangeMembership change;
+      *change.mutable_set_address() = server.make_member();
+      return change;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::TabletRecord& tablet,
+                                                                     const ReplicaView& leader,
+                                                                     bool needs_repair) {
+  auto move = moves_.replicas.find({tablet.tablet_id()});
+  if (move != moves_.replicas.end() && !move->second.source_id && !needs_repair) {
+    moves_.replicas.erase(std::exchange(move, moves_.replicas.end()));
+  }
+  const bool has_move = move != moves_.replicas.end();
+  pb::ChangeMembership change;
+  if (const pb::Member* learner = find_learner(tablet.membership())) {
+    const ServerId learner_id{learner->server_id()};
+    const ServerLoad& server = load_.get_server(learner_id);
+    const bool is_needed = needs_repair || (has_move && move->second.target_id == learner_id);
+    if (!is_needed || server.is_leaving()) return make_removal(learner_id);
+    if (!std::ranges::contains(leader.caught_up_ids, learner_id)) return std::nullopt;
+    change.set_promote_learner(learner_id.value);
+    return change;
+  }
+  if (!has_move || find_member(tablet.membership(), move->second.target_id)) return std::nullopt;
+  *change.mutable_add_learner() = load_.get_server(move->second.target_id).make_member();
+  return change;
+}
+
+std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::TabletRecord& tablet,
+                                                                    const ServerList& voters) {
+  const auto move = moves_.replicas.find({tablet.tablet_id()});
+  const ServerId source_id = move == moves_.replicas.end() ? ServerId{} : move->second.source_id;
+  const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+  const ServerLoad& removed = *std::ranges::max(voters, {}, [&](const ServerLoad* server) {
+    return std::tuple(server->has_failed, server->is_leaving(),
+                      !view_.is_replica_healthy(tablet_view, server->server_id),
+                      server->server_id == source_id,
+                      count_domain_conflicts(*server, exclude_server(voters, *server)),
+                      server->total.replica_count);
+  });
+  const ServerList remaining = exclude_server(voters, removed);
+  if (view_.is_replica_healthy(tablet_view, removed.server_id) &&
+      count_healthy_replicas(tablet, remaining) < remaining.size()) {
+    return std::nullopt;
+  }
+  return make_removal(removed.server_id);
+}
+
+std::optional<pb::ChangeMembership> MembershipPlanner::plan_leader(const pb::TabletRecord& tablet,
+                                                                   const ServerList& voters) {
+  const TabletId tablet_id{tablet.tablet_id()};
+  if (const auto move = moves_.leaders.find(tablet_id); move != moves_.leaders.end()) {
+    return make_leader_change(move->second);
+  }
+  if (load_.get_server({tablet.membership().preferred_leader()}).is_active()) return std::nullopt;
+  const ServerLoad* leader = choose_leader(voters, {tablet.table_id()});
+  if (leader == nullptr || !adopt_leader_move(tablet_id, leader->server_id)) return std::nullopt;
+  moves_.leaders[tablet_id] = leader->server_id;
+  return make_leader_change(leader->server_id);
+}
+
+ServerList MembershipPlanner::list_staying_voters(const pb::TabletRecord& tablet) {
+  ServerList staying;
+  std::ranges::remove_copy_if(load_.list_voters(tablet.membership()), std::back_inserter(staying),
+                              &ServerLoad::is_leaving);
+  return staying;
+}
+
+size_t MembershipPlanner::count_healthy_replicas(const pb::TabletRecord& tablet,
+                                                 const ServerList& servers) const {
+  const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+  return std::ranges::count_if(servers, [&](const ServerLoad* server) {
+    return view_.is_replica_healthy(tablet_view, server->server_id);
+  });
+}
+
+bool MembershipPlanner::plan_moves() {
+  const size_t move_count = moves_.replicas.size() + moves_.leaders.size();
+  plan_repairs();
+  if (should_balance()) {
+    const auto find_movable_tablet = [&](TabletId tablet_id) -> const pb::TabletRecord* {
+      const auto tablet = stable_tablets_.find(tablet_id);
+      const bool is_movable = tablet != stable_tablets_.end() &&
+                              !moves_.replicas.contains(tablet_id) &&
+                              !moves_.leaders.contains(tablet_id);
+      return is_movable ? tablet->second : nullptr;
+    };
+    plan_replica_moves(load_, find_movable_tablet, options_.max_copies_per_server, moves_);
+    if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, moves_);
+  }
+  return moves_.replicas.size() + moves_.leaders.size() > move_count;
+}
+
+void MembershipPlanner::plan_repairs() {
+  std::ranges::stable_sort(repairs_, {}, &Repair::healthy_count);
+  for (const Repair& repair : repairs_) {
+    const ServerLoad* target =
+        choose_repair_target(load_, list_staying_voters(*repair.tablet),
+                             repair.tablet->membership(), options_.max_copies_per_server);
+    if (target == nullptr) continue;
+    const TabletId tablet_id{repair.tablet->tablet_id()};
+    const ReplicaMove move{.target_id = target->server_id};
+    if (adopt_replica_move(tablet_id, move)) moves_.replicas[tablet_id] = move;
+  }
+}
+
+bool MembershipPlanner::should_balance() {
+  const bool is_repairing = std::ranges::any_of(
+      moves_.replicas, [](const auto& entry) { return !entry.second.source_id; });
+  // The load of a server that may still return is not redistributed.
+  const bool awaits_server = std::ranges::any_of(load_.get_servers(), [](const ServerLoad& server) {
+    return server.is_active() && !server.is_live;
+  });
+  return !is_repairing && !awaits_server && view_.get_stable_duration() >= options_.balance_delay;
+}
+
+}  // namespace nyala

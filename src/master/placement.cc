@@ -1,0 +1,191 @@
+#include "master/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace nyala {
+namespace {
+
+/// The ring distances from a tablet's leader to its first two followers.
+using Pattern = std::array<size_t, 2>;
+
+/// Returns the assignable servers. If they are too few, it adds servers in maintenance and then
+/// servers that are down, so that a small cluster can create tables during an outage.
+std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
+  std::vector<ServerLoad*> candidates = load.list_assignable_servers();
+  for (const bool is_live : {true, false}) {
+    for (ServerLoad& server : load.get_servers()) {
+      if (candidates.size() < replication_factor && server.is_live == is_live &&
+          !server.is_assignable() && !server.record->is_replaced() &&
+          server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
+        candidates.push_back(&server);
+      }
+    }
+  }
+  return candidates;
+}
+
+/// Spreads the servers of each rack evenly around the ring, and the servers of each machine evenly
+/// within their rack. Adding a server leaves most neighborhoods as they were.
+std::vector<ServerLoad*> interleave_servers(std::vector<ServerLoad*> servers) {
+  for (const auto domain : {&ServerLoad::host_index, &ServerLoad::rack_index}) {
+    std::map<uint32_t, double> sizes;
+    std::map<uint32_t, double> ranks;
+    for (const ServerLoad* server : servers) ++sizes[server->*domain];
+    std::map<std::pair<double, uint32_t>, ServerLoad*> ordered;
+    for (ServerLoad* server : servers) {
+      const uint32_t index = server->*domain;
+      ordered[{(ranks[index]++ + 0.5) / sizes[index], index}] = server;
+    }
+    servers = ordered | std::views::values | std::ranges::to<std::vector>();
+  }
+  return servers;
+}
+
+/// Returns few patterns that together use every ring distance up to `radius`.
+std::vector<Pattern> make_patterns(size_t radius) {
+  std::vector<Pattern> patterns;
+  std::vector<bool> is_used(radius + 1);
+  for (size_t far = radius; far >= 2; --far) {
+    if (is_used[far]) continue;
+    size_t near = 1;
+    while (near < far - 1 && is_used[near]) ++near;
+    is_used[far] = is_used[near] = is_used[far - near] = true;
+    patterns.push_back({near, far});
+  }
+  return patterns;
+}
+
+class Ring {
+ public:
+  Ring(std::vector<ServerLoad*> servers, const pb::TableDefinition& table, uint32_t copyset_width)
+      : servers_(interleave_servers(std::move(servers))),
+        table_id_{table.table_id()},
+        replication_factor_(table.replication_factor()),
+        radius_(std::max<size_t>(2, std::min<size_t>(copyset_width, servers_.size()) / 2)),
+        patterns_(make_patterns(radius_)) {}
+
+  size_t get_size() const { return servers_.size(); }
+
+  /// One round rotates one pattern through every position, which gives each server equally many
+  /// replicas. The first server is the leader.
+  ServerList select_by_pattern(size_t round, size_t position) const {
+    const Pattern& pattern = patterns_[(round + table_id_.value) % patterns_.size()];
+    ServerList selected = {servers_[position]};
+    while (selected.size() < replication_factor_) {
+      const size_t follower_index = selected.size() - 1;
+      const size_t distance = follower_index < pattern.size() ? pattern[follower_index] : 1;
+      selected.push_back(servers_[find_best_position(position + distance, selected,
+                                                     [](const ServerLoad&, size_t) { return 0; })]);
+    }
+    return selected;
+  }
+
+  /// For the tablets that do not fill a round.
+  ServerList select_by_load() const {
+    ServerList selected;
+    std::vector<size_t> positions;
+    while (selected.size() < replication_factor_) {
+      positions.push_back(
+          find_best_position(0, selected, [&](const ServerLoad& server, size_t position) {
+            const bool is_distant = std::ranges::any_of(
+                positions, [&](size_t other) { return get_distance(position, other) > radius_; });
+            return std::tuple(is_distant, server.get_table_counts(table_id_).replica_count,
+                              server.total.replica_count, server.total.leader_count);
+          }));
+      selected.push_back(servers_[positions.back()]);
+    }
+    return selected;
+  }
+
+ private:
+  size_t get_distance(size_t left, size_t right) const {
+    const size_t distance = std::max(left, right) - std::min(left, right);
+    return std::min(distance, servers_.size() - distance);
+  }
+
+  /// Returns the first position from `start` with the fewest conflicts and then the lowest cost.
+  size_t find_best_position(size_t start, const ServerList& selected, const auto& get_cost) const {
+    auto positions = std::views::iota(start, start + servers_.size()) |
+                     std::views::transform([&](size_t step) { return step % servers_.size(); });
+    return std::ranges::min(positions, {}, [&](size_t position) {
+      const ServerLoad& server = *servers_[position];
+      return std::tuple(std::ranges::contains(selected, &server),
+                        count_domain_conflicts(server, selected), get_cost(server, position));
+    });
+  }
+
+  const std::vector<ServerLoad*> servers_;
+  const TableId table_id_;
+  const size_t replication_factor_;
+  const size_t radius_;
+  const std::vector<Pattern> patterns_;
+};
+
+}  // namespace
+
+Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_factor) {
+  const std::vector<ServerLoad*> candidates = list_candidates(load, replication_factor);
+  const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);
+  if (candidates.size() >= replication_factor && 2 * live_count > replication_factor) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "too few tablet servers: replication_factor={} server_count={} live_count={}",
+                    replication_factor, candidates.size(), live_count);
+}
+
+Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
+                                                  const pb::TableDefinition& table,
+                                                  TabletId first_tablet_id,
+                                                  uint32_t copyset_width) {
+  RETURN_IF_ERROR(check_placement_capacity(load, table.replication_factor()));
+  const TableId table_id{table.table_id()};
+  const Ring ring(list_candidates(load, table.replication_factor()), table, copyset_width);
+  std::vector<pb::Membership> memberships(table.partition_schema().bucket_count());
+  const size_t round_count = memberships.size() / ring.get_size();
+  for (size_t bucket = 0; bucket < memberships.size(); ++bucket) {
+    const size_t round = bucket / ring.get_size();
+    const ServerList servers = round < round_count
+                                   ? ring.select_by_pattern(round, bucket % ring.get_size())
+                                   : ring.select_by_load();
+    const ServerLoad* leader = round < round_count && servers.front()->is_assignable()
+                                   ? servers.front()
+                                   : choose_leader(servers, table_id);
+    pb::Membership& membership = memberships[bucket];
+    for (const ServerLoad* server : servers) *membership.add_members() = server->make_member();
+    if (leader != nullptr) membership.set_preferred_leader(leader->server_id.value);
+    load.add_tablet(first_tablet_id + bucket, table_id, membership);
+  }
+  return memberships;
+}
+
+ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
+                                 const pb::Membership& members, uint32_t max_copies_per_server) {
+  std::vector<ServerLoad*> candidates = load.list_assignable_servers();
+  int64_t replica_count = 0;
+  for (const ServerLoad* server : candidates) replica_count += server->total.replica_count;
+  const double overload_count = 1.05 * replica_count / std::max<size_t>(1, candidates.size());
+  std::erase_if(candidates,
+                [&](const ServerLoad* server) { return find_member(members, server->server_id); });
+  if (candidates.empty()) return nullptr;
+  const auto is_busy = [&](const ServerLoad* server) {
+    return server->incoming_copy_count >= max_copies_per_server;
+  };
+  // Repair waits for a busy server rather than share a rack, but not to preserve a copyset.
+  ServerLoad* target = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
+    return std::tuple(count_domain_conflicts(*server, staying), is_busy(server),
+                      server->total.replica_count > overload_count,
+                      count_new_peers(*server, staying), server->total.replica_count);
+  });
+  return is_busy(target) ? nullptr : target;
+}
+
+ServerLoad* choose_leader(const ServerList& candidates, TableId table_id) {
+  if (candidates.empty()) return nullptr;
+  ServerLoad* leader = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
+    return std::tuple(!server->is_assignable(), server->get_table_counts(table_id).leader_count,
+                      server->total.leader_count);
+  });
+  return leader->is_assignable() ? leader : nullptr;
+}
+
+}  // namespace nyala

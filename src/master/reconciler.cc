@@ -1,0 +1,263 @@
+#include "master/reconciler.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "master/membership_planner.h"
+#include "master/placement.h"
+#include "master/table_change.h"
+
+namespace nyala {
+namespace {
+
+/// A running server finds a new leading master within this time.
+constexpr Duration kReportTimeout = std::chrono::seconds(2);
+
+class ReconciliationPass {
+ public:
+  ReconciliationPass(const Catalog& catalog, ClusterView& view, const MasterOptions& options,
+                     ReconcilerState& state)
+      : catalog_(catalog),
+        view_(view),
+        options_(options),
+        state_(state),
+        is_view_complete_(is_view_complete(catalog, view)),
+        load_(catalog, view, options),
+        planner_(catalog, view, options, load_, state.moves) {}
+
+  ReconciliationPlan run_pass() && {
+    for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+      if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+    }
+    drop_orphan_replicas();
+    continue_recoveries();
+    plan_.needs_next_pass = is_view_complete_ && planner_.plan_moves();
+    plan_.update.set_timestamp(view_.get_timestamp().value);
+    return std::move(plan_);
+  }
+
+ private:
+  pb::TabletCommand& add_command(ServerId server_id, TabletId tablet_id,
+                                 const pb::TableDefinition* table = nullptr) {
+    PlannedCommand& planned = plan_.commands.emplace_back(server_id, pb::TabletCommand(), table);
+    planned.command.set_tablet_id(tablet_id.value);
+    return planned.command;
+  }
+
+  void reconcile_table(const pb::TableRecord& table) {
+    const uint32_t schema_version = get_schema_version(table.definition());
+    bool has_outdated_tablet = catalog_.has_unfenced_tablets({table.definition().table_id()});
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (!range.has_initial_table()) continue;
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
+        const TabletView& tablet_view = view_.get_tablet(tablet_id);
+        has_outdated_tablet |= std::ranges::none_of(tablet_view.replicas, [&](const auto& replica) {
+          return replica.schema_version >= schema_version;
+        });
+        if (record_membership(tablet, tablet_view)) continue;
+        create_initial_replicas(tablet, tablet_view, range);
+        delete_removed_replicas(tablet, tablet_view);
+        instruct_leader(tablet, tablet_view, table.definition(), schema_version);
+      }
+    }
+    // New tablets must not accept writes while a client that does not know them can still complete
+    // a read of the others.
+    if (!has_outdated_tablet && is_view_complete_) place_new_ranges(table);
+  }
+
+  /// Returns true if the recorded membership is outdated.
+  bool record_membership(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    if (tablet_view.newest_membership.index() <= tablet.membership().index()) return false;
+    pb::TabletRecord& update = *plan_.update.add_memberships();
+    update.set_tablet_id(tablet.tablet_id());
+    *update.mutable_membership() = tablet_view.newest_membership;
+    return true;
+  }
+
+  /// Once the membership has changed, the group is running and its leader copies to absent members.
+  void create_initial_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                               const pb::RangeRecord& range) {
+    if (tablet.membership().index() > 0) return;
+    for (const pb::Member& member : tablet.membership().members()) {
+      const ServerId server_id{member.server_id()};
+      if (tablet_view.find_replica(server_id) || !load_.get_server(server_id).is_live) continue;
+      pb::CreateReplica& command =
+          *add_command(server_id, {tablet.tablet_id()}, &range.initial_table())
+               .mutable_create_replica();
+      command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
+      *command.mutable_partition()->mutable_range() = range.bounds();
+      *command.mutable_membership() = tablet.membership();
+    }
+  }
+
+  void delete_removed_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    const TabletId tablet_id{tablet.tablet_id()};
+    for (const ReplicaView& replica : tablet_view.replicas) {
+      if (find_member(tablet.membership(), replica.server_id) ||
+          !load_.get_server(replica.server_id).is_live) {
+        continue;
+      }
+      // A new learner may report before its leader does.
+      const auto move = state_.moves.replicas.find(tablet_id);
+      if (move != state_.moves.replicas.end() && move->second.target_id == replica.server_id) {
+        continue;
+      }
+      // Without a working group, a removed replica may be the last copy of the data.
+      if (view_.find_leader(tablet_view) == nullptr) continue;
+      add_command(replica.server_id, tablet_id)
+          .mutable_delete_replica()
+          ->set_membership_index(tablet.membership().index());
+    }
+  }
+
+  void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                       const pb::TableDefinition& table, uint32_t schema_version) {
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    if (leader == nullptr) return;
+    const TabletId tablet_id{tablet.tablet_id()};
+    if (leader->schema_version < schema_version) {
+      add_command(leader->server_id, tablet_id, &table).mutable_alter_schema();
+    }
+    if (!is_view_complete_) return;
+    if (auto change = planner_.plan_change(tablet, *leader, table.replication_factor())) {
+      *add_command(leader->server_id, tablet_id).mutable_change_membership() = *std::move(change);
+    }
+  }
+
+  void place_new_ranges(const pb::TableRecord& table) {
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (range.has_initial_table()) continue;
+      const auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
+                                             options_.copyset_width);
+      if (!memberships) return;
+      pb::CatalogEntry::PlaceRange& placement = *plan_.update.add_placements();
+      placement.set_table_id(table.definition().table_id());
+      placement.set_first_tablet_id(range.first_tablet_id());
+      placement.mutable_memberships()->Add(memberships->begin(), memberships->end());
+    }
+  }
+
+  /// The tablet is fenced when a majority of its recorded voters are gone. That majority intersects
+  /// every majority of the next membership too, so the group can neither commit nor confirm a read.
+  void reconcile_dropped_tablet(const pb::TabletRecord& tablet) {
+    const TabletId tablet_id{tablet.tablet_id()};
+    const TabletView& tablet_view = view_.get_tablet(tablet_id);
+    if (record_membership(tablet, tablet_view)) return;
+    const ServerList voters = load_.list_voters(tablet.membership());
+    size_t remaining_count = 0;
+    for (const ServerLoad* server : voters) {
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) continue;
+      if (server->is_live) add_drop_command(server->server_id, tablet_id);
+      const bool is_gone =
+          server->has_failed && (server->record->is_replaced() ||
+                                 server->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
+      if (!is_gone) ++remaining_count;
+    }
+    if (voters.empty() || 2 * remaining_count < voters.size()) {
+      plan_.update.add_fenced_tablet_ids(tablet_id.value);
+    }
+  }
+
+  void add_drop_command(ServerId server_id, TabletId tablet_id) {
+    add_command(server_id, tablet_id).mutable_delete_replica()->set_is_dropped(true);
+  }
+
+  /// A tablet ID that this catalog has not allocated is left alone: the catalog may be outdated.
+  void drop_orphan_replicas() {
+    std::vector<TabletId> orphan_ids;
+    for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {
+      if (!catalog_.is_id_allocated(tablet_id) || catalog_.get_tablets().contains(tablet_id)) {
+        continue;
+      }
+      orphan_ids.push_back(tablet_id);
+      for (const ReplicaView& replica : tablet_view.replicas) {
+        if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id)) {
+          add_drop_command(replica.server_id, tablet_id);
+        }
+      }
+    }
+    for (const TabletId tablet_id : orphan_ids) view_.remove_dropped_replicas(tablet_id);
+  }
+
+  void continue_recoveries() {
+    std::erase_if(state_.recoveries, [&](const auto& entry) {
+      const auto& [tablet_id, recovery] = entry;
+      const TabletView& tablet_view = view_.get_tablet(tablet_id);
+      return view_.find_leader(tablet_view) != nullptr ||
+             !view_.is_replica_healthy(tablet_view, recovery.server_id);
+    });
+    plan_.commands.append_range(state_.recoveries | std::views::values);
+  }
+
+  const Catalog& catalog_;
+  ClusterView& view_;
+  const MasterOptions& options_;
+  ReconcilerState& state_;
+  const bool is_view_complete_;
+  ClusterLoad load_;
+  MembershipPlanner planner_;
+  ReconciliationPlan plan_;
+};
+
+/// Returns the healthy voter with the most advanced log, or null.
+const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tablet_view,
+                                 const ServerList& voters) {
+  const ReplicaView* survivor = nullptr;
+  for (const ServerLoad* voter : voters) {
+    if (!view.is_replica_healthy(tablet_view, voter->server_id)) continue;
+    const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
+    if (survivor == nullptr || std::tie(replica->term, replica->last_index) >
+                                   std::tie(survivor->term, survivor->last_index)) {
+      survivor = replica;
+    }
+  }
+  return survivor;
+}
+
+}  // namespace
+
+ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
+                                     const MasterOptions& options, ReconcilerState& state) {
+  return ReconciliationPass(catalog, view, options, state).run_pass();
+}
+
+pb::RecoverTabletsResponse plan_recoveries(const Catalog& catalog, const ClusterView& view,
+                                           const MasterOptions& options, bool is_confirmed,
+                                           ReconcilerState& state) {
+  ClusterLoad load(catalog, view, options);
+  pb::RecoverTabletsResponse response;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    const ServerList voters = load.list_voters(tablet.membership());
+    const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
+    const TabletView& tablet_view = view.get_tablet(tablet_id);
+    if (tablet.is_dropped() || voters.empty() || 2 * failed_count < voters.size() ||
+        view.find_leader(tablet_view) != nullptr) {
+      continue;
+    }
+    pb::RecoverTabletsResponse::Tablet& entry = *response.add_tablets();
+    entry.set_tablet_id(tablet_id.value);
+    entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+    const ReplicaView* survivor = find_survivor(view, tablet_view, voters);
+    if (survivor == nullptr) continue;
+    entry.set_survivor_address(load.get_server(survivor->server_id).record->address());
+    if (!is_confirmed) continue;
+    PlannedCommand& recovery = state.recoveries[tablet_id] = {survivor->server_id};
+    recovery.command.set_tablet_id(tablet_id.value);
+    recovery.command.mutable_force_sole_voter()->set_expected_index(
+        survivor->membership_index.value_or(LogIndex{}).value);
+  }
+  return response;
+}
+
+bool is_view_complete(const Catalog& catalog, const ClusterView& view) {
+  return std::ranges::all_of(catalog.get_servers(), [&](const auto& entry) {
+    const auto& [server_id, server] = entry;
+    return server.is_replaced() || view.is_server_live(server_id) ||
+           view.get_silence_duration(server_id) >= kReportTimeout;
+  });
+}
+
+}  // namespace nyala

@@ -1,0 +1,158 @@
+#include "master/server_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "master/cluster_report.h"
+#include "master/master_group.h"
+
+namespace nyala {
+
+ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
+                             Coordinator& coordinator)
+    : core_(core), gate_(gate), replica_(replica), coordinator_(coordinator) {
+  using enum Admission;
+  gate.register_handler(kRegisterServerMethod, kLeader, *this, &ServerService::register_server);
+  gate.register_handler(kHeartbeatMethod, kLeader, *this, &ServerService::process_heartbeat);
+  gate.register_handler(kGetClusterStatusMethod, kConfirmedLeader, *this,
+                        &ServerService::get_cluster_status);
+  gate.register_handler(kSetServerModeMethod, kLeader, *this, &ServerService::set_server_mode);
+  gate.register_handler(kRecoverTabletsMethod, kConfirmedLeader, *this,
+                        &ServerService::recover_tablets);
+}
+
+Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t catalog_version) {
+  const Catalog& catalog = replica_.get_catalog();
+  if (cluster_id && cluster_id != catalog.get_cluster_id()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory belongs to cluster {} and the masters to cluster {}: "
+                      "correct --masters or --data-directory",
+                      format_hex_id(cluster_id.value),
+                      format_hex_id(catalog.get_cluster_id().value));
+  }
+  if (catalog_version <= catalog.get_version()) return {};
+  stop_if_catalog_is_outdated(catalog_version);
+  return make_error(ErrorCode::kNotLeader, "the catalog is outdated: expected={} actual={}",
+                    catalog_version, catalog.get_version());
+}
+
+void ServerService::stop_if_catalog_is_outdated(uint64_t catalog_version) {
+  // A deposed leader is behind too, but cannot confirm its leadership.
+  gate_.admit_request(Admission::kConfirmedLeader, [=, this](const Result<void>& confirmed) {
+    if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
+    core_.get_environment().abort_process(
+        {ErrorCode::kCorruption,
+         fmt::format("the masters' disks are older than the tablet servers': a tablet server has "
+                     "seen catalog version {} and the masters have {}; see docs/operations.md",
+                     catalog_version, replica_.get_catalog().get_version())});
+  });
+}
+
+void ServerService::register_server(const pb::RegisterServerRequest& request,
+                                    Reply<pb::RegisterServerResponse> reply) {
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version());
+      !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  const ServerId server_id{request.claim().server_id()};
+  if (!server_id || request.address().empty()) {
+    return reply(make_error(ErrorCode::kInvalidArgument, "server_id or address is missing"));
+  }
+  pb::RegisterServerResponse response;
+  response.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
+  // The view has positions that are not yet in the catalog.
+  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
+    response.set_is_disk_outdated(true);
+    return reply(response);
+  }
+  pb::CatalogEntry entry;
+  *entry.mutable_register_server() = request;
+  replica_.propose_entry(entry, [=, this](const Result<void>& applied) mutable {
+    if (!applied && applied.error().code != ErrorCode::kConflict) {
+      return reply(std::unexpected(applied.error()));
+    }
+    spdlog::info("{} a tablet server: address={} server_id={} incarnation={}",
+                 applied ? "registered" : "refused the old disk of", request.address(),
+                 format_hex_id(server_id.value), request.claim().incarnation());
+    if (applied && replica_.is_leader()) {
+      for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
+        if (other.is_replaced()) coordinator_.get_view().mark_server_silent(other_id);
+      }
+    }
+    response.set_is_disk_outdated(!applied);
+    reply(response);
+  });
+}
+
+void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
+                                      Reply<pb::HeartbeatResponse> reply) {
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version());
+      !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  const Catalog& catalog = replica_.get_catalog();
+  const ServerId server_id{request.server_id()};
+  pb::HeartbeatResponse response;
+  const auto record = catalog.get_servers().find(server_id);
+  if (record == catalog.get_servers().end() || record->second.is_replaced() ||
+      record->second.claim().incarnation() != request.incarnation()) {
+    response.set_needs_registration(true);
+    return reply(response);
+  }
+  ClusterView& view = coordinator_.get_view();
+  const bool was_live = view.is_server_live(server_id);
+  view.apply_heartbeat(request);
+  if (!was_live || request.is_full_report() || !request.tablets().empty()) {
+    coordinator_.schedule_pass();
+  }
+  response.set_needs_full_report(!view.get_server(server_id).has_full_report);
+  response.set_catalog_version(catalog.get_version());
+  // By then a pass has seen this server's predecessor as replaced.
+  response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
+                                       view.get_stable_duration() >
+                                           coordinator_.get_options().liveness_timeout * 2);
+  for (const Member& master : replica_.get_replica().get_status().configuration.members) {
+    response.add_master_addresses(master.address);
+  }
+  reply(response);
+}
+
+void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& request,
+                                       Reply<pb::GetClusterStatusResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  const ClusterView& view = coordinator_.get_view();
+  pb::GetClusterStatusResponse response;
+  response.set_cluster_id(catalog.get_cluster_id().value);
+  response.set_leader_id(core_.get_server_id().value);
+  const pb::Membership masters =
+      convert_to_message(replica_.get_replica().get_status().configuration);
+  for (const pb::Member& member : masters.members()) {
+    pb::GetClusterStatusResponse::Master& master = *response.add_masters();
+    *master.mutable_member() = member;
+    master.set_is_live(is_master_live(core_, {member.server_id()}));
+  }
+  describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
+  *response.mutable_health() = assess_cluster_health(catalog, view);
+  reply(response);
+}
+
+void ServerService::set_server_mode(const pb::SetServerModeRequest& request,
+                                    Reply<pb::SetServerModeResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_set_server_mode() = request;
+  replica_.propose_entry(entry, [this, reply](const Result<void>& applied) {
+    if (replica_.is_leader()) coordinator_.schedule_pass();
+    reply(applied.transform([] { return pb::SetServerModeResponse(); }));
+  });
+}
+
+void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
+                                    Reply<pb::RecoverTabletsResponse> reply) {
+  if (!is_view_complete(replica_.get_catalog(), coordinator_.get_view())) {
+    return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
+  }
+  coordinator_.schedule_pass();
+  reply(plan_recoveries(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options(),
+                        request.accepts_data_loss(), coordinator_.get_reconciler_state()));
+}
+
+}  // namespace nyala

@@ -1,0 +1,37 @@
+// The RPCs about tablet servers: registration, heartbeats, status and administration.
+#pragma once
+
+#include "master/coordinator.h"
+#include "master/leader_gate.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class ServerService {
+ public:
+  /// Registers the handlers. The references must outlive this object.
+  ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
+                Coordinator& coordinator);
+
+ private:
+  void register_server(const pb::RegisterServerRequest& request,
+                       Reply<pb::RegisterServerResponse> reply);
+  void process_heartbeat(const pb::HeartbeatRequest& request, Reply<pb::HeartbeatResponse> reply);
+  void get_cluster_status(const pb::GetClusterStatusRequest& request,
+                          Reply<pb::GetClusterStatusResponse> reply);
+  void set_server_mode(const pb::SetServerModeRequest& request,
+                       Reply<pb::SetServerModeResponse> reply);
+  void recover_tablets(const pb::RecoverTabletsRequest& request,
+                       Reply<pb::RecoverTabletsResponse> reply);
+
+  /// Fails for a server of another cluster, and for one that has seen a later catalog version.
+  Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version);
+  void stop_if_catalog_is_outdated(uint64_t catalog_version);
+
+  ServerCore& core_;
+  LeaderGate& gate_;
+  CatalogReplica& replica_;
+  Coordinator& coordinator_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,251 @@
+#include "master/table_change.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/limits.h"
+#include "common/schema.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxTableNameBytes = 1024;
+constexpr uint64_t kDefaultHistoryWindowMs = 60'000;
+constexpr uint64_t kMaxHistoryWindowMs = uint64_t{10} * 366 * 24 * 3600 * 1000;
+constexpr uint32_t kMaxReplicationFactor = 7;
+
+Result<void> set_table_name(pb::TableDefinition& table, const std::string& name) {
+  if (name.empty() || name.size() > kMaxTableNameBytes ||
+      !validate_value({TypeKind::kText}, name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a table name must be 1 to {} bytes of UTF-8: size={}", kMaxTableNameBytes,
+                      name.size());
+  }
+  table.set_name(name);
+  return {};
+}
+
+Result<void> set_history_window(pb::TableDefinition& table, uint64_t window_ms) {
+  if (window_ms > kMaxHistoryWindowMs) {
+    return make_error(ErrorCode::kLimitExceeded, "history_window_ms={} exceeds the limit of {}",
+                      window_ms, kMaxHistoryWindowMs);
+  }
+  table.set_history_window_ms(window_ms == 0 ? kDefaultHistoryWindowMs : window_ms);
+  return {};
+}
+
+Result<PartitionSchema> resolve_partition_schema(const pb::PartitionSchema& message,
+                                                 const Schema& schema) {
+  PartitionSchema partition_schema = convert_from_message(message);
+  const auto key_column_count = static_cast<uint32_t>(schema.key_columns.size());
+  if (partition_schema.hash_column_count == 0) {
+    const uint32_t range_key_index = partition_schema.range_key_index.value_or(0);
+    partition_schema.hash_column_count = range_key_index > 0 ? range_key_index : key_column_count;
+  }
+  if (partition_schema.bucket_count == 0 || partition_schema.bucket_count > kMaxTabletsPerTable) {
+    return make_error(ErrorCode::kLimitExceeded, "bucket_count={} must be between 1 and {}",
+                      partition_schema.bucket_count, kMaxTabletsPerTable);
+  }
+  if (partition_schema.hash_column_count > key_column_count ||
+      partition_schema.range_key_index.value_or(0) >= key_column_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "partition columns must be key columns: hash_column_count={} "
+                      "range_key_index={} key_column_count={}",
+                      partition_schema.hash_column_count,
+                      partition_schema.range_key_index.value_or(0), key_column_count);
+  }
+  return partition_schema;
+}
+
+void allocate_tablet_ids(const pb::TableDefinition& table, pb::RangeRecord& range,
+                         uint64_t& next_id) {
+  range.set_first_tablet_id(next_id);
+  range.clear_initial_table();
+  next_id += table.partition_schema().bucket_count();
+}
+
+Result<void> validate_range(const pb::TableDefinition& table, const Schema& schema,
+                            const pb::RangeBounds& bounds) {
+  if (!table.partition_schema().has_range_key_index()) {
+    return make_error(ErrorCode::kInvalidArgument, "the table has no range column");
+  }
+  const Type type = schema.get_key_types()[table.partition_schema().range_key_index()];
+  for (std::string_view bound : {bounds.lower(), bounds.upper()}) {
+    if (bound.empty()) continue;
+    if (bound.size() > kMaxKeyBytes || split_key_column(bound, get_physical_type(type)).empty() ||
+        !bound.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "a range bound is not a value of type {}",
+                        type);
+    }
+  }
+  if (!bounds.upper().empty() && bounds.lower() >= bounds.upper()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the lower bound of a range must be below its upper bound");
+  }
+  return {};
+}
+
+bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right) {
+  return !left.upper().empty() && left.upper() <= right.lower();
+}
+
+Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds,
+                          uint64_t& next_id) {
+  auto& ranges = *table.mutable_ranges();
+  const size_t tablet_count =
+      (ranges.size() + size_t{1}) * table.definition().partition_schema().bucket_count();
+  if (tablet_count > kMaxTabletsPerTable) {
+    return make_error(ErrorCode::kLimitExceeded, "the table would have {} tablets; the limit is {}",
+                      tablet_count, kMaxTabletsPerTable);
+  }
+  int index = ranges.size();
+  while (index > 0 && is_range_below(bounds, ranges[index - 1].bounds())) --index;
+  if (index > 0 && !is_range_below(ranges[index - 1].bounds(), bounds)) {
+    return make_error(ErrorCode::kAlreadyExists, "the range overlaps an existing range");
+  }
+  pb::RangeRecord& range = *ranges.Add();
+  *range.mutable_bounds() = bounds;
+  allocate_tablet_ids(table.definition(), range, next_id);
+  std::rotate(ranges.pointer_begin() + index, ranges.pointer_end() - 1, ranges.pointer_end());
+  return {};
+}
+
+Result<void> drop_range(pb::TableRecord& table, const pb::RangeBounds& bounds) {
+  auto& ranges = *table.mutable_ranges();
+  const auto range = std::ranges::find_if(ranges, [&](const pb::RangeRecord& candidate) {
+    return convert_from_message(candidate.bounds()) == convert_from_message(bounds);
+  });
+  if (range == ranges.end()) {
+    return make_error(ErrorCode::kNotFound, "no range has exactly these bounds");
+  }
+  ranges.erase(range);
+  return {};
+}
+
+Result<void> add_column(pb::TableDefinition& table, Schema& schema, const pb::AddColumn& request) {
+  if (schema.find_column(request.name()) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "column \"{}\" already exists", request.name());
+  }
+  ByteReader type_reader(request.type());
+  ByteReader default_reader(request.default_value());
+  ColumnSchema column{
+      {table.max_column_id() + 1}, request.name(), read_type(type_reader), request.is_nullable()};
+  if (!default_reader.is_at_end()) column.default_value = read_value(default_reader);
+  if (type_reader.has_failed() || default_reader.has_failed()) {
+    return make_error(ErrorCode::kInvalidArgument, "column \"{}\" has a malformed type or default",
+                      column.name);
+  }
+  if (!column.is_nullable && is_null(column.default_value)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "new column \"{}\" must be nullable or have a default", column.name);
+  }
+  table.set_max_column_id(column.id.value);
+  schema.columns.push_back(std::move(column));
+  return {};
+}
+
+Result<std::vector<ColumnSchema>::iterator> find_column(Schema& schema, const std::string& name) {
+  const auto column = std::ranges::find(schema.columns, name, &ColumnSchema::name);
+  if (column != schema.columns.end()) return column;
+  return make_error(ErrorCode::kNotFound, "column \"{}\" does not exist", name);
+}
+
+/// validate_schema checks the result.
+Result<void> alter_column(Schema& schema, const pb::TableChange& change) {
+  if (change.has_drop_column()) {
+    ASSIGN_OR_RETURN(const auto column, find_column(schema, change.drop_column()));
+    if (schema.is_key_column(column->id)) {
+      return make_error(ErrorCode::kInvalidArgument, "key column \"{}\" cannot be dropped",
+                        column->name);
+    }
+    schema.columns.erase(column);
+  } else if (change.has_rename_column()) {
+    ASSIGN_OR_RETURN(const auto column, find_column(schema, change.rename_column().name()));
+    column->name = change.rename_column().new_name();
+  } else {
+    ASSIGN_OR_RETURN(const auto column, find_column(schema, change.make_column_nullable()));
+    column->is_nullable = true;
+  }
+  return {};
+}
+
+Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::TableChange& change,
+                          uint64_t& next_id) {
+  pb::TableDefinition& definition = *table.mutable_definition();
+  switch (change.change_case()) {
+    case pb::TableChange::kTruncateTable:
+      for (pb::RangeRecord& range : *table.mutable_ranges()) {
+        allocate_tablet_ids(definition, range, next_id);
+      }
+      return {};
+    case pb::TableChange::kRenameTable:
+      return set_table_name(definition, change.rename_table());
+    case pb::TableChange::kAddColumn:
+      return add_column(definition, schema, change.add_column());
+    case pb::TableChange::kDropColumn:
+    case pb::TableChange::kRenameColumn:
+    case pb::TableChange::kMakeColumnNullable:
+      return alter_column(schema, change);
+    case pb::TableChange::kAddRange:
+      RETURN_IF_ERROR(validate_range(definition, schema, change.add_range()));
+      return insert_range(table, change.add_range(), next_id);
+    case pb::TableChange::kDropRange:
+      RETURN_IF_ERROR(validate_range(definition, schema, change.drop_range()));
+      return drop_range(table, change.drop_range());
+    case pb::TableChange::kSetHistoryWindowMs:
+      return set_history_window(definition, change.set_history_window_ms());
+    default:
+      return make_error(ErrorCode::kUnsupported, "unknown table change");
+  }
+}
+
+}  // namespace
+
+Result<pb::TableRecord> make_table_record(const std::string& name, const pb::CreateTable& request,
+                                          uint64_t& next_id) {
+  ASSIGN_OR_RETURN(Schema schema, decode_schema(request.schema()));
+  ASSIGN_OR_RETURN(const PartitionSchema partition_schema,
+                   resolve_partition_schema(request.partition_schema(), schema));
+  if (request.replication_factor() == 0 || request.replication_factor() > kMaxReplicationFactor) {
+    return make_error(ErrorCode::kInvalidArgument, "replication_factor={} must be between 1 and {}",
+                      request.replication_factor(), kMaxReplicationFactor);
+  }
+  schema.version = 1;
+  pb::TableRecord table;
+  pb::TableDefinition& definition = *table.mutable_definition();
+  RETURN_IF_ERROR(set_table_name(definition, name));
+  RETURN_IF_ERROR(set_history_window(definition, request.history_window_ms()));
+  definition.set_table_id(next_id++);
+  definition.set_schema(encode_schema(schema));
+  *definition.mutable_partition_schema() = convert_to_message(partition_schema);
+  definition.set_replication_factor(request.replication_factor());
+  definition.set_max_column_id(std::ranges::max(schema.columns, {}, &ColumnSchema::id).id.value);
+  if (!partition_schema.range_key_index) RETURN_IF_ERROR(insert_range(table, {}, next_id));
+  for (const pb::RangeBounds& bounds : request.ranges()) {
+    RETURN_IF_ERROR(validate_range(definition, schema, bounds));
+    RETURN_IF_ERROR(insert_range(table, bounds, next_id));
+  }
+  return table;
+}
+
+Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
+                                uint64_t timestamp, uint64_t& next_id) {
+  pb::TableDefinition& definition = *table.mutable_definition();
+  ASSIGN_OR_RETURN(Schema schema, decode_schema(definition.schema()));
+  RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
+  RETURN_IF_ERROR(validate_schema(schema));
+  // Every change needs a new version, so that the tablets refuse clients that have not seen it.
+  ++schema.version;
+  definition.set_schema(encode_schema(schema));
+  if (change.has_truncate_table() || change.has_drop_range()) {
+    definition.set_earliest_snapshot(std::max(definition.earliest_snapshot(), timestamp));
+  }
+  return {};
+}
+
+uint32_t get_schema_version(const pb::TableDefinition& table) {
+  return check_ok(decode_schema(table.schema())).version;
+}
+
+}  // namespace nyala

@@ -1,0 +1,21 @@
+// The rules for changing one table's record. Pure and deterministic.
+#pragma once
+
+#include "common/result.h"
+#include "master/catalog.pb.h"
+
+namespace nyala {
+
+/// Returns the record of a new table. Takes the table and tablet IDs from `next_id`.
+Result<pb::TableRecord> make_table_record(const std::string& name, const pb::CreateTable& request,
+                                          uint64_t& next_id);
+
+/// Applies any change but create_table and drop_table. Takes new tablet IDs from `next_id`. A
+/// change that removes rows raises earliest_snapshot to `timestamp`. After an error, `table` is
+/// unspecified.
+Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
+                                uint64_t timestamp, uint64_t& next_id);
+
+uint32_t get_schema_version(const pb::TableDefinition& table);
+
+}  // namespace nyala

@@ -1,0 +1,169 @@
+#include "master/table_service.h"
+
+#include <algorithm>
+
+#include "master/cluster_report.h"
+#include "master/placement.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxWait = 60s;
+/// How long a reader may take to apply a response and poll again.
+constexpr Duration kReaderTimeout = 3s;
+constexpr size_t kMaxDdlResponseBytes = 4 << 20;
+constexpr size_t kMaxChangeRequestBytes = 8 << 20;
+
+Duration get_wait_duration(uint32_t wait_ms) {
+  return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
+}
+
+/// Tablets are never split, so the default leaves room for the cluster to double. A table with a
+/// range column has that many tablets in each range, and grows by adding ranges.
+uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
+  const size_t bucket_count = std::clamp<size_t>(2 * server_count, 4, 512);
+  return has_range_column ? bucket_count / 2 : bucket_count;
+}
+
+}  // namespace
+
+TableService::TableService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator)
+    : replica_(replica), coordinator_(coordinator) {
+  using enum Admission;
+  gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
+  gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
+  gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
+  gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
+}
+
+void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
+                                  Reply<pb::ChangeCatalogResponse> reply) {
+  if (const pb::DdlEntry* applied = replica_.get_catalog().find_ddl_entry(request.request_id())) {
+    return reply_when_visible(*applied, request.reader_id(), std::move(reply));
+  }
+  if (request.ByteSizeLong() > kMaxChangeRequestBytes) {
+    return reply(make_error(ErrorCode::kLimitExceeded,
+                            "the catalog change has {} bytes; the limit is {}",
+                            request.ByteSizeLong(), kMaxChangeRequestBytes));
+  }
+  pb::CatalogEntry entry;
+  pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
+  change_tables.set_timestamp(coordinator_.get_view().get_timestamp().value);
+  *change_tables.mutable_request() = request;
+  for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
+    if (!change.has_create_table()) continue;
+    if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
+      return reply(std::unexpected(filled.error()));
+    }
+  }
+  replica_.propose_entry(
+      entry, [this, request_id = request.request_id(), reader_id = request.reader_id(),
+              reply](const Result<void>& applied) {
+        if (!applied) return reply(std::unexpected(applied.error()));
+        if (!replica_.is_leader()) {
+          return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+        }
+        coordinator_.schedule_pass();
+        coordinator_.check_waiters();
+        reply_when_visible(*replica_.get_catalog().find_ddl_entry(request_id), reader_id, reply);
+      });
+}
+
+Result<void> TableService::fill_defaults(pb::CreateTable& request) {
+  const MasterOptions& options = coordinator_.get_options();
+  ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options);
+  if (request.replication_factor() == 0) request.set_replication_factor(options.replication_factor);
+  pb::PartitionSchema& partition_schema = *request.mutable_partition_schema();
+  if (partition_schema.bucket_count() == 0) {
+    partition_schema.set_bucket_count(
+        choose_bucket_count(std::ranges::count_if(load.get_servers(), &ServerLoad::is_active),
+                            partition_schema.has_range_key_index()));
+  }
+  return check_placement_capacity(load, request.replication_factor());
+}
+
+void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
+                                      Reply<pb::ChangeCatalogResponse> reply) {
+  auto response = std::make_shared<pb::ChangeCatalogResponse>();
+  *response->mutable_entry() = entry;
+  // The entry is committed, so even a wait that fails ends in success.
+  coordinator_.wait_until([=, this] { return is_entry_visible(response->entry(), own_reader_id); },
+                          kChangeCatalogMethod.max_server_wait,
+                          [=](const Result<void>&) { reply(*response); });
+}
+
+bool TableService::is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id) {
+  const Catalog& catalog = replica_.get_catalog();
+  const ClusterView& view = coordinator_.get_view();
+  for (const auto& [reader_id, reader] : readers_) {
+    if (reader_id != own_reader_id && reader.position < entry.position() &&
+        reader.expiry_time > view.get_time()) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& change) {
+    const TableId table_id{change.table().table_id()};
+    const Result<const pb::TableRecord*> table = catalog.find_table(table_id, {});
+    return table ? is_table_ready(catalog, view, **table) : !catalog.has_unfenced_tablets(table_id);
+  });
+}
+
+void TableService::get_table(const pb::GetTableRequest& request,
+                             Reply<pb::GetTableResponse> reply) {
+  const auto find_table = [this, request] {
+    return replica_.get_catalog().find_table({request.table_id()}, request.name());
+  };
+  coordinator_.wait_until(
+      [this, find_table] {
+        const Result<const pb::TableRecord*> table = find_table();
+        return !table || is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table);
+      },
+      get_wait_duration(request.wait_ms()),
+      [this, find_table, reply](const Result<void>& waited) {
+        reply(waited.and_then(find_table).transform([this](const pb::TableRecord* table) {
+          return describe_table(replica_.get_catalog(), coordinator_.get_view(), *table);
+        }));
+      });
+}
+
+void TableService::list_tables(const pb::ListTablesRequest& request,
+                               Reply<pb::ListTablesResponse> reply) {
+  reply(describe_tables(replica_.get_catalog(), coordinator_.get_view()));
+}
+
+void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
+                                Reply<pb::ReadDdlLogResponse> reply) {
+  const Duration wait_duration = get_wait_duration(request.wait_ms());
+  update_reader(request, wait_duration + kReaderTimeout);
+  coordinator_.check_waiters();
+  coordinator_.wait_until(
+      [this, position = request.after_position()] {
+        return replica_.get_catalog().get_version() != position;
+      },
+      wait_duration,
+      [this, request, reply](const Result<void>& waited) {
+        if (!waited) return reply(std::unexpected(waited.error()));
+        update_reader(request, kReaderTimeout);
+        const auto& ddl_log = replica_.get_catalog().get_ddl_log();
+        pb::ReadDdlLogResponse response;
+        response.set_last_position(ddl_log.size());
+        size_t size_bytes = 0;
+        for (uint64_t index = request.after_position();
+             index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {
+          size_bytes += (*response.add_entries() = ddl_log[index]).ByteSizeLong();
+        }
+        reply(response);
+      });
+}
+
+void TableService::update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime) {
+  const MonotonicTime now = coordinator_.get_view().get_time();
+  std::erase_if(readers_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  if (request.reader_id() == 0) return;
+  Reader& reader = readers_[request.reader_id()];
+  reader = {std::max(reader.position, request.after_position()), now + lifetime};
+}
+
+}  // namespace nyala

@@ -1,0 +1,40 @@
+// The RPCs that change and describe tables, and the DDL log.
+#pragma once
+
+#include "master/coordinator.h"
+#include "master/leader_gate.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class TableService {
+ public:
+  /// Registers the handlers. The references must outlive this object.
+  TableService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator);
+
+ private:
+  /// A gateway that follows the DDL log.
+  struct Reader {
+    uint64_t position = 0;
+    /// It is considered gone after this time.
+    MonotonicTime expiry_time;
+  };
+
+  void change_catalog(const pb::ChangeCatalogRequest& request,
+                      Reply<pb::ChangeCatalogResponse> reply);
+  void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
+  void list_tables(const pb::ListTablesRequest& request, Reply<pb::ListTablesResponse> reply);
+  void read_ddl_log(const pb::ReadDdlLogRequest& request, Reply<pb::ReadDdlLogResponse> reply);
+
+  Result<void> fill_defaults(pb::CreateTable& request);
+  void reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
+                          Reply<pb::ChangeCatalogResponse> reply);
+  bool is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id);
+  void update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime);
+
+  CatalogReplica& replica_;
+  Coordinator& coordinator_;
+  std::map<uint64_t, Reader> readers_;
+};
+
+}  // namespace nyala
