@@ -35,6 +35,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryId get_directory_id() const { return directory_id_; }
+  /// Increases each time a state machine is started.
+  uint64_t get_start_count() const { return start_count_; }
   /// Null unless a state machine runs.
   ReadWaiters* get_read_waiters() { return read_waiters_ ? &*read_waiters_ : nullptr; }
 
@@ -128,6 +130,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   std::optional<LogApplier> applier_;
   std::optional<ReadWaiters> read_waiters_;
 
+  uint64_t start_count_ = 0;
   size_t accounted_cached_bytes_ = 0;
   StatusSummary reported_status_;
   size_t quorumless_tick_count_ = 0;

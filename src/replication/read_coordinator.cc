@@ -26,9 +26,11 @@ ReadCoordinator::PendingRead ReadCoordinator::prepare_read(
     std::span<const TabletId> tablet_ids) const {
   PendingRead read;
   read.replicas.reserve(tablet_ids.size());
+  read.start_counts.reserve(tablet_ids.size());
   for (const TabletId tablet_id : tablet_ids) {
     if (HostedReplica* replica = find_replica_(tablet_id)) {
       read.replicas.push_back(replica);
+      read.start_counts.push_back(replica->get_start_count());
     } else {
       read.request.grant.refusals.push_back({tablet_id, ErrorCode::kNotFound});
     }
@@ -92,7 +94,7 @@ void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCal
   read->request.on_complete = [this, read, on_done = std::move(on_done)]() mutable {
     if (read->timer) context_.loop.cancel_timer(read->timer);
     context_.loop.defer_task([this, read, on_done = std::move(on_done)]() mutable {
-      ReadGrant grant = std::move(read->request.grant);
+      ReadGrant grant = finish_grant(*read);
       pending_reads_.erase(read);
       on_done(std::move(grant));
     });
@@ -112,6 +114,20 @@ void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCal
     });
   }
   read->request.finish_tablet();
+}
+
+ReadGrant ReadCoordinator::finish_grant(PendingRead& read) {
+  ReadGrant grant = std::move(read.request.grant);
+  for (size_t index = 0; index < read.replicas.size(); ++index) {
+    // While other tablets were awaited, this one may have been replaced by an older checkpoint.
+    const HostedReplica& replica = *read.replicas[index];
+    if ((!replica.is_running() || replica.get_start_count() != read.start_counts[index]) &&
+        !std::ranges::contains(grant.refusals, replica.get_tablet_id(),
+                               &TabletRefusal::tablet_id)) {
+      grant.refusals.push_back({replica.get_tablet_id(), ErrorCode::kNotFound});
+    }
+  }
+  return grant;
 }
 
 void ReadCoordinator::complete_read(Result<ReadGrant> result, ReadCallback on_done) {

@@ -25,6 +25,8 @@ class ReadCoordinator {
   struct PendingRead {
     ReadRequest request;
     std::vector<HostedReplica*> replicas;
+    /// HostedReplica::get_start_count of each replica, when the read began.
+    std::vector<uint64_t> start_counts;
     TimerId timer;
   };
 
@@ -33,6 +35,8 @@ class ReadCoordinator {
   /// Returns the clock, which it advances only if this server leads one of `replicas`.
   Timestamp choose_timestamp(std::span<HostedReplica* const> replicas);
   void start_read(PendingRead read, Duration timeout, ReadCallback on_done);
+  /// Returns the grant, with the replicas that have stopped meanwhile refused.
+  static ReadGrant finish_grant(PendingRead& read);
   void complete_read(Result<ReadGrant> result, ReadCallback on_done);
 
   HostContext& context_;

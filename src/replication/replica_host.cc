@@ -67,6 +67,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
       context_->loop.start_timer(context_->clock->get_restart_delay(), [this] { join_groups(); });
     });
     for (const auto& replica : get_replicas()) replica->open_replica();
+    handle_tick();
   }
 
   void resign_leaderships(Duration timeout, Task on_done) override {
@@ -195,7 +196,6 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void join_groups() {
     context_->transport->start_transport(rpc_server_);
     copy_source_.register_handlers(rpc_server_);
-    handle_tick();
   }
 
   void handle_message(ServerId sender, TabletId tablet_id, const RaftMessage& message) override {
@@ -257,7 +257,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void request_preferred_leaderships() {
-    const bool is_healthy = get_health() == ServerHealth{};
+    const bool is_healthy = context_->transport->is_started() && get_health() == ServerHealth{};
     stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;

@@ -115,7 +115,9 @@ struct TabletRefusal {
   LeaderHint leader_hint;
 };
 
-/// The outcome of a request on several tablets. It succeeded on those that are not refused.
+/// The outcome of a request on several tablets. It succeeded on those that are not refused. It
+/// holds for the state machines that run during the callback, and not for ones that later replace
+/// them.
 struct ReadGrant {
   Timestamp timestamp;
   std::vector<TabletRefusal> refusals;
@@ -217,7 +219,8 @@ class ReplicaHost {
   virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
                                  Duration timeout, ReadCallback on_done) = 0;
 
-  /// Returns the hybrid clock. It is not confirmed, so it is not a latest snapshot.
+  /// Returns the hybrid clock without advancing it. It is not confirmed, so it is no latest
+  /// snapshot.
   virtual Timestamp read_clock() = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;

@@ -77,6 +77,7 @@ Result<void> HostedReplica::start_state_machine(Result<std::unique_ptr<StateMach
   }
   group_.restore_commit_index(flushed_index);
   state_machine_ = *std::move(opened);
+  ++start_count_;
   checkpoint_token_ = std::make_shared<bool>();
   applier_.emplace(context_, *this, *this, group_, store_, *state_machine_);
   read_waiters_.emplace(context_, *this, *this, group_, *applier_);

@@ -100,8 +100,9 @@ Result<LogEntry> decode_entry_record(const SharedBytes& record, TabletId tablet_
 void WalReplay::ReplicaHistory::keep_entries(LogIndex first_index, LogIndex last_index) {
   const auto count_below = [&](LogIndex index) {
     const std::span<const StoredEntry> stored = entries.get_span();
-    if (stored.empty() || index <= stored.front().entry.index) return size_t{0};
-    return std::min(stored.size(), index - stored.front().entry.index);
+    if (stored.empty() || stored.back().entry.index < index) return stored.size();
+    const auto is_below = [&](const StoredEntry& other) { return other.entry.index < index; };
+    return static_cast<size_t>(std::ranges::partition_point(stored, is_below) - stored.begin());
   };
   entries.truncate_to(count_below(last_index + 1));
   entries.remove_prefix(count_below(first_index));
@@ -118,11 +119,6 @@ Result<void> WalReplay::replay_record(WalPosition position, std::string_view con
       }
       if (!is_entry_valid(entry)) reader.mark_failed();
       history.keep_entries({}, entry.index - 1);
-      // The entries before a gap are leftovers in a spill file, from below the base.
-      if (!history.entries.is_empty() &&
-          history.entries.get_span().back().entry.index + 1 != entry.index) {
-        history.entries.truncate_to(0);
-      }
       history.entries.push_back({std::move(entry), position});
       break;
     }

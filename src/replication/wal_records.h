@@ -67,7 +67,7 @@ class WalReplay {
   };
   struct ReplicaHistory {
     RecoveredReplica replica;
-    /// Contiguous.
+    /// Ascending. Released files leave gaps, next to entries that a later record discards.
     SlidingVector<StoredEntry> entries;
 
     void keep_entries(LogIndex first_index, LogIndex last_index);

@@ -197,9 +197,9 @@ void SimulatedHosts::start_read(SimulatedHost& host, ReadKind kind,
       if (kind != ReadKind::kSafe) {
         EXPECT_GE(grant->timestamp.value, acknowledged_timestamp.value) << "stale latest snapshot";
       }
-      if (Replica* replica = host.find_replica(tablet_id); replica && kind != ReadKind::kConfirm) {
-        history_[tablet_id].record_closure(grant->timestamp,
-                                           {get_applied_entries(*replica).size()});
+      if (kind != ReadKind::kConfirm) {
+        history_[tablet_id].record_closure(
+            grant->timestamp, {get_applied_entries(*host.find_replica(tablet_id)).size()});
       }
     }
     if (on_done) on_done(std::move(grant));
