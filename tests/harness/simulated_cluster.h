@@ -1,0 +1,78 @@
+// The production masters and tablet servers on simulated machines, for tests.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "master/master_server.h"
+#include "sim/simulation.h"
+#include "tserver/tablet_server.h"
+
+namespace nyala {
+
+struct SimulatedClusterOptions {
+  SimulationOptions simulation;
+  size_t master_count = 1;
+  size_t tserver_count = 3;
+  ReplicaHostOptions replication;
+  MasterOptions master;
+  TabletServerOptions tserver;
+};
+
+/// One machine and the server that it runs. Faults are injected through get_machine.
+class SimulatedNode {
+ public:
+  using StartFunction = std::function<Result<std::unique_ptr<Server>>(Environment&)>;
+
+  SimulatedNode(Simulation& simulation, std::string host_name, StartFunction start_server);
+
+  /// Requires that the machine runs no process. After an error it still runs none.
+  Result<void> start_server();
+  /// Null while the machine runs no process.
+  Server* get_server() const { return server_.get(); }
+  SimulatedMachine& get_machine() const { return machine_; }
+  const std::string& get_host_name() const { return host_name_; }
+  Address get_address() const;
+  /// Returns a counter or gauge of the running process, or 0 if it has no such metric.
+  double get_metric(std::string_view name) const;
+
+ private:
+  SimulatedMachine& machine_;
+  const std::string host_name_;
+  const StartFunction start_server_;
+  Environment* environment_ = nullptr;
+  std::unique_ptr<Server> server_;
+};
+
+/// Starts every node on construction. The hosts are "master0", ... and "tserver0", ....
+/// Objects that use a client environment must be destroyed before the cluster.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(SimulatedClusterOptions options);
+
+  Simulation& get_simulation() const { return *simulation_; }
+  std::deque<SimulatedNode>& get_masters() { return masters_; }
+  std::deque<SimulatedNode>& get_tservers() { return tservers_; }
+  const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
+
+  /// Starts one more tablet server.
+  SimulatedNode& add_tserver();
+  /// Starts a process without components on a new machine.
+  Environment& create_client_environment(const std::string& host_name);
+  /// Runs the simulation until every running server is ready, and returns false on a timeout.
+  bool wait_until_ready();
+
+ private:
+  ServerOptions make_server_options(const std::string& host_name) const;
+
+  const SimulatedClusterOptions options_;
+  std::vector<Address> master_addresses_;
+  std::deque<SimulatedNode> masters_;
+  std::deque<SimulatedNode> tservers_;
+  /// Destroyed first, because that kills the processes, which destroys the nodes' servers.
+  const std::unique_ptr<Simulation> simulation_;
+};
+
+}  // namespace nyala
