@@ -1,0 +1,37 @@
+# Retry records
+
+**Problem.** A retried write must apply once. Kudu keeps its results in a server-wide table in memory and
+rebuilds it from the WAL that happens to survive, so a flush, a log trim and a restart can forget a write.
+Here 90,000 clients may each send single rows to random tablets, so a record per client and tablet has to
+be small.
+
+**Where duplicates are detected.** At the leader before the append, or at apply. The leader would have to
+track appended but unapplied writes across elections. At apply, a duplicate costs one log entry, every
+replica decides alike, and the record can be saved in the manifest change that saves the row. Chosen
+without measuring: retries are rare.
+
+**Layout.** `bench/experiments/retry_record_layouts.cc`, check and record of one single-row write, three
+runs on a busy machine:
+
+| Layout | 100 clients | 90,000 clients | Bytes per client |
+|---|---|---|---|
+| Hash map of clients, each with a tree of results | 63 to 81 ns | 622 to 701 ns | 168, before allocator overhead |
+| Flat map of 32-byte records, with a result window only for batches and pipelined writes | 66 to 82 ns | 189 to 208 ns | 60 |
+
+The flat map was chosen. Its cost is that a flush sorts the records, so that the saved bytes do not depend on
+hash order: 19 ms for 90,000 clients (2.1 MB), during which that tablet does not apply. That is why a flush
+starts on a pool thread and not on the event loop. At one flush a minute it delays 0.03% of that tablet's
+writes. An insertion-ordered vector with an index would avoid the sort for a second cache miss per write;
+it was not built.
+
+**Expiry.** A record may go once no retry can be accepted: the first attempt plus 2 minutes, in log time.
+Lookups treat an expired record as absent, so the sweep that frees memory need not be deterministic.
+
+Wrong first guesses:
+- Expiring at the commit time plus the window. The first attempt comes from another server's clock and can be
+  ahead of this log, so a retry could outlive its record. The expiry now uses the later of the two, and a
+  first attempt more than a window ahead is refused.
+- Treating a restarted producer like any client. Its resent write has a new first-attempt time, so after 2
+  minutes it would apply again. Such clients mark their writes, and their records last 7 days.
+- One response per request with no timeout on the server. One tablet without a majority would have withheld
+  the results of all others in the request.
