@@ -70,7 +70,7 @@ enum class RowOutcome : uint8_t {
   kInserted = 1,
   kUpdated,
   kDeleted,
-  kSkipped,  ///< A guard failed, or an upsert of an existing row had only kKeep actions.
+  kSkipped,  ///< A guard failed, or an upsert or update of an existing row had nothing to set.
   kDuplicateKey,
   kNotFound,
   kConflict,

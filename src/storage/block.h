@@ -1,0 +1,158 @@
+// Up to kMaxBlockRows rows: their latest values, their undo log and where they are saved.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/column_layout.h"
+#include "storage/key_index.h"
+#include "storage/memory_account.h"
+#include "storage/page.h"
+#include "storage/stored_block.h"
+#include "storage/undo_log.h"
+#include "storage/value_bounds.h"
+
+namespace nyala::storage {
+
+/// A block takes no further row once its strings have this size.
+inline constexpr int64_t kMaxBlockStringBytes = 4 << 20;
+
+/// Returns what `value` adds to BlockSummary::string_bytes.
+inline int64_t get_string_size(const ValueView& value) {
+  const auto* bytes = std::get_if<std::string_view>(&value);
+  return bytes != nullptr ? static_cast<int64_t>(bytes->size()) : 0;
+}
+
+/// The state of the CLOCK eviction policy for one cached object.
+class UsageCounter {
+ public:
+  void record_use() {
+    if (count_ < kMaxCount) ++count_;
+  }
+  /// Returns true if the object has aged enough to be evicted.
+  bool advance_age() {
+    if (count_ == 0) return true;
+    --count_;
+    return false;
+  }
+
+ private:
+  static constexpr uint8_t kMaxCount = 3;
+
+  uint8_t count_ = 0;
+};
+
+/// The evictable key lookup structures of a block or of a whole rowset.
+struct KeyCache {
+  explicit KeyCache(MemoryAccount& account) : charge(account) {}
+
+  /// Call after changing `index` or `bloom_filter`.
+  void update_charge() { charge.set_bytes(index.get_size_bytes() + bloom_filter.size()); }
+  void clear_cache();
+  /// One step of the eviction policy.
+  void age_cache();
+
+  KeyIndex index;
+  std::string bloom_filter;
+  UsageCounter usage;
+  /// Nothing is evicted while this is positive.
+  uint32_t pin_count = 0;
+  MemoryCharge charge;
+};
+
+/// One column of a block, in one cache line.
+struct alignas(64) Slot {
+  /// The latest values, or absent if they must be loaded.
+  Page page;
+  /// Covers every value that the page has had since the last flush.
+  [[no_unique_address]] ValueBounds bounds;
+  UsageCounter usage;
+  /// The page differs from the stored one, so it cannot be evicted.
+  bool is_dirty = false;
+  /// The page's charge in its memory account, in units of kChargeUnitBytes.
+  uint32_t charged_units = 0;
+  /// No cell was overwritten after this.
+  Timestamp updated_at;
+};
+
+static_assert(sizeof(Slot) == 64);
+
+/// A row never moves within its block. Guarded by the mutex of the store that the block is in.
+class Block {
+ public:
+  /// A block without rows, whose pages are absent and have default values.
+  Block(MemoryAccounts& accounts, const ColumnLayout& layout, uint64_t id);
+  Block(const Block&) = delete;
+  ~Block();
+
+  /// Adds slots for the columns that `layout` has added.
+  void add_slots(const ColumnLayout& layout);
+  /// Takes the summary and the bounds of a new block from `stored_block`.
+  void restore_from(std::shared_ptr<const StoredBlock> stored_block);
+  /// Records that `stored_block` has the contents at `flush_timestamp`, which releases the pages
+  /// and undo that it covers, and the columns that `layout` has dropped.
+  void complete_flush(std::shared_ptr<const StoredBlock> stored_block, const ColumnLayout& layout,
+                      Timestamp flush_timestamp);
+
+  /// Requires an absent page, and that `page` has the stored values.
+  void cache_page(size_t slot_index, Page page);
+  /// Requires an absent page. Takes the bounds from `page`.
+  void add_dirty_page(size_t slot_index, Page page);
+  /// One step of the eviction policy for each clean page.
+  void age_pages();
+
+  // These require that the page is present, and write no undo.
+  [[gnu::always_inline]] void set_cell(const ColumnInfo& column, size_t row, const ValueView& value,
+                                       Timestamp timestamp) {
+    Slot& slot = slots[column.slot];
+    if (column.physical_type == PhysicalType::kBytes) {
+      summary.string_bytes += get_string_size(value) - get_string_size(slot.page.get_value(row));
+    } else if (column.slot == ColumnLayout::kDeletedSlot) {
+      summary.deleted_row_count += int{slot.page.is_null(row)} - int{is_null(value)};
+    }
+    slot.updated_at = timestamp;
+    record_write(slot, value, slot.page.set_value(row, value));
+  }
+  [[gnu::always_inline]] void append_cell(const ColumnInfo& column, const ValueView& value) {
+    Slot& slot = slots[column.slot];
+    summary.string_bytes += get_string_size(value);
+    record_write(slot, value, slot.page.append_value(value));
+  }
+  bool is_deleted(size_t row) const {
+    return summary.deleted_row_count != 0 && !slots[ColumnLayout::kDeletedSlot].page.is_null(row);
+  }
+
+  /// By slot.
+  std::vector<Slot> slots;
+  /// Nothing is evicted while this is positive.
+  uint32_t pin_count = 0;
+  /// Some page is dirty.
+  bool has_dirty_page = false;
+  /// Every page is dirty, and so present.
+  bool has_only_dirty_pages = false;
+  BlockSummary summary;
+  UndoLog undo;
+  KeyCache keys;
+  /// Null until the first flush. Only the maintenance operation replaces it.
+  std::shared_ptr<const StoredBlock> stored;
+  /// Unique in the store.
+  const uint64_t id;
+
+ private:
+  static constexpr size_t kChargeUnitBytes = 64;
+
+  [[gnu::always_inline]] void record_write(Slot& slot, const ValueView& value, bool is_resized) {
+    slot.bounds.add_value(value);
+    if (is_resized || !slot.is_dirty) update_charge(slot, true);
+  }
+  /// Sets slot.is_dirty, and charges the page's present size to the matching account.
+  void update_charge(Slot& slot, bool is_dirty);
+  void release_page(Slot& slot);
+  void update_metadata_charge();
+
+  MemoryAccounts& accounts_;
+  MemoryCharge metadata_charge_;
+};
+
+}  // namespace nyala::storage

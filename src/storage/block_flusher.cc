@@ -1,0 +1,140 @@
+#include "storage/block_flusher.h"
+
+#include "storage/key_lookup.h"
+#include "storage/page_codec.h"
+
+namespace nyala::storage {
+namespace {
+
+/// A delta has at most this share of its page's rows.
+constexpr size_t kMaxDeltaShareDivisor = 3;
+
+}  // namespace
+
+Result<StoredPage> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
+                                   Timestamp timestamp) {
+  std::string encoded;
+  encode_page(encoded, page, row_count);
+  ASSIGN_OR_RETURN(Extent extent, writer.append_extent(encoded));
+  return StoredPage{.base = std::move(extent),
+                    .base_timestamp = timestamp,
+                    .base_row_count = static_cast<uint32_t>(row_count),
+                    .bounds = compute_bounds(page, row_count)};
+}
+
+bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const {
+  bool is_stale = !may_grow && !stored.bloom_filter;
+  if (!target_.emptied_files.empty()) {
+    stored.visit_data_extents([&](const Extent& extent) { is_stale |= target_.must_move(extent); });
+  }
+  if (target_.layout.get_columns().size() < target_.layout.get_slot_count()) {
+    for (size_t slot = 0; slot < stored.pages.size(); ++slot) {
+      is_stale |= stored.pages[slot].base && target_.layout.find_column_in_slot(slot) == nullptr;
+    }
+  }
+  return is_stale || undo_flusher_.must_rewrite(stored.undo_segments);
+}
+
+Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& block, bool may_grow) {
+  const bool is_stale = block.stored == nullptr || must_rewrite(*block.stored, may_grow);
+  StoreLock lock(state_.mutex);
+  if (!is_stale && !block.has_dirty_page && block.undo.is_empty()) return block.stored;
+  ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, block));
+  BlockSummary summary = block.summary;
+  std::vector<DirtyColumn> dirty_columns;
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    const Slot& slot = block.slots[column.slot];
+    if (slot.is_dirty) dirty_columns.push_back({&column, slot.updated_at});
+  }
+  std::vector<UndoChunk> undo_chunks;
+  block.undo.collect_chunks({}, undo_chunks);
+  lock.unlock();
+
+  auto stored = std::make_shared<StoredBlock>(block.stored ? *block.stored : StoredBlock());
+  summary.row_count = static_cast<uint32_t>(row_count);
+  summary.deleted_row_count = stored->summary.deleted_row_count;
+  summary.appended_at = std::min(summary.appended_at, target_.timestamp);
+  stored->summary = std::move(summary);
+  stored->pages.resize(target_.layout.get_slot_count());
+  last_writes_ = {};
+  for (const DirtyColumn& dirty : dirty_columns) RETURN_IF_ERROR(write_column(dirty, *stored));
+  for (size_t slot = 0; slot < stored->pages.size(); ++slot) {
+    StoredPage& page = stored->pages[slot];
+    if (target_.layout.find_column_in_slot(slot) == nullptr) page = {};
+    RETURN_IF_ERROR(move_extent(page.base));
+    RETURN_IF_ERROR(move_extent(page.delta));
+  }
+  RETURN_IF_ERROR(move_extent(stored->bloom_filter));
+  if (!may_grow && !stored->bloom_filter) {
+    ASSIGN_OR_RETURN(stored->bloom_filter, write_bloom_filter(block));
+  }
+  ASSIGN_OR_RETURN(stored->undo_segments,
+                   undo_flusher_.flush_undo(stored->undo_segments, undo_chunks));
+  return stored;
+}
+
+Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& stored_block) {
+  const ColumnInfo& column = *dirty.column;
+  const size_t row_count = stored_block.summary.row_count;
+  ASSIGN_OR_RETURN(const Page page, reader_.read_page(column));
+  StoredPage& stored = stored_block.pages[column.slot];
+  const Timestamp updated_at = stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
+
+  if (column.id == kDeletedColumnId) {
+    // A deletion does not set the last-write timestamp, so this column never has a delta.
+    uint32_t& deleted_row_count = stored_block.summary.deleted_row_count = 0;
+    for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
+  } else if (stored.base) {
+    ASSIGN_OR_RETURN(const auto rows, find_delta_rows(stored, row_count));
+    if (rows && rows->empty()) return {};
+    std::string encoded;
+    if (rows) encode_delta(encoded, page, column.physical_type, *rows);
+    // Deltas are written until together they have cost as much as a new base does.
+    if (rows && stored.delta_bytes_written + encoded.size() < stored.base.size) {
+      ASSIGN_OR_RETURN(stored.delta, target_.writer.append_extent(encoded));
+      stored.delta_bytes_written += stored.delta.size;
+      stored.bounds = compute_bounds(page, row_count);
+      return {};
+    }
+  }
+  ASSIGN_OR_RETURN(stored, write_base_page(target_.writer, page, row_count, target_.timestamp));
+  stored.updated_at = updated_at;
+  return {};
+}
+
+Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const StoredPage& stored,
+                                                                          size_t row_count) {
+  std::vector<int64_t> rows;
+  if (stored.updated_at > stored.base_timestamp) {
+    if (!last_writes_) {
+      ASSIGN_OR_RETURN(last_writes_, reader_.read_page(target_.layout.get_last_write_column()));
+    }
+    const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
+    for (size_t row = 0; row < std::min<size_t>(stored.base_row_count, row_count); ++row) {
+      if (last_writes_.get_int64(row) > base_timestamp) rows.push_back(static_cast<int64_t>(row));
+    }
+  }
+  for (size_t row = stored.base_row_count; row < row_count; ++row) {
+    rows.push_back(static_cast<int64_t>(row));
+  }
+  if (rows.size() > row_count / kMaxDeltaShareDivisor) return std::nullopt;
+  return rows;
+}
+
+Result<Extent> BlockFlusher::write_bloom_filter(Block& block) {
+  StoreLock lock(state_.mutex);
+  ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, target_.layout, block));
+  lock.unlock();
+  std::vector<uint64_t> hashes(keys.get_row_count());
+  for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = hash_bytes(keys.read_key(row));
+  return target_.writer.append_extent(build_bloom_filter(hashes));
+}
+
+Result<void> BlockFlusher::move_extent(Extent& extent) {
+  if (!extent || !target_.must_move(extent)) return {};
+  ASSIGN_OR_RETURN(const std::string contents, extent.read_contents());
+  ASSIGN_OR_RETURN(extent, target_.writer.append_extent(contents));
+  return {};
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,55 @@
+// Writes the changed pages and the undo of blocks.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/block_reader.h"
+#include "storage/undo_flusher.h"
+
+namespace nyala::storage {
+
+/// Writes the first `row_count` rows of `page`, which has the values at `timestamp`, as a base.
+Result<StoredPage> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
+                                   Timestamp timestamp);
+
+/// Reads blocks as a snapshot does, so the writer continues meanwhile.
+class BlockFlusher {
+ public:
+  BlockFlusher(StoreState& state, const FlushTarget& target)
+      : state_(state),
+        target_(target),
+        reader_(state, target.layout, target.timestamp),
+        undo_flusher_(target) {}
+
+  /// Returns the description of `block` at the flush's timestamp, which is block.stored if nothing
+  /// had to be written. `may_grow` says that rows may still be appended to it.
+  Result<std::shared_ptr<const StoredBlock>> flush_block(Block& block, bool may_grow);
+  uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
+
+ private:
+  struct DirtyColumn {
+    const ColumnInfo* column = nullptr;
+    Timestamp updated_at;
+  };
+
+  bool must_rewrite(const StoredBlock& stored, bool may_grow) const;
+  Result<void> write_column(const DirtyColumn& dirty, StoredBlock& stored);
+  /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
+  /// for a delta.
+  Result<std::optional<std::vector<int64_t>>> find_delta_rows(const StoredPage& stored,
+                                                              size_t row_count);
+  Result<Extent> write_bloom_filter(Block& block);
+  Result<void> move_extent(Extent& extent);
+
+  StoreState& state_;
+  const FlushTarget& target_;
+  BlockReader reader_;
+  UndoFlusher undo_flusher_;
+  /// The hidden column of the current block, once it has been read.
+  Page last_writes_;
+};
+
+}  // namespace nyala::storage

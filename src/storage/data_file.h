@@ -1,0 +1,117 @@
+// Immutable files that consist of checksummed extents.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "io/file_system.h"
+
+namespace nyala::storage {
+
+class DataFile;
+
+/// Bounds the descriptors of a server's data files by closing the least recently used. Thread-safe.
+class OpenFileCache {
+ public:
+  OpenFileCache(FileSystem& file_system, size_t max_file_count)
+      : file_system_(file_system), max_file_count_(max_file_count) {}
+
+  FileSystem& get_file_system() { return file_system_; }
+
+ private:
+  friend class DataFile;
+
+  Result<std::shared_ptr<File>> open_file(const DataFile& file);
+  void close_file(const DataFile& file);
+
+  FileSystem& file_system_;
+  const size_t max_file_count_;
+  std::mutex mutex_;
+  /// The most recently used file is first.
+  std::list<const DataFile*> open_files_;
+};
+
+/// The values are part of the file format.
+enum class FileKind : uint8_t {
+  kFlush = 1,  ///< Ends with a manifest.
+  kMerge,      ///< Holds only extents.
+};
+
+/// Returns a name that sorts by `number`.
+std::string get_file_name(uint64_t number, FileKind kind);
+
+/// A store removes a file only when it holds the last reference to this object. Thread-safe, apart
+/// from size_bytes, which is set before the file is shared.
+class DataFile {
+ public:
+  DataFile(OpenFileCache& cache, const std::string& directory, uint64_t number, FileKind kind)
+      : number(number),
+        kind(kind),
+        path(directory + "/" + get_file_name(number, kind)),
+        cache_(cache) {}
+  DataFile(const DataFile&) = delete;
+  ~DataFile() { cache_.close_file(*this); }
+
+  /// These block. A missing or short file gives kCorruption.
+  Result<uint64_t> read_size() const;
+  Result<std::string> read_range(uint64_t offset, size_t size) const;
+
+  const uint64_t number;
+  const FileKind kind;
+  const std::string path;
+  uint64_t size_bytes = 0;
+
+ private:
+  friend class OpenFileCache;
+
+  OpenFileCache& cache_;
+  // Guarded by the cache's mutex.
+  mutable std::shared_ptr<File> handle_;
+  mutable std::list<const DataFile*>::iterator cache_position_;
+};
+
+/// A byte range of a file, or nothing. The checksum is kept with the reference and not with the
+/// bytes, so a misplaced write or a replaced file is detected too.
+struct Extent {
+  explicit operator bool() const { return file != nullptr; }
+  /// Blocks. Errors: kCorruption, kIoError.
+  Result<std::string> read_contents() const;
+
+  std::shared_ptr<const DataFile> file;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+/// Writes a new file under a temporary name, which is removed unless commit_file succeeds.
+class DataFileWriter {
+ public:
+  static constexpr std::string_view kTemporarySuffix = ".tmp";
+
+  DataFileWriter(FileSystem& file_system, std::shared_ptr<DataFile> file);
+  DataFileWriter(const DataFileWriter&) = delete;
+  ~DataFileWriter();
+
+  /// The extent becomes readable with commit_file.
+  Result<Extent> append_extent(std::string_view contents);
+  /// Syncs the contents and gives the file its name. The caller syncs the directory.
+  Result<void> commit_file();
+
+  const std::shared_ptr<DataFile>& get_file() const { return file_; }
+
+ private:
+  Result<void> write_buffer();
+
+  FileSystem& file_system_;
+  std::shared_ptr<DataFile> file_;
+  const std::string temporary_path_;
+  std::shared_ptr<File> handle_;
+  std::string buffer_;
+  bool is_committed_ = false;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,182 @@
+#include "storage/integer_codec.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+#include <vector>
+
+namespace nyala::storage {
+namespace {
+
+/// The values are part of the file format.
+enum class IntegerEncoding : uint8_t { kPacked = 1, kDifferences, kRuns };
+
+/// An element of up to this many bits lies within one unaligned 8-byte load.
+constexpr int kMaxPackedBits = 56;
+constexpr size_t kFrameHeaderBits = 64;
+
+/// Each value is min + divisor * element, with elements of bit_count bits.
+struct Frame {
+  uint64_t min = 0;
+  uint64_t divisor = 1;
+  int bit_count = 0;
+
+  size_t get_size_bits(size_t value_count) const {
+    return kFrameHeaderBits + value_count * static_cast<size_t>(bit_count);
+  }
+};
+
+Frame choose_frame(std::span<const int64_t> values) {
+  if (values.empty()) return {};
+  int64_t min = values[0];
+  int64_t max = values[0];
+  for (const int64_t value : values) {
+    min = std::min(min, value);
+    max = std::max(max, value);
+  }
+  Frame frame{.min = static_cast<uint64_t>(min)};
+  const uint64_t range = static_cast<uint64_t>(max) - frame.min;
+  if (range == 0) return frame;
+  frame.divisor = range;
+  for (size_t index = 0; index < values.size() && frame.divisor != 1; ++index) {
+    const uint64_t remainder = (static_cast<uint64_t>(values[index]) - frame.min) % frame.divisor;
+    if (remainder != 0) frame.divisor = std::gcd(frame.divisor, remainder);
+  }
+  frame.bit_count = std::bit_width(range / frame.divisor);
+  if (frame.bit_count > kMaxPackedBits) frame.bit_count = 64;
+  return frame;
+}
+
+uint64_t get_element_mask(int bit_count) {
+  return bit_count == 64 ? ~uint64_t{0} : (uint64_t{1} << bit_count) - 1;
+}
+
+void write_packed(ByteWriter& writer, std::span<const int64_t> values, Frame frame) {
+  writer.write_varint(encode_zigzag(static_cast<int64_t>(frame.min)));
+  writer.write_fixed(static_cast<uint8_t>(frame.bit_count));
+  if (frame.bit_count == 0) return;
+  writer.write_varint(frame.divisor);
+  const size_t size = (values.size() * frame.bit_count + 7) / 8;
+  writer.write_in_place(size + sizeof(uint64_t), [&](char* output) {
+    char* const end = output + size;
+    uint64_t pending = 0;
+    unsigned pending_bit_count = 0;
+    for (const int64_t value : values) {
+      uint64_t element = static_cast<uint64_t>(value) - frame.min;
+      if (frame.divisor != 1) element /= frame.divisor;
+      pending |= element << pending_bit_count;
+      std::memcpy(output, &pending, sizeof pending);
+      pending_bit_count += frame.bit_count;
+      const unsigned byte_count = pending_bit_count / 8;
+      output += byte_count;
+      pending = pending >> (4 * byte_count) >> (4 * byte_count);
+      pending_bit_count %= 8;
+    }
+    return end;
+  });
+}
+
+void read_packed(ByteReader& reader, std::span<int64_t> values) {
+  const auto min = static_cast<uint64_t>(decode_zigzag(reader.read_varint()));
+  const size_t bit_count = reader.read_fixed<uint8_t>();
+  if (bit_count > kMaxPackedBits && bit_count != 64) reader.mark_failed();
+  const uint64_t divisor = bit_count == 0 ? 1 : reader.read_varint();
+  const std::string_view bytes = reader.read_raw((values.size() * bit_count + 7) / 8);
+  if (bytes.empty()) return std::fill(values.begin(), values.end(), static_cast<int64_t>(min));
+
+  const uint64_t mask = get_element_mask(static_cast<int>(bit_count));
+  const auto decode_element = [=](uint64_t word, size_t bit_offset) {
+    return static_cast<int64_t>(min + divisor * ((word >> (bit_offset % 8)) & mask));
+  };
+  size_t index = 0;
+  size_t bit_offset = 0;
+  for (; index < values.size() && bit_offset / 8 + 8 <= bytes.size(); bit_offset += bit_count) {
+    values[index++] = decode_element(load_unaligned<uint64_t>(&bytes[bit_offset / 8]), bit_offset);
+  }
+  for (; index < values.size(); bit_offset += bit_count) {
+    uint64_t word = 0;
+    bytes.copy(reinterpret_cast<char*>(&word), sizeof word, bit_offset / 8);
+    values[index++] = decode_element(word, bit_offset);
+  }
+}
+
+void write_runs(ByteWriter& writer, std::span<const int64_t> values) {
+  std::vector<int64_t> run_values;
+  std::vector<int64_t> run_lengths;
+  for (const int64_t value : values) {
+    if (run_values.empty() || run_values.back() != value) {
+      run_values.push_back(value);
+      run_lengths.push_back(0);
+    }
+    ++run_lengths.back();
+  }
+  writer.write_varint(run_values.size());
+  write_packed(writer, run_values, choose_frame(run_values));
+  write_packed(writer, run_lengths, choose_frame(run_lengths));
+}
+
+void read_runs(ByteReader& reader, std::span<int64_t> values) {
+  const uint64_t run_count = reader.read_varint();
+  if (run_count > values.size()) return reader.mark_failed();
+  std::vector<int64_t> run_values(run_count);
+  std::vector<int64_t> run_lengths(run_count);
+  read_packed(reader, run_values);
+  read_packed(reader, run_lengths);
+  for (size_t run = 0; run < run_count; ++run) {
+    const auto length = static_cast<size_t>(run_lengths[run]);
+    if (length > values.size()) return reader.mark_failed();
+    std::ranges::fill(values.first(length), run_values[run]);
+    values = values.subspan(length);
+  }
+  if (!values.empty()) reader.mark_failed();
+}
+
+}  // namespace
+
+void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
+  const Frame frame = choose_frame(values);
+  const size_t packed_bits = frame.get_size_bits(values.size());
+  if (frame.bit_count > 0) {
+    std::vector<int64_t> differences(values.size() - 1);
+    size_t run_count = 1;
+    for (size_t index = 0; index < differences.size(); ++index) {
+      differences[index] = static_cast<int64_t>(static_cast<uint64_t>(values[index + 1]) -
+                                                static_cast<uint64_t>(values[index]));
+      run_count += differences[index] != 0 ? 1 : 0;
+    }
+    const Frame difference_frame = choose_frame(differences);
+    const size_t difference_bits = difference_frame.get_size_bits(values.size()) + kFrameHeaderBits;
+    // Lengths are assumed to reach 8 times their mean.
+    const Frame length_frame{.bit_count = std::bit_width(8 * values.size() / run_count)};
+    const size_t run_bits = frame.get_size_bits(run_count) + length_frame.get_size_bits(run_count);
+    if (run_bits < std::min(packed_bits, difference_bits)) {
+      writer.write_fixed(IntegerEncoding::kRuns);
+      return write_runs(writer, values);
+    }
+    if (difference_bits < packed_bits) {
+      writer.write_fixed(IntegerEncoding::kDifferences);
+      writer.write_varint(encode_zigzag(values[0]));
+      return write_packed(writer, differences, difference_frame);
+    }
+  }
+  writer.write_fixed(IntegerEncoding::kPacked);
+  write_packed(writer, values, frame);
+}
+
+void read_integers(ByteReader& reader, std::span<int64_t> values) {
+  const auto encoding = reader.read_fixed<IntegerEncoding>();
+  if (encoding == IntegerEncoding::kPacked) {
+    read_packed(reader, values);
+  } else if (encoding == IntegerEncoding::kRuns) {
+    read_runs(reader, values);
+  } else if (encoding == IntegerEncoding::kDifferences && !values.empty()) {
+    values[0] = decode_zigzag(reader.read_varint());
+    read_packed(reader, values.subspan(1));
+    uint64_t sum = 0;
+    for (int64_t& value : values) value = static_cast<int64_t>(sum += static_cast<uint64_t>(value));
+  } else {
+    reader.mark_failed();
+  }
+}
+
+}  // namespace nyala::storage

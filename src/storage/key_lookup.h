@@ -1,0 +1,64 @@
+// Reads the keys of rows, and finds the row of a key.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/page_loader.h"
+
+namespace nyala::storage {
+
+struct RowLocation {
+  explicit operator bool() const { return block != nullptr; }
+
+  Block* block = nullptr;
+  size_t row = 0;
+};
+
+/// The encoded keys of a block. They never change, so it needs neither the lock nor undo.
+class KeyReader {
+ public:
+  /// Covers the rows that the block has on return. May release `lock` meanwhile.
+  static Result<KeyReader> open_reader(StoreState& state, StoreLock& lock,
+                                       const ColumnLayout& layout, Block& block);
+
+  size_t get_row_count() const { return pages_.front().get_row_count(); }
+  /// The result is valid until the next call.
+  std::string_view read_key(size_t row);
+
+ private:
+  std::vector<Page> pages_;
+  std::string key_;
+};
+
+/// Returns the row with `key`, deleted or not, or an empty location. It loads what it needs, as
+/// load_pages does.
+Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
+                             const KeySegment& segment, const HashedKey& key, LoadMode mode);
+
+/// Returns the result for the first of `segments` that has the key.
+inline Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
+                                    std::span<const KeySegment> segments, const HashedKey& key,
+                                    LoadMode mode) {
+  for (const KeySegment& segment : segments) {
+    Result<RowLocation> location = find_row(state, lock, layout, segment, key, mode);
+    if (!location || *location) return location;
+  }
+  return RowLocation();
+}
+
+/// Returns the probable result of find_row from a cached index alone, for prefetching.
+inline RowLocation guess_row(const KeySegment& segment, uint64_t hash) {
+  RowLocation location;
+  if (const KeyIndex& index = segment.get_cache().index) {
+    index.visit_candidates(hash, [&](size_t position) {
+      location = {&segment.get_block(position), position % kMaxBlockRows};
+      return true;
+    });
+  }
+  return location;
+}
+
+}  // namespace nyala::storage

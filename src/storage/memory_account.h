@@ -1,0 +1,63 @@
+// Counters of memory use.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+namespace nyala::storage {
+
+/// A byte count whose changes also apply to its parent. Thread-safe.
+class MemoryAccount {
+ public:
+  explicit MemoryAccount(MemoryAccount* parent = nullptr) : parent_(parent) {}
+
+  void add_bytes(int64_t difference) {
+    bytes_.fetch_add(difference, std::memory_order_relaxed);
+    if (parent_ != nullptr) parent_->add_bytes(difference);
+  }
+  size_t get_bytes() const { return static_cast<size_t>(bytes_.load(std::memory_order_relaxed)); }
+
+ private:
+  std::atomic<int64_t> bytes_ = 0;
+  MemoryAccount* parent_;
+};
+
+/// The share of one object in an account, which is returned at destruction. Not thread-safe.
+class MemoryCharge {
+ public:
+  explicit MemoryCharge(MemoryAccount& account) : account_(account) {}
+  MemoryCharge(const MemoryCharge&) = delete;
+  ~MemoryCharge() { set_bytes(0); }
+
+  void set_bytes(size_t bytes) {
+    if (bytes != bytes_) account_.add_bytes(static_cast<int64_t>(bytes - bytes_));
+    bytes_ = bytes;
+  }
+  size_t get_bytes() const { return bytes_; }
+
+ private:
+  MemoryAccount& account_;
+  size_t bytes_ = 0;
+};
+
+/// The accounts behind the members of StorageMemoryUsage.
+struct MemoryAccounts {
+  MemoryAccounts() = default;
+  explicit MemoryAccounts(MemoryAccounts* parent)
+      : dirty_pages(&parent->dirty_pages),
+        undo(&parent->undo),
+        metadata(&parent->metadata),
+        cache(&parent->cache) {}
+
+  size_t get_buffer_bytes() const { return dirty_pages.get_bytes() + undo.get_bytes(); }
+
+  MemoryAccount dirty_pages;
+  MemoryAccount undo;
+  MemoryAccount metadata;
+  MemoryAccount cache;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,20 @@
+// Merge compaction: replaces rowsets by sorted, disjoint ones without deleted rows.
+#pragma once
+
+#include <memory>
+
+#include "storage/store_state.h"
+
+namespace nyala::storage {
+
+/// Returns StoreStatus::compaction_score. Requires the store's mutex.
+double get_merge_score(const StoreState& state);
+
+// These require being the store's maintenance operation.
+
+/// Recomputes what get_merge_score depends on.
+void update_merge_score(StoreState& state);
+/// Implements TabletStore::run_compaction.
+Result<void> run_merge(const std::shared_ptr<StoreState>& state);
+
+}  // namespace nyala::storage

@@ -1,0 +1,221 @@
+// The values of one column of one block, in the form that scan kernels read.
+#pragma once
+
+#include <atomic>
+#include <bit>
+#include <span>
+#include <utility>
+
+#include "common/check.h"
+#include "common/types.h"
+#include "exec/block_cursor.h"
+#include "storage/bitmap.h"
+#include "storage/string_arena.h"
+#include "storage/string_dictionary.h"
+
+namespace nyala::storage {
+
+enum class PageKind : uint8_t {
+  kInteger,  ///< A frame of reference, with elements of 0, 1, 2, 4 or 8 bytes.
+  kDouble,
+  kInt128,
+  kCode,    ///< Codes of a StringDictionary, of 1 or 2 bytes.
+  kString,  ///< std::string_view elements.
+};
+
+/// A copy-on-write array of up to kMaxBlockRows nullable values of one physical type. It changes
+/// its representation when a value does not fit. Copies cost one atomic operation, and different
+/// copies may be used by different threads; copying a page counts as a modification of it.
+class Page {
+ public:
+  /// An absent page, which supports only assignment and conversion to bool.
+  Page() = default;
+  /// An empty page. `dictionary`, which may be null, must outlive every use of a kBytes page.
+  Page(PhysicalType type, StringDictionary* dictionary, size_t capacity);
+  Page(const Page& other);
+  Page(Page&& other) noexcept
+      : buffer_(std::exchange(other.buffer_, nullptr)), fields_(other.fields_) {}
+  Page& operator=(Page other) noexcept {
+    std::swap(buffer_, other.buffer_);
+    fields_ = other.fields_;
+    return *this;
+  }
+  ~Page() {
+    if (buffer_ != nullptr) release_buffer();
+  }
+
+  // Bulk construction. `null_bitmap` may be null. The elements of NULL rows must repeat a value of
+  // another row, or be zero if every row is NULL.
+  static Page create_from(std::span<const int64_t> values, const uint64_t* null_bitmap);
+  static Page create_from(std::span<const double> values, const uint64_t* null_bitmap);
+  static Page create_from(std::span<const Int128> values, const uint64_t* null_bitmap);
+  static Page create_from(std::span<const std::string_view> values, const uint64_t* null_bitmap);
+  static Page create_from(std::span<const uint16_t> codes, const uint64_t* null_bitmap,
+                          StringDictionary& dictionary);
+
+  explicit operator bool() const { return buffer_ != nullptr; }
+  PageKind get_kind() const { return fields_.kind; }
+  /// Returns nullptr unless the kind is kCode.
+  StringDictionary* get_dictionary() const { return fields_.dictionary; }
+  size_t get_row_count() const { return fields_.row_count; }
+  size_t get_size_bytes() const;
+
+  bool is_null(size_t row) const { return fields_.has_nulls && is_bit_set(get_nulls(), row); }
+  /// Returns nullptr if no row has ever been NULL.
+  const uint64_t* get_null_bitmap() const { return fields_.has_nulls ? get_nulls() : nullptr; }
+  // The typed accessors require the matching kind, and return an arbitrary value for a NULL.
+  int64_t get_int64(size_t row) const {
+    return static_cast<int64_t>(fields_.base + load_unsigned(row));
+  }
+  double get_double(size_t row) const { return get_elements<double>()[row]; }
+  Int128 get_int128(size_t row) const { return get_elements<Int128>()[row]; }
+  size_t get_code(size_t row) const { return load_unsigned(row); }
+  /// For kCode and kString. Requires that `row` is not NULL.
+  std::string_view get_string(size_t row) const {
+    return fields_.kind == PageKind::kCode ? fields_.dictionary->get_string(get_code(row))
+                                           : get_elements<std::string_view>()[row];
+  }
+  /// A string is valid until the page is modified or destroyed.
+  ValueView get_value(size_t row) const;
+  /// Returns the rows from `first_row`, a multiple of 64, on.
+  Vector get_vector(size_t first_row) const;
+  void prefetch_row(size_t row) const { __builtin_prefetch(get_element_address(row)); }
+  /// Also prefetches what copying the page touches.
+  void prefetch_for_copy(size_t row) const {
+    __builtin_prefetch(buffer_);
+    prefetch_row(row);
+  }
+
+  // The modifiers require NULL or a value of the page's type that does not refer to this page.
+  // They return true if get_size_bytes() may have changed.
+  bool set_value(size_t row, const ValueView& value) {
+    NYALA_DEBUG_CHECK(row < fields_.row_count);
+    if (try_set_in_place(row, value)) [[likely]] {
+      return false;
+    }
+    set_any_value(row, value);
+    return true;
+  }
+  bool append_value(const ValueView& value) {
+    const bool is_full = fields_.row_count == fields_.capacity;
+    if (is_full) grow_capacity();
+    return set_value(fields_.row_count++, value) || is_full;
+  }
+
+ private:
+  /// The header of an allocation. The elements and then the null bitmap follow it.
+  /// Invariant: the elements and null bits from row_count up to the capacity are zero.
+  struct alignas(16) Buffer {
+    std::atomic<uint32_t> reference_count = 1;
+    /// kInteger: how often the base has moved at the present width.
+    uint32_t frame_change_count = 0;
+    /// kString: the total size of the current values.
+    size_t live_string_bytes = 0;
+    StringArena arena;
+  };
+
+  struct Fields {
+    uint64_t base = 0;
+    StringDictionary* dictionary = nullptr;
+    uint16_t row_count = 0;
+    uint16_t capacity = 0;
+    PageKind kind = PageKind::kInteger;
+    uint8_t width = 0;
+    bool has_nulls = false;
+    /// False only if the reference count is 1. Spares writers a cache miss on the buffer header.
+    mutable bool may_be_shared = false;
+  };
+
+  /// Allocates a buffer for `fields`, with uninitialized elements and no NULL.
+  explicit Page(const Fields& fields);
+  static Page create_uninitialized(PageKind kind, uint8_t width, size_t row_count,
+                                   const uint64_t* null_bitmap);
+  void release_buffer();
+
+  static constexpr uint64_t get_max_element(size_t width) {
+    return (uint64_t{1} << (4 * width) << (4 * width)) - 1;
+  }
+  template <class T>
+  T* get_elements() const {
+    return reinterpret_cast<T*>(buffer_ + 1);
+  }
+  char* get_element_address(size_t row) const { return get_elements<char>() + row * fields_.width; }
+  uint64_t* get_nulls() const {
+    return reinterpret_cast<uint64_t*>(get_element_address(fields_.capacity));
+  }
+  /// Branch-free for every width, because the buffer is padded.
+  uint64_t load_unsigned(size_t row) const {
+    return load_unaligned<uint64_t>(get_element_address(row)) & get_max_element(fields_.width);
+  }
+  void store_unsigned(size_t row, uint64_t element) {
+    char* address = get_element_address(row);
+    const uint64_t word =
+        (load_unaligned<uint64_t>(address) & ~get_max_element(fields_.width)) | element;
+    std::memcpy(address, &word, sizeof word);
+  }
+  /// Calls `function` with the element array of a kInteger or kCode page whose width is not 0.
+  template <class Function>
+  void visit_unsigned_elements(Function function) const;
+
+  bool try_set_in_place(size_t row, const ValueView& value);
+  void set_any_value(size_t row, const ValueView& value);
+  void set_integer(size_t row, int64_t value);
+  void set_string(size_t row, std::string_view value);
+  void grow_capacity();
+  void make_exclusive();
+  void reallocate_buffer(size_t capacity);
+  void change_frame(uint64_t base, uint8_t width);
+  /// Converts to kString, with an arena that holds only the current values of the other rows.
+  void rebuild_strings(size_t excluded_row);
+  void copy_nulls_from(const Page& source);
+
+  Buffer* buffer_ = nullptr;
+  Fields fields_;
+};
+
+static_assert(sizeof(Page) == 32);
+
+[[gnu::always_inline]] inline ValueView Page::get_value(size_t row) const {
+  if (is_null(row)) return {};
+  if (fields_.kind == PageKind::kInteger) return get_int64(row);
+  if (fields_.kind == PageKind::kDouble) return get_double(row);
+  if (fields_.kind == PageKind::kInt128) return get_int128(row);
+  return get_string(row);
+}
+
+[[gnu::always_inline]] inline bool Page::try_set_in_place(size_t row, const ValueView& value) {
+  if (fields_.may_be_shared) return false;
+  uint64_t element = 0;
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    element = static_cast<uint64_t>(*integer) - fields_.base;
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    element = std::bit_cast<uint64_t>(*real);
+  } else if (const auto* bytes = std::get_if<std::string_view>(&value)) {
+    if (fields_.kind != PageKind::kCode) return false;
+    const std::optional<uint16_t> code = fields_.dictionary->intern_string(*bytes);
+    if (!code) return false;
+    element = *code;
+  } else {
+    if (!nyala::is_null(value) || fields_.kind == PageKind::kString) return false;
+    set_bit(get_nulls(), row);
+    return fields_.has_nulls = true;
+  }
+  if (element > get_max_element(fields_.width)) return false;
+  store_unsigned(row, element);
+  if (fields_.has_nulls) clear_bit(get_nulls(), row);
+  return true;
+}
+
+/// Compares representations: NULL equals NULL, and doubles are compared by their bits.
+[[gnu::always_inline]] inline bool is_same_value(const ValueView& left, const ValueView& right) {
+  if (left.index() != right.index()) return false;
+  if (const auto* integer = std::get_if<int64_t>(&left)) {
+    return *integer == *std::get_if<int64_t>(&right);
+  }
+  if (const auto* real = std::get_if<double>(&left)) {
+    return std::bit_cast<uint64_t>(*real) == std::bit_cast<uint64_t>(*std::get_if<double>(&right));
+  }
+  return left == right;
+}
+
+}  // namespace nyala::storage

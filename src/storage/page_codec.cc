@@ -1,0 +1,369 @@
+#include "storage/page_codec.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+#include <vector>
+
+#include "storage/compression.h"
+#include "storage/integer_codec.h"
+
+namespace nyala::storage {
+namespace {
+
+// These values are part of the file format.
+/// Lower double encodings are decimal exponents: a value is an integer / 10^exponent.
+constexpr uint8_t kFloatBitsEncoding = 254;
+constexpr uint8_t kDoubleBitsEncoding = 255;
+enum class StringEncoding : uint8_t { kPlain = 1, kDictionary };
+
+constexpr std::array kPowersOfTen = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10};
+/// The search for repeated strings ends if this many leading values are nearly all distinct.
+constexpr size_t kDistinctSampleCount = 512;
+
+/// Returns `get_value(row)` for each of the first `row_count` rows that is not NULL.
+template <class GetValue>
+auto collect_values(const Page& page, size_t row_count, GetValue get_value) {
+  std::vector<decltype(get_value(0))> values(row_count);
+  size_t value_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    if (!page.is_null(row)) values[value_count++] = get_value(row);
+  }
+  values.resize(value_count);
+  return values;
+}
+
+std::vector<int64_t> read_integer_vector(ByteReader& reader, size_t count) {
+  std::vector<int64_t> values(count);
+  read_integers(reader, values);
+  return values;
+}
+
+/// Returns the integer that decodes to exactly `value` under `exponent`, if there is one.
+std::optional<int64_t> scale_double(double value, size_t exponent) {
+  const double scaled = value * kPowersOfTen[exponent];
+  if (!(std::fabs(scaled) < 0x1p52)) return std::nullopt;
+  const auto integer = static_cast<int64_t>(scaled + std::copysign(0.5, scaled));
+  const double decoded = static_cast<double>(integer) / kPowersOfTen[exponent];
+  if (std::bit_cast<uint64_t>(decoded) != std::bit_cast<uint64_t>(value)) return std::nullopt;
+  return integer;
+}
+
+std::optional<int64_t> get_float_bits(double value) {
+  if (!(std::fabs(value) <= std::numeric_limits<float>::max())) return std::nullopt;
+  const auto narrow = static_cast<float>(value);
+  return narrow == value ? std::optional(std::bit_cast<int32_t>(narrow)) : std::nullopt;
+}
+
+void write_doubles(ByteWriter& writer, std::span<const double> values) {
+  std::vector<int64_t> integers(values.size());
+  const auto try_write = [&](uint8_t encoding, auto convert_value) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      const std::optional<int64_t> integer = convert_value(values[index]);
+      if (!integer) return false;
+      integers[index] = *integer;
+    }
+    writer.write_fixed(encoding);
+    write_integers(writer, integers);
+    return true;
+  };
+  for (uint8_t exponent = 0; exponent < kPowersOfTen.size(); ++exponent) {
+    if (try_write(exponent, [=](double value) { return scale_double(value, exponent); })) return;
+  }
+  if (try_write(kFloatBitsEncoding, get_float_bits)) return;
+  try_write(kDoubleBitsEncoding, [](double value) { return std::bit_cast<int64_t>(value); });
+}
+
+std::vector<double> read_doubles(ByteReader& reader, size_t count) {
+  const auto encoding = reader.read_fixed<uint8_t>();
+  const std::vector<int64_t> integers = read_integer_vector(reader, count);
+  std::vector<double> values(count);
+  if (encoding < kPowersOfTen.size()) {
+    std::ranges::transform(integers, values.begin(), [=](int64_t integer) {
+      return static_cast<double>(integer) / kPowersOfTen[encoding];
+    });
+  } else if (encoding == kFloatBitsEncoding) {
+    std::ranges::transform(integers, values.begin(), [](int64_t integer) {
+      return std::bit_cast<float>(static_cast<int32_t>(integer));
+    });
+  } else if (encoding == kDoubleBitsEncoding) {
+    std::ranges::transform(integers, values.begin(), std::bit_cast<double, int64_t>);
+  } else {
+    reader.mark_failed();
+  }
+  return values;
+}
+
+/// Writes signed low words and then high words, which are all zero for values that fit int64_t.
+void write_wide_integers(ByteWriter& writer, std::span<const Int128> values) {
+  std::vector<int64_t> low_words(values.size());
+  std::vector<int64_t> high_words(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    low_words[index] = static_cast<int64_t>(values[index]);
+    high_words[index] = static_cast<int64_t>((values[index] >> 64) + (low_words[index] < 0));
+  }
+  write_integers(writer, low_words);
+  write_integers(writer, high_words);
+}
+
+std::vector<Int128> read_wide_integers(ByteReader& reader, size_t count) {
+  const std::vector<int64_t> low_words = read_integer_vector(reader, count);
+  const std::vector<int64_t> high_words = read_integer_vector(reader, count);
+  std::vector<Int128> values(count);
+  for (size_t index = 0; index < count; ++index) {
+    const auto high = static_cast<unsigned __int128>(high_words[index]) << 64;
+    values[index] = static_cast<Int128>(high + static_cast<unsigned __int128>(low_words[index]));
+  }
+  return values;
+}
+
+void write_string_list(ByteWriter& writer, std::span<const std::string_view> values) {
+  std::vector<int64_t> lengths;
+  lengths.reserve(values.size());
+  std::string bytes;
+  for (const std::string_view value : values) {
+    lengths.push_back(static_cast<int64_t>(value.size()));
+    bytes.append(value);
+  }
+  write_integers(writer, lengths);
+  write_compressed(writer, bytes, Compression::kZstd);
+}
+
+std::vector<std::string_view> read_string_list(ByteReader& reader, size_t count,
+                                               std::string& scratch) {
+  const std::vector<int64_t> lengths = read_integer_vector(reader, count);
+  ByteReader bytes(read_compressed(reader, scratch));
+  std::vector<std::string_view> values(count);
+  for (size_t index = 0; index < count; ++index) values[index] = bytes.read_raw(lengths[index]);
+  if (bytes.has_failed() || !bytes.is_at_end()) reader.mark_failed();
+  return values;
+}
+
+/// Distinct strings in order of first use, and the index of each value among them.
+struct LocalDictionary {
+  std::vector<std::string_view> entries;
+  std::vector<int64_t> indexes;
+};
+
+LocalDictionary index_codes(const Page& page, size_t row_count) {
+  LocalDictionary local;
+  std::vector<int16_t> index_by_code(page.get_vector(0).dictionary.entries.size(), -1);
+  local.indexes = collect_values(page, row_count, [&](size_t row) -> int64_t {
+    int16_t& index = index_by_code[page.get_code(row)];
+    if (index < 0) {
+      index = static_cast<int16_t>(local.entries.size());
+      local.entries.push_back(page.get_string(row));
+    }
+    return index;
+  });
+  return local;
+}
+
+std::optional<LocalDictionary> index_strings(std::span<const std::string_view> values) {
+  LocalDictionary local;
+  absl::flat_hash_map<std::string_view, int64_t> index_by_value(kDistinctSampleCount);
+  for (const std::string_view value : values) {
+    const auto [entry, is_new] = index_by_value.try_emplace(value, local.entries.size());
+    if (is_new) local.entries.push_back(value);
+    local.indexes.push_back(entry->second);
+    if (local.indexes.size() == kDistinctSampleCount &&
+        local.entries.size() > kDistinctSampleCount * 31 / 32) {
+      return std::nullopt;
+    }
+  }
+  return local;
+}
+
+void write_strings(ByteWriter& writer, const Page& page, size_t row_count) {
+  const auto collect_strings = [&] {
+    return collect_values(page, row_count, [&](size_t row) { return page.get_string(row); });
+  };
+  const std::optional<LocalDictionary> local = page.get_kind() == PageKind::kCode
+                                                   ? index_codes(page, row_count)
+                                                   : index_strings(collect_strings());
+  if (!local || local->entries.size() > local->indexes.size() * 3 / 4) {
+    writer.write_fixed(StringEncoding::kPlain);
+    return write_string_list(writer, collect_strings());
+  }
+  writer.write_fixed(StringEncoding::kDictionary);
+  writer.write_varint(local->entries.size());
+  write_string_list(writer, local->entries);
+  write_integers(writer, local->indexes);
+}
+
+/// Which rows of an encoded page are NULL. Only the other rows have a stored value.
+struct NullMask {
+  size_t row_count = 0;
+  size_t value_count = 0;
+  RowBitmap bitmap{};
+
+  const uint64_t* get_bitmap() const { return value_count == row_count ? nullptr : bitmap.data(); }
+
+  /// Moves the `value_count` values to their rows, and fills NULL rows as Page::create_from needs.
+  template <class T>
+  std::vector<T> spread_values(std::vector<T> values) const {
+    if (value_count == row_count) return values;
+    const T filler = values.empty() ? T{} : values.front();
+    values.resize(row_count);
+    size_t source = value_count;
+    for (size_t row = row_count; row-- > 0;) {
+      values[row] = is_bit_set(bitmap.data(), row) ? filler : values[--source];
+    }
+    return values;
+  }
+};
+
+void write_null_mask(ByteWriter& writer, const Page& page, size_t row_count) {
+  writer.write_varint(row_count);
+  writer.write_fixed<uint8_t>(page.get_null_bitmap() != nullptr ? 1 : 0);
+  if (page.get_null_bitmap() == nullptr) return;
+  std::vector<int64_t> flags(row_count);
+  for (size_t row = 0; row < row_count; ++row) flags[row] = page.is_null(row) ? 1 : 0;
+  write_integers(writer, flags);
+}
+
+NullMask read_null_mask(ByteReader& reader) {
+  const uint64_t row_count = reader.read_varint();
+  if (row_count > kMaxBlockRows) {
+    reader.mark_failed();
+    return {};
+  }
+  NullMask mask{row_count, row_count};
+  if (reader.read_fixed<uint8_t>() == 0) return mask;
+  const std::vector<int64_t> flags = read_integer_vector(reader, row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    const uint64_t is_null = flags[row] != 0 ? 1 : 0;
+    mask.bitmap[row / 64] |= is_null << (row % 64);
+    mask.value_count -= is_null;
+  }
+  return mask;
+}
+
+std::optional<std::vector<uint16_t>> intern_strings(std::span<const std::string_view> values,
+                                                    StringDictionary* dictionary) {
+  if (dictionary == nullptr) return std::nullopt;
+  std::vector<uint16_t> codes;
+  for (const std::string_view value : values) {
+    const std::optional<uint16_t> code = dictionary->intern_string(value);
+    if (!code) return std::nullopt;
+    codes.push_back(*code);
+  }
+  return codes;
+}
+
+Page read_strings(ByteReader& reader, const NullMask& mask, StringDictionary* dictionary) {
+  const auto encoding = reader.read_fixed<StringEncoding>();
+  const bool is_indexed = encoding == StringEncoding::kDictionary;
+  const uint64_t entry_count = is_indexed ? reader.read_varint() : mask.value_count;
+  if (entry_count > mask.value_count || (!is_indexed && encoding != StringEncoding::kPlain)) {
+    reader.mark_failed();
+    return {};
+  }
+  std::string scratch;
+  std::vector<std::string_view> entries = read_string_list(reader, entry_count, scratch);
+  const std::vector<int64_t> indexes =
+      is_indexed ? read_integer_vector(reader, mask.value_count) : std::vector<int64_t>();
+  if (std::ranges::any_of(indexes, [=](uint64_t index) { return index >= entry_count; })) {
+    reader.mark_failed();
+  }
+  if (reader.has_failed()) return {};
+
+  const auto expand_entries = [&]<class T>(std::vector<T> distinct) {
+    if (!is_indexed) return mask.spread_values(std::move(distinct));
+    std::vector<T> values(indexes.size());
+    std::ranges::transform(indexes, values.begin(), [&](int64_t index) { return distinct[index]; });
+    return mask.spread_values(std::move(values));
+  };
+  if (auto codes = intern_strings(entries, dictionary)) {
+    return Page::create_from(expand_entries(*std::move(codes)), mask.get_bitmap(), *dictionary);
+  }
+  return Page::create_from(expand_entries(std::move(entries)), mask.get_bitmap());
+}
+
+Page read_page(ByteReader& reader, PhysicalType type, StringDictionary* dictionary) {
+  const NullMask mask = read_null_mask(reader);
+  const auto create_page = [&](auto values) {
+    return Page::create_from(mask.spread_values(std::move(values)), mask.get_bitmap());
+  };
+  switch (type) {
+    case PhysicalType::kInt64:
+      return create_page(read_integer_vector(reader, mask.value_count));
+    case PhysicalType::kDouble:
+      return create_page(read_doubles(reader, mask.value_count));
+    case PhysicalType::kInt128:
+      return create_page(read_wide_integers(reader, mask.value_count));
+    case PhysicalType::kBytes:
+      return read_strings(reader, mask, dictionary);
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+void encode_page(std::string& output, const Page& page, size_t row_count) {
+  ByteWriter writer(output);
+  write_null_mask(writer, page, row_count);
+  switch (page.get_kind()) {
+    case PageKind::kInteger:
+      return write_integers(
+          writer, collect_values(page, row_count, [&](size_t row) { return page.get_int64(row); }));
+    case PageKind::kDouble:
+      return write_doubles(writer, collect_values(page, row_count, [&](size_t row) {
+                             return page.get_double(row);
+                           }));
+    case PageKind::kInt128:
+      return write_wide_integers(writer, collect_values(page, row_count, [&](size_t row) {
+                                   return page.get_int128(row);
+                                 }));
+    case PageKind::kCode:
+    case PageKind::kString:
+      return write_strings(writer, page, row_count);
+  }
+}
+
+Result<Page> decode_page(std::string_view encoded, PhysicalType type,
+                         StringDictionary* dictionary) {
+  ByteReader reader(encoded);
+  Page page = read_page(reader, type, dictionary);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "decode_page: malformed page: size={}",
+                      encoded.size());
+  }
+  return page;
+}
+
+void encode_delta(std::string& output, const Page& page, PhysicalType type,
+                  std::span<const int64_t> rows) {
+  Page values(type, page.get_dictionary(), rows.size());
+  for (const int64_t row : rows) values.append_value(page.get_value(row));
+  encode_page(output, values, rows.size());
+  ByteWriter writer(output);
+  write_integers(writer, rows);
+}
+
+Result<void> apply_delta(std::string_view encoded, PhysicalType type, Page& page) {
+  ByteReader reader(encoded);
+  const Page values = read_page(reader, type, page.get_dictionary());
+  const std::vector<int64_t> rows =
+      read_integer_vector(reader, values ? values.get_row_count() : 0);
+  for (size_t index = 0; index < rows.size() && !reader.has_failed(); ++index) {
+    const auto row = static_cast<size_t>(rows[index]);
+    if (row < page.get_row_count()) {
+      page.set_value(row, values.get_value(index));
+    } else if (row == page.get_row_count() && row < kMaxBlockRows) {
+      page.append_value(values.get_value(index));
+    } else {
+      reader.mark_failed();
+    }
+  }
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "apply_delta: malformed delta: size={}",
+                      encoded.size());
+  }
+  return {};
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,65 @@
+// Brings pages into the block cache.
+#pragma once
+
+#include <span>
+
+#include "storage/store_state.h"
+
+namespace nyala::storage {
+
+enum class LoadMode : uint8_t {
+  kMayBlock,
+  /// Returns kUnavailable instead of loading anything.
+  kCachedOnly,
+};
+
+using ColumnSpan = std::span<const ColumnInfo* const>;
+
+/// Returns the error of LoadMode::kCachedOnly.
+inline std::unexpected<Error> make_not_cached_error() {
+  return std::unexpected(Error{ErrorCode::kUnavailable, "not cached"});
+}
+
+/// Increments a pin count for its lifetime. Construct and destroy it under the store's mutex.
+class ScopedPin {
+ public:
+  explicit ScopedPin(uint32_t& pin_count) : pin_count_(pin_count) { ++pin_count_; }
+  ScopedPin(const ScopedPin&) = delete;
+  ~ScopedPin() { --pin_count_; }
+
+ private:
+  uint32_t& pin_count_;
+};
+
+/// Returns `function()`, which runs while `lock` is released.
+template <class Function>
+auto run_unlocked(StoreLock& lock, Function function) {
+  struct Relock {
+    ~Relock() { lock.lock(); }
+    StoreLock& lock;
+  };
+  lock.unlock();
+  const Relock relock{lock};
+  return function();
+}
+
+/// The slow path of load_pages.
+Result<void> load_absent_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
+                               LoadMode mode);
+
+/// On success, the pages of `columns` are present until `lock` is next released. It may release
+/// `lock` meanwhile, which invalidates references to slots.
+/// Errors: kCorruption, kIoError, and kSchemaMismatch if a flush has released a dropped column.
+inline Result<void> load_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
+                               LoadMode mode = LoadMode::kMayBlock) {
+  bool are_all_present = true;
+  for (const ColumnInfo* column : columns) {
+    Slot& slot = block.slots[column->slot];
+    slot.usage.record_use();
+    are_all_present &= static_cast<bool>(slot.page);
+  }
+  if (are_all_present) return {};
+  return load_absent_pages(state, lock, block, columns, mode);
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,18 @@
+// Rebuilds a store's state from its directory.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "storage/store_state.h"
+
+namespace nyala::storage {
+
+/// Reads the newest manifest and its directories, and removes the files that it does not reference.
+/// Errors are those of TabletStore::open_store.
+Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::string directory);
+
+/// Reads every referenced extent of a state that is not in use yet. Errors: kCorruption, kIoError.
+Result<void> verify_checksums(const StoreState& state);
+
+}  // namespace nyala::storage

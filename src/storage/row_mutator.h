@@ -1,0 +1,63 @@
+// Applies one operation to one located row.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/key_lookup.h"
+#include "storage/write_plan.h"
+
+namespace nyala::storage {
+
+struct RowOperation {
+  const WritePlan* plan = nullptr;
+  HashedKey key;
+  /// One per assignment.
+  const ValueView* values = nullptr;
+  /// The row with the key, deleted or not. An insert sets it.
+  RowLocation location;
+};
+
+/// Buffers that are reused between writes.
+struct MutatorScratch {
+  UndoRecordBuilder undo;
+  /// The new values of the row: by update, or by column for an insert.
+  std::vector<ValueView> values;
+  std::vector<std::string> key_columns;
+};
+
+/// Requires the store's writer_mutex for its lifetime, and `lock` in each call. Every change of a
+/// row and its undo record happen in one hold of `lock`.
+class RowMutator {
+ public:
+  RowMutator(StoreState& state, StoreLock& lock, const ColumnLayout& layout, Timestamp timestamp,
+             MutatorScratch& scratch)
+      : state_(state), lock_(lock), layout_(layout), timestamp_(timestamp), scratch_(scratch) {}
+
+  /// Loads the pages that apply_operation would use now.
+  Result<void> load_operation_pages(const RowOperation& operation, LoadMode mode);
+  /// After an error, the row is unchanged.
+  Result<RowOutcome> apply_operation(RowOperation& operation);
+
+ private:
+  RowOutcome apply_to_live_row(const RowOperation& operation);
+  RowOutcome update_row(const RowOperation& operation);
+  /// Fills scratch_.values, and returns false if a NOT NULL column would be NULL.
+  bool prepare_insert(const RowOperation& operation);
+  void reinsert_row(RowLocation location);
+  RowLocation append_row(const HashedKey& key);
+  /// Returns the last block of the tail if it has room.
+  Block* find_append_block() const;
+  Block& add_append_block();
+  void set_cell(RowLocation location, const ColumnInfo& column, const ValueView& value);
+  void finish_undo_record(RowLocation location);
+
+  StoreState& state_;
+  StoreLock& lock_;
+  const ColumnLayout& layout_;
+  const Timestamp timestamp_;
+  MutatorScratch& scratch_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,115 @@
+#include "storage/rowset.h"
+
+#include <algorithm>
+
+namespace nyala::storage {
+namespace {
+
+/// Concurrent writers of ascending keys give blocks that overlap their neighbors. Up to this depth,
+/// that costs less than sorting the rowset would.
+constexpr size_t kMaxClusteredDepth = 4;
+constexpr double kMaxRowsetStringBytes = 64 << 20;
+
+/// Distributes `segments` over as few sequences of disjoint, ascending segments as possible.
+std::vector<std::vector<KeySegment>> partition_into_layers(std::vector<KeySegment> segments) {
+  std::ranges::stable_sort(segments, {}, &KeySegment::get_min_key);
+  std::vector<std::vector<KeySegment>> layers;
+  for (const KeySegment& segment : segments) {
+    const auto layer = std::ranges::find_if(layers, [&](const std::vector<KeySegment>& candidate) {
+      return candidate.back().get_max_key() < segment.get_min_key();
+    });
+    (layer != layers.end() ? *layer : layers.emplace_back()).push_back(segment);
+  }
+  return layers;
+}
+
+/// Returns the index of the first element that is not below `prefix`, without a branch on the data.
+size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) {
+  size_t first = 0;
+  for (size_t count = prefixes.size(); count > 1; count -= count / 2) {
+    first += prefixes[first + count / 2 - 1] < prefix ? count / 2 : 0;
+  }
+  return first + (prefixes[first] < prefix ? 1 : 0);
+}
+
+}  // namespace
+
+Block& Rowset::add_block(std::unique_ptr<Block> block) {
+  NYALA_CHECK(blocks.size() < KeyIndex::kMaxBlockCount);
+  if (block->summary.row_count != 0) {
+    extend_key_bounds(block->summary.min_key);
+    extend_key_bounds(block->summary.max_key);
+    row_count += block->summary.row_count;
+  }
+  return *blocks.emplace_back(std::move(block));
+}
+
+void Rowset::extend_key_bounds(std::string_view key) {
+  if (min_key.empty() || key < min_key) min_key = key;
+  if (key > max_key) max_key = key;
+}
+
+bool Rowset::has_clustered_blocks() const {
+  std::vector<KeySegment> segments;
+  for (const auto& block : blocks) segments.push_back({.block = block.get()});
+  return partition_into_layers(std::move(segments)).size() <= kMaxClusteredDepth;
+}
+
+double Rowset::get_fullness(const StorageOptions& options) const {
+  int64_t string_bytes = 0;
+  for (const auto& block : blocks) string_bytes += block->summary.string_bytes;
+  const size_t max_block_count = std::clamp<size_t>(
+      options.max_rowset_row_count / options.rows_per_block, 1, KeyIndex::kMaxBlockCount);
+  return std::max(static_cast<double>(blocks.size()) / static_cast<double>(max_block_count),
+                  static_cast<double>(string_bytes) / kMaxRowsetStringBytes);
+}
+
+size_t RowsetVersion::get_row_count() const {
+  size_t row_count = 0;
+  for (const auto& rowset : rowsets_) row_count += rowset->row_count;
+  return row_count;
+}
+
+void RowsetVersion::build_layers() {
+  std::vector<KeySegment> segments;
+  for (const auto& rowset : rowsets_) {
+    if (rowset.get() == tail_) continue;
+    if (rowset->is_clustered) {
+      for (const auto& block : rowset->blocks) segments.push_back({rowset.get(), block.get()});
+    } else {
+      segments.push_back({rowset.get()});
+    }
+  }
+  layers_.emplace();
+  for (std::vector<KeySegment>& layer_segments : partition_into_layers(std::move(segments))) {
+    Layer& layer = layers_->emplace_back(Layer{.segments = std::move(layer_segments)});
+    for (const KeySegment& segment : layer.segments) {
+      layer.min_key_prefixes.push_back(get_string_prefix(segment.get_min_key()));
+      layer.max_key_prefixes.push_back(get_string_prefix(segment.get_max_key()));
+    }
+  }
+}
+
+void RowsetVersion::collect_segments(std::string_view key, std::vector<KeySegment>& segments) {
+  if (tail_ != nullptr && key >= tail_->min_key && key <= tail_->max_key) {
+    segments.push_back({tail_});
+  }
+  if (!layers_) build_layers();
+  const uint64_t prefix = get_string_prefix(key);
+  for (const Layer& layer : *layers_) {
+    size_t index = find_lower_bound(layer.max_key_prefixes, prefix);
+    if (index < layer.segments.size() && layer.max_key_prefixes[index] == prefix) {
+      const auto segment = std::ranges::partition_point(
+          layer.segments.begin() + static_cast<ptrdiff_t>(index), layer.segments.end(),
+          [&](const KeySegment& candidate) { return candidate.get_max_key() < key; });
+      index = segment - layer.segments.begin();
+    }
+    if (index == layer.segments.size() || prefix < layer.min_key_prefixes[index]) continue;
+    const KeySegment& segment = layer.segments[index];
+    if (prefix > layer.min_key_prefixes[index] || key >= segment.get_min_key()) {
+      segments.push_back(segment);
+    }
+  }
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,98 @@
+// Rowsets, and the search for the ones that may hold a key.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/block.h"
+
+namespace nyala::storage {
+
+/// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
+/// Guarded by the mutex of its store.
+struct Rowset {
+  explicit Rowset(MemoryAccounts& accounts) : keys(accounts.cache) {}
+
+  /// Takes the row count and the key bounds of `block`.
+  Block& add_block(std::unique_ptr<Block> block);
+  void extend_key_bounds(std::string_view key);
+  bool is_visible_at(Timestamp timestamp) const {
+    return created_at <= timestamp && timestamp < retired_at;
+  }
+  /// Returns true if few of the blocks overlap at any key.
+  bool has_clustered_blocks() const;
+  /// Returns the size relative to the limits on blocks and bytes. From 1 up it takes no further
+  /// block.
+  double get_fullness(const StorageOptions& options) const;
+
+  std::vector<std::unique_ptr<Block>> blocks;
+  /// Includes deleted rows.
+  size_t row_count = 0;
+  std::string min_key;
+  std::string max_key;
+  /// Keys are looked up in the index of each block if this is set, and otherwise in `keys`. It is
+  /// decided when the rowset stops growing.
+  bool is_clustered = false;
+  KeyCache keys;
+  /// The rowset serves the snapshots in [created_at, retired_at). A merge retires its inputs, which
+  /// keep their history and no longer change, and creates its outputs at the same timestamp.
+  Timestamp created_at;
+  Timestamp retired_at = kMaxTimestamp + 1;
+  /// The saved list of blocks. Only the maintenance operation uses it.
+  Extent directory;
+};
+
+using RowsetList = std::vector<std::shared_ptr<Rowset>>;
+
+/// The rows that share one key index.
+struct KeySegment {
+  KeyCache& get_cache() const { return block != nullptr ? block->keys : rowset->keys; }
+  /// Returns the block of an index position.
+  Block& get_block(size_t position) const {
+    return block != nullptr ? *block : *rowset->blocks[position / kMaxBlockRows];
+  }
+  const std::string& get_min_key() const {
+    return block ? block->summary.min_key : rowset->min_key;
+  }
+  const std::string& get_max_key() const {
+    return block ? block->summary.max_key : rowset->max_key;
+  }
+
+  Rowset* rowset = nullptr;
+  /// Null for the whole rowset.
+  Block* block = nullptr;
+};
+
+/// A fixed set of rowsets. Guarded by the mutex of its store.
+class RowsetVersion {
+ public:
+  /// `tail` is null, or the one of `rowsets` that may still grow.
+  RowsetVersion(RowsetList rowsets, Rowset* tail) : rowsets_(std::move(rowsets)), tail_(tail) {}
+
+  const RowsetList& get_rowsets() const { return rowsets_; }
+  Rowset* get_tail() const { return tail_; }
+  size_t get_row_count() const;
+
+  /// Appends the segments whose key bounds include `key`.
+  void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
+
+ private:
+  /// Segments with disjoint key bounds, in key order.
+  struct Layer {
+    /// Searched first, because they are contiguous.
+    std::vector<uint64_t> max_key_prefixes;
+    std::vector<uint64_t> min_key_prefixes;
+    std::vector<KeySegment> segments;
+  };
+
+  void build_layers();
+
+  RowsetList rowsets_;
+  Rowset* tail_;
+  /// Built on first use, from every rowset but the tail.
+  std::optional<std::vector<Layer>> layers_;
+};
+
+}  // namespace nyala::storage

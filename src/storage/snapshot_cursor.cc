@@ -1,0 +1,225 @@
+#include "storage/snapshot_cursor.h"
+
+#include <algorithm>
+
+namespace nyala::storage {
+namespace {
+
+/// How many blocks ahead a scan prefetches statistics. It prefetches block headers twice as far.
+constexpr size_t kPrefetchDistance = 4;
+
+bool is_below_upper(const KeyRange& range, std::string_view key) {
+  return range.upper.empty() || key < range.upper;
+}
+
+}  // namespace
+
+SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
+                               const RowSelection& selection, size_t part_index, size_t part_count)
+    : snapshot_(std::move(snapshot)),
+      state_(*snapshot_->state),
+      layout_(*snapshot_->layout),
+      selection_(selection),
+      part_index_(part_index),
+      part_count_(part_count),
+      reader_(state_, layout_, snapshot_->timestamp) {
+  NYALA_CHECK(part_index < part_count, "part_index={} part_count={}", part_index, part_count);
+}
+
+Result<size_t> SnapshotCursor::advance_block() {
+  pages_.clear();
+  string_bounds_.clear();
+  StoreLock lock(state_.mutex);
+  do {
+    first_row_ = end_row_ = 0;
+    has_selected_rows_ = false;
+    ASSIGN_OR_RETURN(const bool has_block,
+                     selection_.keys.empty() ? advance_scan(lock) : advance_key_list(lock));
+    if (!has_block) return 0;
+  } while (end_row_ == 0);
+  return end_row_ - first_row_;
+}
+
+Block* SnapshotCursor::find_next_block() {
+  const RowsetList& rowsets = snapshot_->version->get_rowsets();
+  for (; rowset_index_ < rowsets.size(); ++rowset_index_, block_index_ = 0) {
+    const Rowset& rowset = *rowsets[rowset_index_];
+    // Skipping must not depend on the tail's key bounds, which may differ between the parts.
+    if (block_index_ == 0 && &rowset != snapshot_->version->get_tail() &&
+        !selection_.key_ranges.empty() &&
+        get_overlapping_ranges(rowset.min_key, rowset.max_key).empty()) {
+      continue;
+    }
+    while (block_index_ < rowset.blocks.size()) {
+      Block& block = *rowset.blocks[block_index_++];
+      if (block.summary.created_at > snapshot_->timestamp) break;
+      if (passed_block_count_++ % part_count_ != part_index_) continue;
+      const size_t distance = kPrefetchDistance * part_count_;
+      if (const size_t ahead = block_index_ - 1 + distance; ahead < rowset.blocks.size()) {
+        if (statistics_slot_) __builtin_prefetch(&rowset.blocks[ahead]->slots[*statistics_slot_]);
+        if (ahead + distance < rowset.blocks.size()) {
+          __builtin_prefetch(rowset.blocks[ahead + distance].get());
+        }
+      }
+      return &block;
+    }
+  }
+  return nullptr;
+}
+
+Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
+  Block* block = find_next_block();
+  if (block == nullptr) return false;
+  std::span<const KeyRange> ranges;
+  if (!selection_.key_ranges.empty()) {
+    const BlockSummary& summary = block->summary;
+    ranges = get_overlapping_ranges(summary.min_key, summary.max_key);
+    if (ranges.empty()) return true;
+    if (ranges[0].contains_key(summary.min_key) && ranges[0].contains_key(summary.max_key)) {
+      ranges = {};
+    }
+  }
+  ASSIGN_OR_RETURN(end_row_, reader_.open_block(lock, *block));
+  if (!ranges.empty()) RETURN_IF_ERROR(select_rows_in_ranges(lock, ranges));
+  return true;
+}
+
+std::span<const KeyRange> SnapshotCursor::get_overlapping_ranges(std::string_view min_key,
+                                                                 std::string_view max_key) const {
+  const std::span<const KeyRange> ranges = selection_.key_ranges;
+  const auto begin = std::ranges::partition_point(
+      ranges, [&](const KeyRange& range) { return !is_below_upper(range, min_key); });
+  const auto end = std::partition_point(
+      begin, ranges.end(), [&](const KeyRange& range) { return range.lower <= max_key; });
+  return {begin, end};
+}
+
+Result<void> SnapshotCursor::select_rows_in_ranges(StoreLock& lock,
+                                                   std::span<const KeyRange> ranges) {
+  const size_t row_count = end_row_;
+  ASSIGN_OR_RETURN(KeyReader keys,
+                   KeyReader::open_reader(state_, lock, layout_, reader_.get_block()));
+  run_unlocked(lock, [&] {
+    clear_selection();
+    for (size_t row = 0; row < row_count; ++row) {
+      const std::string_view key = keys.read_key(row);
+      const auto range = std::ranges::partition_point(
+          ranges, [&](const KeyRange& candidate) { return !is_below_upper(candidate, key); });
+      if (range != ranges.end() && key >= range->lower) select_row(row);
+    }
+  });
+  return {};
+}
+
+Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
+  constexpr size_t kKeysPerLock = 64;
+  const size_t key_count = selection_.keys.size();
+  const size_t end = key_count * (part_index_ + 1) / part_count_;
+  std::vector<KeySegment> segments;
+  for (size_t index = key_count * part_index_ / part_count_; index < end; ++index) {
+    const HashedKey key(selection_.keys[index]);
+    segments.clear();
+    snapshot_->version->collect_segments(key.key, segments);
+    // A key that a merge has purged since the snapshot may be in the tail too.
+    for (const KeySegment& segment : segments) {
+      ASSIGN_OR_RETURN(const RowLocation location,
+                       find_row(state_, lock, layout_, segment, key, LoadMode::kMayBlock));
+      if (location) locations_.push_back(location);
+    }
+    if (index % kKeysPerLock == kKeysPerLock - 1) run_unlocked(lock, [] {});
+  }
+  if (locations_.size() > 1) {
+    run_unlocked(lock, [&] {
+      std::ranges::sort(locations_, {}, [](const RowLocation& location) {
+        return std::pair(location.block->id, location.row);
+      });
+    });
+  }
+  has_located_keys_ = true;
+  return {};
+}
+
+Result<bool> SnapshotCursor::advance_key_list(StoreLock& lock) {
+  if (!has_located_keys_) RETURN_IF_ERROR(locate_keys(lock));
+  if (location_index_ == locations_.size()) return false;
+  Block* block = locations_[location_index_].block;
+  ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, *block));
+  clear_selection();
+  for (; location_index_ < locations_.size() && locations_[location_index_].block == block;
+       ++location_index_) {
+    if (const size_t row = locations_[location_index_].row; row < row_count) select_row(row);
+  }
+  // Otherwise each column of a point read would wait for its own cache misses.
+  if (end_row_ != 0) {
+    for (const Slot& slot : block->slots) {
+      if (slot.page) slot.page.prefetch_for_copy(end_row_ - 1);
+    }
+  }
+  return true;
+}
+
+void SnapshotCursor::clear_selection() {
+  has_selected_rows_ = true;
+  selected_rows_ = {};
+  first_row_ = end_row_ = 0;
+}
+
+void SnapshotCursor::select_row(size_t row) {
+  if (end_row_ == 0) first_row_ = row / 64 * 64;
+  end_row_ = row + 1;
+  set_bit(selected_rows_.data(), row);
+}
+
+BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
+  const ColumnInfo* column = layout_.find_column(column_id);
+  if (column == nullptr) return {};
+  if (!statistics_slot_) statistics_slot_ = column->slot;
+  StoreLock lock(state_.mutex);
+  const Slot& slot = reader_.get_block().slots[column->slot];
+  if (snapshot_->timestamp < std::min(slot.updated_at, state_.flush_time)) return {};
+  const ValueBounds bounds = slot.bounds;
+  lock.unlock();
+  if (column->physical_type != PhysicalType::kBytes) {
+    ValueBounds::StringScratch unused;
+    return bounds.get_statistics(column->physical_type, unused);
+  }
+  return bounds.get_statistics(
+      column->physical_type,
+      *string_bounds_.emplace_back(std::make_unique<ValueBounds::StringScratch>()));
+}
+
+Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
+  const uint64_t* selected = has_selected_rows_ ? &selected_rows_[first_row_ / 64] : nullptr;
+  {
+    const StoreLock lock(state_.mutex);
+    const Block& block = reader_.get_block();
+    if (block.summary.deleted_row_count == 0 &&
+        block.slots[ColumnLayout::kDeletedSlot].updated_at <= snapshot_->timestamp) {
+      return selected;
+    }
+  }
+  ASSIGN_OR_RETURN(Page page, reader_.read_page(layout_.get_deleted_column()));
+  const uint64_t* live_rows = pages_.emplace_back(std::move(page)).get_null_bitmap();
+  if (live_rows == nullptr) {
+    static constexpr RowBitmap kNoRows{};
+    return kNoRows.data();
+  }
+  if (selected == nullptr) return live_rows;
+  for (size_t word = first_row_ / 64; word < get_word_count(end_row_); ++word) {
+    selected_rows_[word] &= live_rows[word];
+  }
+  return selected;
+}
+
+Result<Vector> SnapshotCursor::read_column(ColumnId column_id, std::span<const uint16_t>) {
+  const ColumnInfo* column = layout_.find_column(column_id);
+  if (column == nullptr) {
+    return make_error(ErrorCode::kSchemaMismatch,
+                      "read_column: column_id={} is not in schema version {}", column_id,
+                      layout_.get_schema().version);
+  }
+  ASSIGN_OR_RETURN(Page page, reader_.read_page(*column));
+  return pages_.emplace_back(std::move(page)).get_vector(first_row_);
+}
+
+}  // namespace nyala::storage

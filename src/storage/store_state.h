@@ -1,0 +1,97 @@
+// The state that a store shares with its snapshots and maintenance jobs.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/file_usage.h"
+#include "storage/history_retention.h"
+#include "storage/rowset.h"
+#include "storage/shared_context.h"
+
+namespace nyala::storage {
+
+using StoreLock = std::unique_lock<std::mutex>;
+
+/// What the last successful flush saved.
+struct DurableState {
+  FlushMark mark;
+  /// The number of the file with the manifest, or 0 before the first flush.
+  uint64_t manifest_file_number = 0;
+  FileUsage file_usage;
+  /// The timestamps before the horizon for which the flush kept history.
+  std::vector<Timestamp> retained_timestamps;
+};
+
+/// Whoever holds a rowset must also hold this object, because the rowset refers to `accounts`.
+/// Lock order: writer_mutex, then mutex. No file operation happens under `mutex`.
+struct StoreState final : CacheMember {
+  StoreState(SharedContext& context, std::string directory,
+             std::shared_ptr<const ColumnLayout> layout);
+  StoreState(const StoreState&) = delete;
+  ~StoreState();
+
+  bool sweep_cache() override;
+
+  std::unique_ptr<Block> create_block(const ColumnLayout& block_layout);
+  /// Stops the tail from growing, so that the next insert starts a rowset. Requires both mutexes.
+  void seal_tail();
+  /// Returns the live rowsets and then the retired ones. Requires `mutex`.
+  RowsetList get_all_rowsets() const;
+
+  // These require being the maintenance operation, and that `mutex` is not held.
+  std::shared_ptr<DataFile> create_file(FileKind kind);
+  /// Makes the file of `writer` durable under its name, and adds it to unreferenced_files.
+  Result<void> commit_file(DataFileWriter& writer);
+
+  /// Held throughout a write, and to replace `live`. So its holder sees no partly applied write,
+  /// and `live` stays the same while it releases `mutex` to load a page.
+  std::mutex writer_mutex;
+  /// Guards the members up to `durable`, and the rowsets and their blocks.
+  mutable std::mutex mutex;
+
+  std::shared_ptr<const ColumnLayout> layout;
+  /// The timestamp of the last complete write, or later.
+  Timestamp log_time;
+  Timestamp last_write_time;
+  /// The error after which a write was left incomplete.
+  std::unique_ptr<const Error> failure;
+  MemoryAccounts accounts;
+  std::shared_ptr<RowsetVersion> live;
+  /// `live` serves the snapshots from this timestamp on.
+  Timestamp last_merge_time;
+  RowsetList retired;
+
+  HistoryPolicy policy;
+  TimestampSet servable;
+  std::vector<Timestamp> open_snapshot_timestamps;
+  /// The timestamp and layout of the last flush that began. It narrows Slot::bounds to the values
+  /// at its timestamp, and releases the pages of the columns that its layout has dropped.
+  Timestamp flush_time;
+  std::shared_ptr<const ColumnLayout> flush_layout;
+
+  /// Of the best merge at the end of the last maintenance operation.
+  double merge_score = 0;
+  bool has_unclustered_tail = false;
+  bool has_unsaved_merge = false;
+  /// Files that the manifest does not reference. A flush removes those that nothing else does.
+  FileMap unreferenced_files;
+  DurableState durable;
+
+  /// Only the maintenance operation uses this.
+  uint64_t last_file_number = 0;
+  SharedContext& context;
+  const std::string directory;
+
+ private:
+  std::atomic<uint64_t> last_block_id_ = 0;
+  size_t sweep_rowset_index_ = 0;
+  size_t sweep_block_index_ = 0;
+  SharedContext::MemberHandle member_handle_;
+};
+
+}  // namespace nyala::storage

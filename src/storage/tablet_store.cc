@@ -1,0 +1,188 @@
+#include "storage/tablet_store.h"
+
+#include "storage/flush.h"
+#include "storage/merge.h"
+#include "storage/operation_applier.h"
+#include "storage/recovery.h"
+#include "storage/snapshot.h"
+
+namespace nyala {
+namespace storage {
+namespace {
+
+/// A flush is not due only to free less than this.
+constexpr double kMinCleanupBytes = 4 << 10;
+/// While writes continue, it is also not due only to free less than this.
+constexpr double kMinBusyCleanupBytes = 32 << 20;
+
+/// Requires the store's mutex.
+double get_cleanup_score(const StoreState& state) {
+  const auto is_removable = [](const auto& entry) { return entry.second.use_count() == 1; };
+  if (state.has_unsaved_merge || std::ranges::any_of(state.unreferenced_files, is_removable)) {
+    return 1;
+  }
+  const Timestamp horizon = add_duration(state.log_time, -state.policy.window);
+  const FileUsage& usage = state.durable.file_usage;
+  const bool is_idle = state.last_write_time <= horizon;
+  uint64_t freed_bytes = usage.get_expired_bytes(horizon) + usage.get_reclaimable_bytes();
+  if (is_idle) freed_bytes += state.accounts.undo.get_bytes();
+  const auto is_released = [&](Timestamp timestamp) {
+    return !std::ranges::contains(state.policy.leased_timestamps, timestamp) &&
+           !std::ranges::contains(state.open_snapshot_timestamps, timestamp);
+  };
+  if (std::ranges::any_of(state.durable.retained_timestamps, is_released)) {
+    freed_bytes += usage.get_leased_bytes();
+  }
+  return static_cast<double>(freed_bytes) / (is_idle ? kMinCleanupBytes : kMinBusyCleanupBytes);
+}
+
+/// Requires the store's mutex.
+std::shared_ptr<RowsetVersion> get_version_at(const StoreState& state, Timestamp timestamp) {
+  if (timestamp >= state.last_merge_time) return state.live;
+  RowsetList rowsets = state.get_all_rowsets();
+  std::erase_if(rowsets, [=](const auto& rowset) { return !rowset->is_visible_at(timestamp); });
+  Rowset* tail = state.live->get_tail();
+  return std::make_shared<RowsetVersion>(
+      std::move(rowsets), tail != nullptr && tail->is_visible_at(timestamp) ? tail : nullptr);
+}
+
+class Store final : public TabletStore {
+ public:
+  explicit Store(std::shared_ptr<StoreState> state) : state_(std::move(state)) {}
+
+  Result<void> apply_operations(Timestamp timestamp, std::string_view operations,
+                                std::vector<RowOutcome>& outcomes) override {
+    RETURN_IF_ERROR(
+        storage::apply_operations(*state_, timestamp, operations, LoadMode::kMayBlock, outcomes));
+    return {};
+  }
+
+  Result<bool> try_apply_operations(Timestamp timestamp, std::string_view operations,
+                                    std::vector<RowOutcome>& outcomes) override {
+    return storage::apply_operations(*state_, timestamp, operations, LoadMode::kCachedOnly,
+                                     outcomes);
+  }
+
+  void alter_schema(Schema schema) override {
+    auto layout = state_->context.layouts.get_layout(std::move(schema), state_->layout);
+    const StoreLock lock(state_->mutex);
+    for (const auto& rowset : state_->get_all_rowsets()) {
+      for (const auto& block : rowset->blocks) block->add_slots(*layout);
+    }
+    state_->layout = std::move(layout);
+  }
+
+  void set_history_policy(HistoryPolicy policy) override {
+    NYALA_CHECK(policy.window >= Duration::zero());
+    const StoreLock lock(state_->mutex);
+    state_->policy = std::move(policy);
+  }
+
+  void advance_log_time(Timestamp timestamp) override {
+    const StoreLock lock(state_->mutex);
+    state_->log_time = std::max(state_->log_time, timestamp);
+  }
+
+  std::unique_ptr<FlushJob> begin_flush(FlushMark mark) override {
+    return storage::begin_flush(state_, std::move(mark));
+  }
+
+  Result<void> run_compaction() override { return run_merge(state_); }
+
+  Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) override {
+    const StoreState& state = *state_;
+    const StoreLock lock(state.mutex);
+    if (state.failure != nullptr) return std::unexpected(*state.failure);
+    if (!state.servable.is_kept(timestamp, state.policy, state.log_time)) {
+      return make_error(ErrorCode::kSnapshotTooOld,
+                        "open_snapshot: timestamp={} is not leased and is below horizon={}",
+                        timestamp,
+                        state.servable.apply_policy(state.policy, state.log_time).horizon);
+    }
+    return std::make_shared<Snapshot>(state_, get_version_at(state, timestamp), timestamp);
+  }
+
+  std::shared_ptr<const Schema> get_schema() const override {
+    const StoreLock lock(state_->mutex);
+    return {state_->layout, &state_->layout->get_schema()};
+  }
+
+  FlushMark get_flush_mark() const override {
+    const StoreLock lock(state_->mutex);
+    return state_->durable.mark;
+  }
+
+  Result<StoreCheckpoint> get_checkpoint() const override {
+    const StoreLock lock(state_->mutex);
+    const DurableState& durable = state_->durable;
+    if (durable.manifest_file_number == 0) {
+      return make_error(ErrorCode::kNotFound,
+                        "get_checkpoint: no flush has completed: directory={}", state_->directory);
+    }
+    const auto files = std::make_shared<const FileMap>(durable.file_usage.get_files());
+    StoreCheckpoint checkpoint{
+        .mark = durable.mark,
+        .manifest = get_file_name(durable.manifest_file_number, FileKind::kFlush),
+        .file_pin = files};
+    for (const auto& [number, file] : *files) {
+      checkpoint.files.push_back({get_file_name(number, file->kind), file->size_bytes});
+    }
+    return checkpoint;
+  }
+
+  StoreStatus get_status() const override {
+    const StoreState& state = *state_;
+    const StoreLock lock(state.mutex);
+    const FileUsage& usage = state.durable.file_usage;
+    return {.buffer_bytes = state.accounts.get_buffer_bytes(),
+            .disk_bytes = usage.get_disk_bytes(),
+            .history_bytes = usage.get_history_bytes() + state.accounts.undo.get_bytes(),
+            .row_count_bound = state.live->get_row_count(),
+            .rowset_count = state.live->get_rowsets().size(),
+            .file_count = usage.get_file_count(),
+            .compaction_score = get_merge_score(state),
+            .cleanup_score = get_cleanup_score(state)};
+  }
+
+ private:
+  const std::shared_ptr<StoreState> state_;
+};
+
+SharedContext& get_shared_context(StorageContext& context) {
+  return static_cast<SharedContext&>(context);
+}
+
+}  // namespace
+}  // namespace storage
+
+std::unique_ptr<TabletStore> TabletStore::create_store(StorageContext& context,
+                                                       std::string directory, Schema schema) {
+  storage::SharedContext& shared = storage::get_shared_context(context);
+  return std::make_unique<storage::Store>(std::make_shared<storage::StoreState>(
+      shared, std::move(directory), shared.layouts.get_layout(std::move(schema), nullptr)));
+}
+
+Result<std::unique_ptr<TabletStore>> TabletStore::open_store(StorageContext& context,
+                                                             std::string directory) {
+  ASSIGN_OR_RETURN(auto state, storage::recover_state(storage::get_shared_context(context),
+                                                      std::move(directory)));
+  return std::make_unique<storage::Store>(std::move(state));
+}
+
+Result<std::unique_ptr<TabletStore>> TabletStore::install_checkpoint(StorageContext& context,
+                                                                     std::string directory,
+                                                                     std::string_view manifest) {
+  ASSIGN_OR_RETURN(auto state, storage::recover_state(storage::get_shared_context(context),
+                                                      std::move(directory)));
+  const std::string newest_name =
+      storage::get_file_name(state->durable.manifest_file_number, storage::FileKind::kFlush);
+  if (newest_name != manifest) {
+    return make_error(ErrorCode::kCorruption,
+                      "install_checkpoint: wrong manifest: directory={} expected={} actual={}",
+                      state->directory, manifest, newest_name);
+  }
+  RETURN_IF_ERROR(storage::verify_checksums(*state));
+  return std::make_unique<storage::Store>(std::move(state));
+}
+
+}  // namespace nyala

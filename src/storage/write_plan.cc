@@ -1,0 +1,73 @@
+#include "storage/write_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "storage/value_bounds.h"
+
+namespace nyala::storage {
+
+WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec)
+    : layout_id(layout.get_id()), spec(std::move(write_spec)) {
+  const bool may_update =
+      spec.kind == OperationKind::kUpsert || spec.kind == OperationKind::kUpdate;
+  live_row_columns.push_back(&layout.get_deleted_column());
+  if (may_update || spec.unchanged_since) {
+    live_row_columns.push_back(&layout.get_last_write_column());
+  }
+  for (uint32_t index = 0; index < spec.assignments.size(); ++index) {
+    const Assignment& assignment = spec.assignments[index];
+    const Action action{layout.find_column(assignment.column), index, assignment.update_action,
+                        assignment.guard};
+    NYALA_CHECK(action.column != nullptr, "column_id={} schema_version={}", assignment.column,
+                layout.get_schema().version);
+    const bool is_guard =
+        spec.kind != OperationKind::kInsert && action.guard != VersionGuard::kNone;
+    const bool is_update = may_update && action.update_action != UpdateAction::kKeep;
+    if (is_guard) guards.push_back(action);
+    if (is_update) updates.push_back(action);
+    if (may_insert() && assignment.sets_on_insert) inserts.push_back(action);
+    if ((is_guard || is_update) && !std::ranges::contains(live_row_columns, action.column)) {
+      live_row_columns.push_back(action.column);
+    }
+  }
+  if (!may_insert()) return;
+  for (const ColumnInfo& column : layout.get_columns()) {
+    default_row.push_back(view_value(column.default_value));
+  }
+}
+
+bool is_guard_satisfied(VersionGuard guard, const ValueView& value, const ValueView& stored) {
+  if (is_null(value) || is_null(stored)) return false;
+  // The sort prefix of a kInt64 or kDouble value decides its order completely.
+  const bool is_numeric = value.index() <= 1 + static_cast<size_t>(PhysicalType::kDouble);
+  const std::partial_ordering order =
+      is_numeric ? get_sort_prefix(value) <=> get_sort_prefix(stored) : value <=> stored;
+  return guard == VersionGuard::kGreater ? order > 0 : order >= 0;
+}
+
+std::optional<ValueView> add_values(Type type, const ValueView& left, const ValueView& right) {
+  if (is_null(left) || is_null(right)) return ValueView();
+  if (const auto* left_real = std::get_if<double>(&left)) {
+    const double right_real = std::get<double>(right);
+    const double sum = type.kind == TypeKind::kFloat32
+                           ? static_cast<float>(*left_real) + static_cast<float>(right_real)
+                           : *left_real + right_real;
+    if (std::isinf(sum) && !std::isinf(*left_real) && !std::isinf(right_real)) return std::nullopt;
+    // Processors differ in the NaN that they produce, and replicas must not.
+    return std::isnan(sum) ? std::numeric_limits<double>::quiet_NaN() : sum;
+  }
+  const bool is_wide = std::holds_alternative<Int128>(left);
+  const auto widen_value = [=](const ValueView& value) {
+    return is_wide ? std::get<Int128>(value) : Int128{std::get<int64_t>(value)};
+  };
+  const IntegerRange range = get_integer_range(type);
+  Int128 sum = 0;
+  if (__builtin_add_overflow(widen_value(left), widen_value(right), &sum) || sum < range.min ||
+      sum > range.max) {
+    return std::nullopt;
+  }
+  return is_wide ? ValueView(sum) : ValueView(static_cast<int64_t>(sum));
+}
+
+}  // namespace nyala::storage

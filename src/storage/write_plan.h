@@ -1,0 +1,45 @@
+// A WriteSpec resolved against a layout, and the arithmetic of its actions.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/row_operation.h"
+#include "storage/column_layout.h"
+
+namespace nyala::storage {
+
+struct WritePlan {
+  struct Action {
+    const ColumnInfo* column = nullptr;
+    /// Among the values of a row.
+    uint32_t value_index = 0;
+    UpdateAction update_action = UpdateAction::kKeep;
+    VersionGuard guard = VersionGuard::kNone;
+  };
+
+  /// Requires that `spec` is valid under the schema of `layout`. The plan refers to `layout`.
+  WritePlan(const ColumnLayout& layout, WriteSpec spec);
+
+  bool may_insert() const {
+    return spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
+  }
+
+  uint64_t layout_id;
+  WriteSpec spec;
+  std::vector<Action> guards;
+  std::vector<Action> updates;
+  std::vector<Action> inserts;
+  /// For each column of the layout, the value that an insert stores unless `inserts` has one.
+  std::vector<ValueView> default_row;
+  /// The pages that the operation uses on a live row.
+  std::vector<const ColumnInfo*> live_row_columns;
+};
+
+/// Returns true if `guard` holds between an assignment's value and the stored one.
+bool is_guard_satisfied(VersionGuard guard, const ValueView& value, const ValueView& stored);
+
+/// Returns the sum, or nullopt if it leaves the range of `type`.
+std::optional<ValueView> add_values(Type type, const ValueView& left, const ValueView& right);
+
+}  // namespace nyala::storage
