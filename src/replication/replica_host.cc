@@ -246,6 +246,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->loop.start_timer(context_->get_tick_period(), [this] { handle_tick(); });
     ++context_->tick_count;
     context_->wal->handle_tick();
+    if (!context_->transport->is_started()) return;
     context_->transport->handle_tick();
     for (const auto& replica : get_replicas()) replica->handle_tick();
     request_preferred_leaderships();
@@ -257,7 +258,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void request_preferred_leaderships() {
-    const bool is_healthy = context_->transport->is_started() && get_health() == ServerHealth{};
+    const bool is_healthy = get_health() == ServerHealth{};
     stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;

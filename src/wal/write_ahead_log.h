@@ -56,7 +56,9 @@ class WriteAheadLog {
   /// The unreleased segments, oldest first.
   const std::deque<Segment>& get_segments() const { return segments_; }
   /// Copies the records at `positions`, which are ascending and in the oldest segment, to a spill
-  /// file. Neither this nor release_oldest_segment may be called again before `on_done` runs.
+  /// file. Neither this nor release_oldest_segment may be called again before `on_done` runs, nor
+  /// before this run's first write is durable, which removes the spill files that a crash
+  /// abandoned.
   void spill_records(std::vector<WalPosition> positions,
                      std::move_only_function<void(Result<void>)> on_done);
   /// Requires two segments. The file is reused once the records appended so far are durable.
