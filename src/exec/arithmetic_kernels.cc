@@ -194,7 +194,9 @@ void combine_doubles(DoubleOperation operation, double* output, RowSet& rows) {
     case ExpressionKind::kNegate:
       return store_results([](auto left, auto) HWY_ATTR { return hn::Neg(left); });
     default:
-      return store_results([](auto left, auto) HWY_ATTR { return hn::Floor(left); });
+      // On SSE2, Floor drops the sign of -0.
+      return store_results([](auto left, auto)
+                               HWY_ATTR { return hn::CopySign(hn::Floor(left), left); });
   }
 }
 

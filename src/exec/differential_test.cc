@@ -1,0 +1,161 @@
+// Compares the executor and the merger with the reference evaluator on random plans and tables.
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <array>
+#include <cmath>
+#include <map>
+#include <ranges>
+
+#include "exec/plan_validation.h"
+#include "exec/testing/plan_generator.h"
+#include "exec/testing/reference_evaluator.h"
+#include "exec/testing/scan_driver.h"
+#include "exec/type_categories.h"
+
+namespace nyala::testing {
+namespace {
+
+std::string format_value(const Value& value) {
+  return std::visit(
+      []<class T>(const T& typed_value) -> std::string {
+        if constexpr (std::is_same_v<T, std::monostate>)
+          return "NULL";
+        else if constexpr (std::is_same_v<T, std::string>)
+          return fmt::format("{:?}", typed_value);
+        else
+          return typed_value != typed_value ? "NaN" : fmt::format("{}", typed_value);
+      },
+      value);
+}
+
+std::string format_expression(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kColumn) {
+    return fmt::format("column_{}::{}", expression.column, expression.type);
+  }
+  return fmt::format(
+      "kind_{}({}; {})::{}", std::to_underlying(expression.kind),
+      fmt::join(expression.arguments | std::views::transform(format_expression), ", "),
+      fmt::join(expression.values | std::views::transform(format_value), ", "), expression.type);
+}
+
+std::string format_plan(const ScanPlan& plan) {
+  const auto format_optional = [](const std::optional<Expression>& expression) {
+    return expression ? format_expression(*expression) : "none";
+  };
+  std::string text = fmt::format("filter={}\nis_aggregation={} limit={} sort_key_count={}\n",
+                                 format_optional(plan.filter), plan.is_aggregation,
+                                 plan.limit.value_or(-1), plan.sort_keys.size());
+  for (const Expression& projection : plan.projections)
+    text += format_expression(projection) + "\n";
+  for (const Aggregate& aggregate : plan.aggregates) {
+    text += fmt::format("aggregate_{} argument={} filter={}\n", std::to_underlying(aggregate.kind),
+                        format_optional(aggregate.argument), format_optional(aggregate.filter));
+  }
+  return text;
+}
+
+bool is_float_sum(const ScanPlan& plan, size_t output_index) {
+  if (output_index < plan.projections.size()) return false;
+  const Aggregate& aggregate = plan.aggregates[output_index - plan.projections.size()];
+  return aggregate.kind == AggregateKind::kSum && exec::is_float(aggregate.argument->type);
+}
+
+/// Omits floating point sums. A group may show either of two equal zeros.
+std::string format_exact_outputs(const ScanPlan& plan, const Row& row) {
+  std::string text;
+  for (size_t index = 0; index < plan.projections.size() + plan.aggregates.size(); ++index) {
+    if (is_float_sum(plan, index)) continue;
+    text += plan.is_aggregation && row[index] == Value(0.0) ? "0" : format_value(row[index]);
+    text += '|';
+  }
+  return text;
+}
+
+void expect_close_sums(const ScanPlan& plan, const Row& actual, const Row& expected) {
+  size_t tolerance_index = actual.size();
+  for (size_t index = 0; index < actual.size(); ++index) {
+    if (!is_float_sum(plan, index)) continue;
+    const double tolerance = std::get<double>(expected[tolerance_index++]);
+    if (compare_reference(actual[index], expected[index]) == 0) continue;
+    ASSERT_FALSE(is_null(actual[index]) || is_null(expected[index]));
+    EXPECT_NEAR(std::get<double>(actual[index]), std::get<double>(expected[index]), tolerance);
+  }
+}
+
+/// Accepts any choice among rows that the sort keys do not tell apart.
+void expect_same_rows(const ScanPlan& plan, const std::vector<Row>& actual,
+                      const std::vector<Row>& expected) {
+  ASSERT_EQ(actual.size(), std::min<uint64_t>(expected.size(), plan.limit.value_or(-1)));
+  std::multimap<std::string, const Row*> unmatched_rows;
+  for (const Row& row : expected) unmatched_rows.emplace(format_exact_outputs(plan, row), &row);
+  for (size_t index = 0; index < actual.size(); ++index) {
+    const std::string text = format_exact_outputs(plan, actual[index]);
+    const auto match = unmatched_rows.find(text);
+    ASSERT_NE(match, unmatched_rows.end())
+        << "unexpected row " << text
+        << " example of an unmatched row: " << unmatched_rows.begin()->first;
+    expect_close_sums(plan, actual[index], *match->second);
+    unmatched_rows.erase(match);
+    for (const SortKey& key : plan.sort_keys) {
+      ASSERT_EQ(
+          compare_reference(actual[index][key.output_index], expected[index][key.output_index]), 0)
+          << "row=" << index;
+    }
+  }
+}
+
+/// Returns true if the plan has a result, which was compared.
+bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
+  const ReferenceResult expected = execute_reference(plan, table.rows);
+  const bool has_error = expected.has_filter_error || expected.has_output_error;
+  // Pruning, a limit and the order of conjuncts may each skip the row that has the error.
+  const bool is_error_certain =
+      !plan.limit && (expected.has_output_error ||
+                      (expected.has_filter_error && plan.filter->kind != ExpressionKind::kAnd));
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    const auto actual = run_scan(plan, table, {random(), !has_error && random.draw_bool(0.7)});
+    hwy::SetSupportedTargetsForTest(0);
+    if (!actual) {
+      EXPECT_TRUE(has_error || expected.is_order_dependent) << format_as(actual.error());
+      EXPECT_TRUE(actual.error().code >= ErrorCode::kNumericOverflow &&
+                  actual.error().code <= ErrorCode::kDatetimeOverflow);
+    } else if (has_error) {
+      EXPECT_FALSE(is_error_certain);
+    } else if (!expected.is_order_dependent) {
+      expect_same_rows(plan, *actual, expected.rows);
+    }
+  }
+  return !has_error;
+}
+
+class DifferentialTest : public ::testing::TestWithParam<uint64_t> {};
+
+/// NYALA_TEST_SEED selects another set of seeds.
+TEST_P(DifferentialTest, agrees_with_reference_on_every_instruction_set) {
+  constexpr size_t kPlansPerTable = 40;
+  constexpr std::array<size_t, 10> kRowCounts{0, 1, 9, 70, 70, 300, 300, 1000, 3000, 9000};
+  const char* base_seed = std::getenv("NYALA_TEST_SEED");
+  const uint64_t seed = GetParam() + (base_seed != nullptr ? std::stoull(base_seed) << 16 : 0);
+  Random random(seed);
+  size_t compared_count = 0;
+  for (const size_t row_count : kRowCounts) {
+    const Table table = make_random_table(row_count, random);
+    PlanGenerator generator(table, random);
+    for (size_t index = 0; index < kPlansPerTable; ++index) {
+      const ScanPlan plan = generator.draw_plan();
+      SCOPED_TRACE(fmt::format("seed={} row_count={}\n{}", seed, row_count, format_plan(plan)));
+      compared_count += check_plan(plan, table, random) ? 1 : 0;
+      if (HasFailure()) return;
+    }
+  }
+  EXPECT_GT(compared_count, kRowCounts.size() * kPlansPerTable * 2 / 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(seeds, DifferentialTest, ::testing::Range<uint64_t>(0, 12));
+
+}  // namespace
+}  // namespace nyala::testing

@@ -1,0 +1,23 @@
+// Runs a plan the way a cluster does: split over servers, executors and cursors, then merged.
+#pragma once
+
+#include "common/result.h"
+#include "exec/scan_executor.h"
+#include "exec/testing/random_table.h"
+
+namespace nyala::testing {
+
+struct ScanOptions {
+  uint64_t seed = 1;
+  bool has_statistics = true;
+  size_t memory_limit_bytes = ScanExecutor::kUnlimited;
+};
+
+/// The plan passes through its codec.
+Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, const Table& table,
+                                                         ScanOptions options = {});
+
+Result<std::vector<Row>> run_scan(const ScanPlan& plan, const Table& table,
+                                  ScanOptions options = {});
+
+}  // namespace nyala::testing
