@@ -1,0 +1,29 @@
+# The installed layout: the programs, the gateway's extension, the Python package, and the client as
+# one shared library with the CMake package `nyala`.
+include(CMakePackageConfigHelpers)
+set(NYALA_PYTHON_DESTINATION python CACHE STRING "Where the Python package is installed")
+
+add_library(nyala_client_shared SHARED)
+foreach(component common io exec client)
+  target_sources(nyala_client_shared PRIVATE $<TARGET_OBJECTS:nyala_${component}>)
+endforeach()
+target_link_libraries(nyala_client_shared PRIVATE nyala_client)
+target_compile_features(nyala_client_shared INTERFACE cxx_std_23)
+target_compile_definitions(nyala_client_shared INTERFACE FMT_HEADER_ONLY)
+set_target_properties(nyala_client_shared PROPERTIES OUTPUT_NAME nyala EXPORT_NAME client
+                      VERSION ${PROJECT_VERSION} LIBRARY_OUTPUT_DIRECTORY lib INSTALL_RPATH $ORIGIN)
+
+install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
+        INCLUDES DESTINATION include include/nyala)
+install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h)
+install(EXPORT nyala NAMESPACE nyala:: FILE nyala-config.cmake DESTINATION lib/cmake/nyala)
+write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/cmake/nyala)
+
+set_target_properties(nyala nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+install(TARGETS nyala nyala-master nyala-tserver RUNTIME DESTINATION bin)
+install(PROGRAMS ${PROJECT_BINARY_DIR}/lib/nyala.so DESTINATION lib)
+install(TARGETS _native LIBRARY DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
+install(DIRECTORY python/nyala DESTINATION ${NYALA_PYTHON_DESTINATION} PATTERN __pycache__ EXCLUDE)
+install(FILES LICENSE README.md DESTINATION share/doc/nyala)
+install(DIRECTORY docs examples DESTINATION share/doc/nyala)

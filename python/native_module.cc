@@ -1,0 +1,294 @@
+// nyala._native: the bindings under the Python package. Rows cross as Arrow C streams in capsules.
+#include <arrow/api.h>
+#include <arrow/c/bridge.h>
+#include <nanobind/nanobind.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/shared_ptr.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include "shared_client.h"
+
+namespace nyala {
+namespace {
+
+namespace nb = nanobind;
+
+using FilterArguments = std::vector<std::tuple<std::string, std::string, nb::object>>;
+using Names = std::vector<std::string>;
+
+/// Raises a pending KeyboardInterrupt, or nyala.Error. Requires the GIL.
+template <class T>
+T get_or_raise(Result<T> result) {
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  if (!result) {
+    const nb::object error_class = nb::module_::import_("nyala.errors").attr("Error");
+    PyErr_SetObject(error_class.ptr(), error_class(std::string(get_error_name(result.error().code)),
+                                                   result.error().message)
+                                           .ptr());
+    throw nb::python_error();
+  }
+  if constexpr (!std::is_void_v<T>) return *std::move(result);
+}
+
+template <class Function>
+auto run_without_gil(Function function) {
+  return get_or_raise([&] {
+    const nb::gil_scoped_release release;
+    return function();
+  }());
+}
+
+template <class Function>
+auto call_client(SharedClient& client, Function function) {
+  return run_without_gil([&] { return client.use_client(function); });
+}
+
+/// Leaves the exception of a signal handler pending, for get_or_raise.
+bool check_signals() {
+  // The client polls often, and another thread may hold the GIL for milliseconds.
+  thread_local std::chrono::steady_clock::time_point next_check_time;
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_check_time) return false;
+  const nb::gil_scoped_acquire acquire;
+  if (PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0) return true;
+  next_check_time = now + std::chrono::milliseconds(100);
+  return false;
+}
+
+std::shared_ptr<arrow::Table> import_table(const nb::object& table) {
+  const auto capsule = nb::cast<nb::capsule>(table.attr("__arrow_c_stream__")());
+  const auto reader = get_or_raise(convert_result(
+      arrow::ImportRecordBatchReader(static_cast<ArrowArrayStream*>(capsule.data()))));
+  return run_without_gil([&] { return convert_result(reader->ToTable()); });
+}
+
+/// Rows that pyarrow.table() can import.
+struct ExportedRows {
+  std::shared_ptr<arrow::Schema> schema;
+  arrow::RecordBatchVector batches;
+
+  nb::capsule export_stream(const nb::object& requested_schema) const {
+    auto stream = std::make_unique<ArrowArrayStream>();
+    const auto reader =
+        get_or_raise(convert_result(arrow::RecordBatchReader::Make(batches, schema)));
+    get_or_raise(convert_result(arrow::ExportRecordBatchReader(reader, stream.get())));
+    return {
+        stream.release(), "arrow_array_stream", [](void* pointer) noexcept {
+          const std::unique_ptr<ArrowArrayStream> owned(static_cast<ArrowArrayStream*>(pointer));
+          if (owned->release != nullptr) owned->release(owned.get());
+        }};
+  }
+
+  Result<void> append_batch(ColumnBatch batch) {
+    ASSIGN_OR_RETURN(batches.emplace_back(), convert_to_arrow(std::move(batch), schema));
+    return {};
+  }
+};
+
+struct NativeScanner {
+  std::shared_ptr<SharedClient> client;
+  std::shared_ptr<Scanner> scanner;
+  std::shared_ptr<arrow::Schema> schema;
+
+  /// Returns no batch at the end.
+  ExportedRows read_rows() const {
+    return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
+      ExportedRows rows{schema};
+      ASSIGN_OR_RETURN(auto batch, blocking.read_batch(*scanner));
+      if (batch) RETURN_IF_ERROR(rows.append_batch(*std::move(batch)));
+      return rows;
+    });
+  }
+};
+
+NativeScanner open_scanner(SharedClient& client, ScanPart part) {
+  std::vector<ColumnId> columns;
+  for (const Expression& projection : part.plan.projections) columns.push_back(projection.column);
+  return call_client(client, [&](BlockingClient& blocking) -> Result<NativeScanner> {
+    if (!std::ranges::all_of(columns,
+                             [&](ColumnId id) { return part.table->schema.find_column(id); })) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the scan part has a projection that is not a column");
+    }
+    return NativeScanner{
+        client.shared_from_this(),
+        client.adopt_object(blocking.open_scanner(part.table, std::move(part.plan), part.options)),
+        make_arrow_schema(part.table->schema, columns)};
+  });
+}
+
+struct NativeSession {
+  std::shared_ptr<WriteSession> session;
+};
+
+struct NativeLease {
+  std::shared_ptr<SnapshotLease> lease;
+};
+
+struct NativeTable {
+  std::shared_ptr<SharedClient> client;
+  TableHandle table;
+
+  ScanPlan make_plan(const Names& columns, const FilterArguments& filter_arguments) const {
+    std::vector<ScanFilter> filters;
+    for (const auto& [column, operator_name, operands] : filter_arguments) {
+      const auto batch =
+          get_or_raise(convert_result(import_table(operands)->CombineChunksToBatch()));
+      filters.push_back({column, operator_name, batch->column(0)});
+    }
+    return get_or_raise(make_scan_plan(table->schema, columns, filters));
+  }
+
+  NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
+                          std::optional<uint64_t> timestamp) const {
+    ScanPart part{table, make_plan(columns, filters)};
+    if (timestamp) part.options.snapshot = Snapshot{{*timestamp}};
+    return open_scanner(*client, std::move(part));
+  }
+
+  nb::list split_rows(const Names& columns, const FilterArguments& filters, uint64_t timestamp,
+                      size_t part_count) const {
+    nb::list parts;
+    for (const std::string& part :
+         get_or_raise(split_scan(*table, make_plan(columns, filters), {{timestamp}}, part_count))) {
+      parts.append(nb::bytes(part.data(), part.size()));
+    }
+    return parts;
+  }
+
+  std::pair<uint64_t, NativeLease> lease_latest_snapshot() const {
+    return call_client(
+        *client, [&](BlockingClient& blocking) -> Result<std::pair<uint64_t, NativeLease>> {
+          const SnapshotTarget target{table};
+          ASSIGN_OR_RETURN(const Snapshot snapshot, blocking.get_latest_snapshot({&target, 1}));
+          ASSIGN_OR_RETURN(auto lease, blocking.acquire_lease({table}, snapshot.timestamp));
+          return std::pair(snapshot.timestamp.value,
+                           NativeLease{client->adopt_object(std::move(lease))});
+        });
+  }
+
+  ExportedRows get_rows(const nb::object& key_table, const Names& column_names) const {
+    const auto keys = import_table(key_table);
+    return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
+      ASSIGN_OR_RETURN(const auto columns, find_columns(table->schema, column_names));
+      ASSIGN_OR_RETURN(const auto key_rows, convert_result(keys->CombineChunksToBatch()));
+      ASSIGN_OR_RETURN(const auto converter,
+                       ArrowWriteConverter::create_converter(table->schema, *keys->schema(),
+                                                             {OperationKind::kDelete}));
+      ASSIGN_OR_RETURN(const WriteBatch key_batch, converter.convert_batch(*key_rows, 0));
+      ASSIGN_OR_RETURN(ScanResult result, blocking.get_rows(table, key_batch.rows, columns));
+      ExportedRows rows{make_arrow_schema(table->schema, columns)};
+      for (ColumnBatch& batch : result.batches)
+        RETURN_IF_ERROR(rows.append_batch(std::move(batch)));
+      return rows;
+    });
+  }
+
+  /// Returns the outcome codes, the commit timestamp, was_already_delivered and the error.
+  nb::tuple write_rows(const NativeSession& session, const nb::object& row_table, uint8_t kind,
+                       std::optional<std::string> guard, Names increments,
+                       std::optional<uint64_t> sequence) const {
+    const auto rows = import_table(row_table);
+    const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
+    const WriteResult result = run_without_gil(
+        [&] { return client->write_rows(*session.session, table, *rows, options, sequence); });
+    std::optional<std::pair<std::string, std::string>> error;
+    if (result.error) error.emplace(get_error_name(result.error->code), result.error->message);
+    return nb::make_tuple(nb::bytes(result.outcomes.data(), result.outcomes.size()),
+                          result.max_commit_timestamp.value, result.was_already_delivered, error);
+  }
+};
+
+std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& directory,
+                                             Names masters, std::string credentials,
+                                             double timeout_seconds) {
+  ConnectOptions options{.client = {std::move(masters)},
+                         .credentials_directory = std::move(credentials)};
+  if (directory) options = get_or_raise(read_cluster_directory(*directory));
+  options.client.default_timeout =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  options.is_interrupted = check_signals;
+  return std::make_shared<SharedClient>(
+      get_or_raise(BlockingClient::create_client(std::move(options))));
+}
+
+NativeTable create_table(SharedClient& client, std::string name, const nb::object& empty_table,
+                         const Names& primary_key, uint32_t tablet_count) {
+  CreateTable request{std::move(name), get_or_raise(make_table_schema(
+                                           *import_table(empty_table)->schema(), primary_key))};
+  request.partition_schema.bucket_count = tablet_count;
+  return {client.shared_from_this(), call_client(client, [&](BlockingClient& blocking) {
+            return blocking.create_table(std::move(request));
+          })};
+}
+
+void define_client(nb::module_& module) {
+  module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg());
+  nb::class_<SharedClient>(module, "Client")
+      .def("create_table", &create_table)
+      .def("open_table",
+           [](SharedClient& client, const std::string& name) {
+             return NativeTable{client.shared_from_this(),
+                                call_client(client, [&](BlockingClient& blocking) {
+                                  return blocking.open_table(name);
+                                })};
+           })
+      .def("drop_table",
+           [](SharedClient& client, const std::string& name) {
+             call_client(client,
+                         [&](BlockingClient& blocking) { return blocking.drop_table(name); });
+           })
+      .def("list_tables",
+           [](SharedClient& client) {
+             Names names;
+             for (TableSummary& table : call_client(
+                      client, [](BlockingClient& blocking) { return blocking.list_tables(); })) {
+               names.push_back(std::move(table.name));
+             }
+             return names;
+           })
+      .def("create_session",
+           [](SharedClient& client, uint64_t client_id) {
+             return call_client(client, [&](BlockingClient& blocking) -> Result<NativeSession> {
+               return NativeSession{client.adopt_object(blocking.create_session({client_id}))};
+             });
+           })
+      .def("scan_part", [](SharedClient& client, const nb::bytes& part) {
+        return open_scanner(client, get_or_raise(decode_scan_part({part.c_str(), part.size()})));
+      });
+}
+
+}  // namespace
+
+NB_MODULE(_native, module) {
+  define_client(module);
+  const nb::class_<NativeSession> session_class(module, "Session");
+  const nb::class_<NativeLease> lease_class(module, "Lease");
+  nb::class_<ExportedRows>(module, "Rows")
+      .def("__arrow_c_stream__", &ExportedRows::export_stream,
+           nb::arg("requested_schema") = nb::none());
+  nb::class_<NativeScanner>(module, "Scanner").def("read_rows", &NativeScanner::read_rows);
+  nb::class_<NativeTable>(module, "Table")
+      .def("get_empty_rows",
+           [](const NativeTable& self) {
+             return ExportedRows{make_arrow_schema(self.table->schema)};
+           })
+      .def("get_primary_key",
+           [](const NativeTable& self) {
+             Names names;
+             for (const ColumnId id : self.table->schema.key_columns)
+               names.push_back(self.table->schema.find_column(id)->name);
+             return names;
+           })
+      .def("scan_rows", &NativeTable::scan_rows, nb::arg(), nb::arg(), nb::arg().none())
+      .def("split_rows", &NativeTable::split_rows)
+      .def("lease_latest_snapshot", &NativeTable::lease_latest_snapshot)
+      .def("get_rows", &NativeTable::get_rows)
+      .def("write_rows", &NativeTable::write_rows, nb::arg(), nb::arg(), nb::arg(),
+           nb::arg().none(), nb::arg(), nb::arg().none());
+}
+
+}  // namespace nyala

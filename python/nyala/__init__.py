@@ -1,0 +1,18 @@
+"""The Python client of Nyala. docs/python-client.md is its manual."""
+
+from nyala.client import Client, connect
+from nyala.errors import Error
+from nyala.table import Snapshot, Table
+from nyala.writer import RowOutcome, WriteError, Writer, WriteResult
+
+__all__ = [
+    "Client",
+    "Error",
+    "RowOutcome",
+    "Snapshot",
+    "Table",
+    "WriteError",
+    "WriteResult",
+    "Writer",
+    "connect",
+]

@@ -1,0 +1,55 @@
+"""Connections and the catalog."""
+
+import os
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from nyala import _native
+from nyala._arrow import Names, make_name_list, make_reader
+from nyala.table import Table
+
+type Path = str | os.PathLike[str]
+
+
+class Client:
+    """Thread-safe, with one call running at a time. Create it after fork()."""
+
+    def __init__(self, client: _native.Client) -> None:
+        self._client = client
+
+    def list_tables(self) -> list[str]:
+        return self._client.list_tables()
+
+    def open_table(self, name: str) -> Table:
+        return Table(self._client, self._client.open_table(name))
+
+    def create_table(
+        self, name: str, schema: pa.Schema, primary_key: Names, *, tablet_count: int | None = None
+    ) -> Table:
+        table = self._client.create_table(
+            name, schema.empty_table(), make_name_list(primary_key), tablet_count or 0
+        )
+        return Table(self._client, table)
+
+    def drop_table(self, name: str) -> None:
+        self._client.drop_table(name)
+
+    def scan_part(self, part: bytes) -> pa.RecordBatchReader:
+        """Streams one of the parts that Snapshot.split_scan returned."""
+        return make_reader(self._client.scan_part(part))
+
+
+def connect(
+    directory: Path | None = None,
+    *,
+    masters: str | Sequence[str] = (),
+    credentials: Path = "",
+    timeout_seconds: float = 30,
+) -> Client:
+    """Connects to the local cluster in `directory`, or to `masters` ("host:port,...")."""
+    addresses = masters.split(",") if isinstance(masters, str) else list(masters)
+    if (directory is None) == (not addresses):
+        raise ValueError("pass either directory or masters")
+    path = None if directory is None else os.fspath(directory)
+    return Client(_native.connect_client(path, addresses, os.fspath(credentials), timeout_seconds))

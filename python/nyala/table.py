@@ -1,0 +1,79 @@
+"""Tables and snapshots."""
+
+from collections.abc import Sequence
+from typing import Any, Literal, Self
+
+import pyarrow as pa
+
+from nyala import _native
+from nyala._arrow import Names, RowData, make_arrow_table, make_name_list, make_reader
+from nyala.writer import Writer
+
+type Filter = tuple[str, Literal["==", "!=", "<", "<=", ">", ">=", "in"], Any]
+
+
+def _convert_filters(filters: Sequence[Filter]) -> list[tuple[str, str, pa.Table]]:
+    return [
+        (column, operator, pa.table({"operand": list(operand) if operator == "in" else [operand]}))
+        for column, operator, operand in filters
+    ]
+
+
+class Snapshot:
+    """A timestamp of one table that stays readable until the `with` block ends."""
+
+    def __init__(self, table: _native.Table) -> None:
+        self._table = table
+        self.timestamp, lease = table.lease_latest_snapshot()
+        self._lease: _native.Lease | None = lease
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._lease = None
+
+    def split_scan(
+        self, part_count: int, columns: Names = (), filters: Sequence[Filter] = ()
+    ) -> list[bytes]:
+        """Returns at most `part_count` parts, which any process can pass to Client.scan_part."""
+        if part_count < 1:
+            raise ValueError(f"part_count must be at least 1, not {part_count}")
+        return self._table.split_rows(
+            make_name_list(columns), _convert_filters(filters), self.timestamp, part_count
+        )
+
+
+class Table(Writer):
+    """A table, and a Writer without a client ID. Open it again to see added or renamed columns."""
+
+    def __init__(self, client: _native.Client, table: _native.Table) -> None:
+        super().__init__(client, table, 0)
+        self._client = client
+        self.schema: pa.Schema = pa.table(table.get_empty_rows()).schema
+        self.primary_key = table.get_primary_key()
+
+    def create_writer(self, client_id: int) -> Writer:
+        """Returns a writer whose sequence numbers apply once, even across restarts of the caller."""
+        if not 0 < client_id < 2**64:
+            raise ValueError(f"client_id must be between 1 and 2**64 - 1, not {client_id}")
+        return Writer(self._client, self._table, client_id)
+
+    def get_rows(self, keys: RowData, columns: Names = ()) -> pa.Table:
+        """Returns the latest rows with these keys, in any order and without the absent ones."""
+        names = make_name_list(columns)
+        key_table = make_arrow_table(keys)
+        if key_table.num_rows == 0:
+            key_table = self.schema.empty_table()
+        return pa.table(self._table.get_rows(key_table, names or self.schema.names))
+
+    def scan(
+        self, columns: Names = (), filters: Sequence[Filter] = (), *, timestamp: int | None = None
+    ) -> pa.RecordBatchReader:
+        """Streams the rows that match every filter, in any order, at `timestamp` or the latest."""
+        return make_reader(
+            self._table.scan_rows(make_name_list(columns), _convert_filters(filters), timestamp)
+        )
+
+    def hold_snapshot(self) -> Snapshot:
+        return Snapshot(self._table)

@@ -1,0 +1,169 @@
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "workload/benchmark.h"
+#include "workload/commands.h"
+
+namespace nyala {
+namespace {
+
+using namespace workload;
+
+/// Event::shipment_id has 32 bits, and inserts need room above the initial rows.
+constexpr uint64_t kMaxRowCount = 4'000'000'000;
+
+void apply_profile(const std::string& name, BenchmarkOptions& options) {
+  options.profile = name;
+  options.row_count = name == "full" ? 3'000'000'000 : 30'000'000;
+  options.tablet_count = name == "dense" ? 48 : 3000;
+  options.local_cluster.tablet_server_count = name == "dense" ? 6 : 60;
+  options.local_cluster.master_count = 3;
+  if (name == "full") {
+    options.queries_per_second = 20;
+    options.writes.active_row_count = 18'000'000;
+  } else if (name == "smoke") {
+    options.row_count = 300'000;
+    options.tablet_count = 12;
+    options.local_cluster.tablet_server_count = 3;
+    options.local_cluster.master_count = 1;
+    options.duration_seconds = 10;
+    options.quiet_seconds = 1;
+    options.writes = {
+        .rows_per_second = 10'000, .batch_row_count = 200, .active_row_count = 20'000};
+    options.queries_per_second = 20;
+    options.connection_count = 4;
+    options.long_scan_seconds = 4;
+  }
+}
+
+Result<void> complete_options(BenchmarkOptions& options) {
+  const ConnectionOptions& existing = options.existing_cluster;
+  const auto refuse = [](std::string_view message) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", message);
+  };
+  if (options.writes.active_row_count >= options.row_count)
+    return refuse("--active-rows must be less than --rows");
+  if (options.load_part_index >= options.load_part_count)
+    return refuse("--load-part must be less than --load-parts");
+  if (!existing.is_specified() && (options.profile == "full" || options.phase != Phase::kAll)) {
+    return refuse("--profile full and --phase need an existing cluster: pass --masters and --dsn");
+  }
+  if (existing.is_specified() && options.fault != FaultKind::kNone) {
+    return refuse("--fault needs the benchmark's own cluster: omit --masters and --dir");
+  }
+  if (options.dsn.empty() && !existing.cluster_directory.empty()) {
+    ASSIGN_OR_RETURN(const LocalClusterStatus cluster,
+                     get_local_cluster_status(existing.cluster_directory));
+    options.dsn = cluster.dsn;
+  }
+  if (options.dsn.empty() && existing.is_specified() && options.phase != Phase::kLoad) {
+    return refuse("--masters needs --dsn, the connection string of a gateway");
+  }
+  return {};
+}
+
+template <class Enum>
+void add_enum_option(CLI::App& command, const std::string& name, Enum& target,
+                     std::map<std::string, Enum> values, const std::string& help) {
+  const CLI::IsMember is_member(values);
+  command
+      .add_option_function<std::string>(
+          name, [&target, values](const std::string& value) { target = values.at(value); }, help)
+      ->check(is_member);
+}
+
+void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
+  WriteMixOptions& writes = options.writes;
+  const CLI::Range non_negative(0.0, 1e9);
+  const CLI::Range positive(size_t{1}, size_t{1'000'000});
+  command.add_option("--seed", options.seed, "Seed of the data and the traffic");
+  command.add_option("--rows", options.row_count, "Initial rows")
+      ->check(CLI::Range(uint64_t{1000}, kMaxRowCount));
+  command.add_option("--tablets", options.tablet_count, "Tablets of the table")->check(positive);
+  command.add_option("--duration", options.duration_seconds, "Seconds of traffic")
+      ->check(CLI::Range(0.1, 1e6));
+  command
+      .add_option("--quiet-duration", options.quiet_seconds, "Seconds of queries before the writes")
+      ->check(non_negative);
+  command.add_option("--write-rate", writes.rows_per_second,
+                     "Rows per second; 0 is the highest possible");
+  command.add_option("--batch-rows", writes.batch_row_count, "Rows per batch")->check(positive);
+  command.add_option("--writers", writes.writer_count, "Writer threads")->check(positive);
+  command.add_option("--active-rows", writes.active_row_count, "Rows that receive updates")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--scatter-active", writes.scatters_active_rows,
+                   "Spread the active rows over the table");
+  command
+      .add_option("--churn", writes.churn_fraction, "Fraction of updates that delete and reinsert")
+      ->check(CLI::Range(0.0, 1.0));
+  add_enum_option<bool>(command, "--via", writes.uses_sql, {{"client", false}, {"sql", true}},
+                        "Interface of the writers");
+  command.add_option("--query-rate", options.queries_per_second, "Queries per second")
+      ->check(non_negative);
+  command.add_option("--connections", options.connection_count, "Query connections")
+      ->check(positive);
+  command.add_option("--long-scans", options.long_scan_count, "Concurrent slow row streams");
+  command
+      .add_option("--long-scan-duration", options.long_scan_seconds, "Seconds per slow row stream")
+      ->check(non_negative);
+  command.add_flag("!--no-table-check", options.compares_table,
+                   "Skip the final comparison of every row");
+}
+
+void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
+  LocalClusterOptions& cluster = options.local_cluster;
+  cluster.directory = std::filesystem::temp_directory_path();
+  command.add_option("--work-dir", cluster.directory, "Parent of the cluster's directory")
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--tservers", cluster.tablet_server_count, "Tablet servers");
+  command.add_option("--memory-limit", cluster.memory_limit_bytes, "Memory per tablet server")
+      ->transform(CLI::AsSizeValue(false));
+  command.add_option("--tserver-flag", cluster.tablet_server_flags,
+                     "A flag for each tablet server");
+  command.add_option("--master-flag", cluster.master_flags, "A flag for each master");
+  command.add_flag("--keep", options.keeps_cluster, "Leave the cluster running");
+  add_enum_option(command, "--fault", options.fault,
+                  {{"kill", FaultKind::kKill},
+                   {"pause", FaultKind::kPause},
+                   {"wipe", FaultKind::kWipe},
+                   {"kill-all", FaultKind::kKillAll}},
+                  "Fault to inject after a third of the run");
+  add_connection_options(command, options.existing_cluster);
+  command.add_option("--dsn", options.dsn, "Gateway of the cluster at --masters");
+  add_enum_option(command, "--phase", options.phase,
+                  {{"create", Phase::kCreate}, {"load", Phase::kLoad}, {"run", Phase::kRun}},
+                  "Run one phase, so that several machines can share the load phase");
+  command.add_option("--load-parts", options.load_part_count,
+                     "Processes that share the load phase");
+  command.add_option("--load-part", options.load_part_index, "Index of this process among them");
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("bench", "Run the shipments benchmark and check its answers");
+  const auto options = std::make_shared<BenchmarkOptions>();
+  // Options are applied in the order of their definition, so every other one overrides the profile.
+  command
+      .add_option_function<std::string>(
+          "--profile", [options](const std::string& name) { apply_profile(name, *options); },
+          "Cluster and table size")
+      ->required()
+      ->check(CLI::IsMember({"smoke", "dense", "wide", "full"}));
+  const CLI::Option* json_flag =
+      command.add_flag("--json", "Print one JSON line instead of a table");
+  add_workload_options(command, *options);
+  add_cluster_options(command, *options);
+  set_command_action(command, [options, json_flag]() -> Result<void> {
+    RETURN_IF_ERROR(complete_options(*options));
+    install_interrupt_handler();
+    ASSIGN_OR_RETURN(const Json report, run_benchmark(*options));
+    *json_flag ? fmt::println("{}", report.dump()) : print_report(report);
+    if (report.value("passed", true)) return {};
+    return make_error(ErrorCode::kInternal, "the run failed its checks: {}",
+                      report["checks"].dump());
+  });
+}
+
+}  // namespace nyala

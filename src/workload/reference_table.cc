@@ -1,0 +1,104 @@
+#include "workload/reference_table.h"
+
+#include <absl/container/flat_hash_map.h>
+
+namespace nyala::workload {
+
+ReferenceTable::ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>& records)
+    : dataset_(dataset), end_id_(dataset.get_initial_row_count()) {
+  for (WriterRecord& record : records) add_events(record);
+  pages_.resize(end_id_ / kPageRows + 1);
+  // Events with one timestamp are from one submission, and apply in its order.
+  run_in_parallel(kShardCount, [&](size_t index) {
+    std::ranges::stable_sort(shards_[index].events, {}, &Event::commit_timestamp);
+  });
+}
+
+void ReferenceTable::add_events(WriterRecord& record) {
+  std::array<size_t, kShardCount> first_indexes;
+  std::ranges::transform(shards_, first_indexes.begin(),
+                         [](const Shard& shard) { return shard.events.size(); });
+  for (; !record.batches.empty(); record.batches.pop_front()) {
+    for (const Event& event : record.batches.front()) {
+      shards_[event.shipment_id / kPageRows % kShardCount].events.push_back(event);
+      end_id_ = std::max(end_id_, uint64_t{event.shipment_id} + 1);
+    }
+  }
+  run_in_parallel(kShardCount, [&](size_t index) {
+    absl::flat_hash_map<uint32_t, Timestamp> last_timestamps;
+    for (const Event& event : std::span(shards_[index].events).subspan(first_indexes[index])) {
+      if (std::exchange(last_timestamps[event.shipment_id], event.commit_timestamp) >
+          event.commit_timestamp) {
+        ++reordered_event_count_;
+      }
+    }
+  });
+}
+
+void ReferenceTable::advance_to(Timestamp timestamp) {
+  run_in_parallel(kShardCount, [&](size_t index) {
+    Shard& shard = shards_[index];
+    for (; shard.applied_count < shard.events.size(); ++shard.applied_count) {
+      const Event& event = shard.events[shard.applied_count];
+      if (event.commit_timestamp > timestamp) break;
+      const RowOutcome expected_outcome = apply_event(event);
+      if (event.outcome != RowOutcome::kUnknown && event.outcome != expected_outcome)
+        ++wrong_outcome_count_;
+    }
+  });
+}
+
+void ReferenceTable::visit_events(const std::function<void(const Event&)>& visit_event) const {
+  run_in_parallel(kShardCount, [&](size_t index) {
+    std::ranges::for_each(shards_[index].events, std::cref(visit_event));
+  });
+}
+
+RowOutcome ReferenceTable::apply_event(const Event& event) {
+  const uint64_t page_index = event.shipment_id / kPageRows;
+  if (!pages_[page_index]) {
+    auto page = std::make_unique<Page>();
+    for (uint64_t offset = 0; offset < kPageRows; ++offset)
+      (*page)[offset] = get_versions(page_index * kPageRows + offset);
+    pages_[page_index] = std::move(page);
+  }
+  RowVersions& row = (*pages_[page_index])[event.shipment_id % kPageRows];
+  const bool was_present = row.is_present();
+  const auto version = static_cast<int64_t>(event.version);
+  switch (event.kind) {
+    case EventKind::kDelete:
+      row = {};
+      return was_present ? RowOutcome::kDeleted : RowOutcome::kNotFound;
+    case EventKind::kInsert:
+      row = {{0, 0, 0}};
+      break;
+    case EventKind::kBilling:
+      row.versions[std::to_underlying(ColumnGroup::kBilling)] = version;
+      break;
+    case EventKind::kTelemetry: {
+      int64_t& stored_version = row.versions[std::to_underlying(ColumnGroup::kTelemetry)];
+      if (was_present && (stored_version == RowVersions::kUnset || version <= stored_version))
+        return RowOutcome::kSkipped;
+      stored_version = version;
+      break;
+    }
+  }
+  return was_present ? RowOutcome::kUpdated : RowOutcome::kInserted;
+}
+
+RowVersions ReferenceTable::get_versions(uint64_t shipment_id) const {
+  const uint64_t page_index = shipment_id / kPageRows;
+  if (page_index < pages_.size() && pages_[page_index])
+    return (*pages_[page_index])[shipment_id % kPageRows];
+  return shipment_id < dataset_.get_initial_row_count() ? RowVersions{{0, 0, 0}} : RowVersions{};
+}
+
+ValueView ReferenceTable::get_value(uint64_t shipment_id, const RowVersions& versions,
+                                    size_t column_index, TextBuffer& buffer) const {
+  const int64_t version =
+      column_index == 0 ? 0 : versions.get_version(get_shipment_columns()[column_index].group);
+  if (version == RowVersions::kUnset) return {};
+  return dataset_.generate_value(column_index, shipment_id, version, buffer);
+}
+
+}  // namespace nyala::workload

@@ -1,0 +1,106 @@
+#include "workload/report.h"
+
+#include <cmath>
+
+namespace nyala::workload {
+namespace {
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+void print_latency_row(std::string_view name, const Json& figures, const Json& quiet_figures) {
+  fmt::print("  {:<16}{:>8}", name, figures["count"].get<size_t>());
+  for (const char* key : {"p50_ms", "p99_ms", "max_ms"})
+    fmt::print("{:>11.2f}", figures[key].get<double>());
+  if (!quiet_figures.is_null()) fmt::print("{:>14.2f}", quiet_figures["p50_ms"].get<double>());
+  fmt::print("\n");
+}
+
+}  // namespace
+
+Json summarize_latencies(std::span<const LatencySample> samples, TimeRange time_range) {
+  std::vector<Duration> latencies;
+  for (const LatencySample& sample : samples) {
+    if (sample.due_time >= time_range.start && sample.due_time < time_range.end)
+      latencies.push_back(sample.latency);
+  }
+  std::ranges::sort(latencies);
+  const auto get_quantile_ms = [&](double quantile) {
+    if (latencies.empty()) return 0.0;
+    return round_figure(
+        1e3 *
+        get_seconds(latencies[static_cast<size_t>(std::ceil(quantile * latencies.size())) - 1]));
+  };
+  return {{"count", latencies.size()},
+          {"p50_ms", get_quantile_ms(0.5)},
+          {"p99_ms", get_quantile_ms(0.99)},
+          {"max_ms", get_quantile_ms(1)}};
+}
+
+Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_range) {
+  std::vector<LatencySample> all_samples;
+  std::array<std::vector<LatencySample>, kMixedQueryKindCount> samples_by_kind;
+  for (const QueryRecord& record : records) {
+    if (record.error) continue;
+    all_samples.push_back(record.sample);
+    samples_by_kind[std::to_underlying(record.query.kind)].push_back(record.sample);
+  }
+  Json summary;
+  for (uint8_t kind = 0; kind < kMixedQueryKindCount; ++kind) {
+    summary[format_as(QueryKind{kind})] = summarize_latencies(samples_by_kind[kind], time_range);
+  }
+  summary["all"] = summarize_latencies(all_samples, time_range);
+  return summary;
+}
+
+Json summarize_usage(const UsageSample& first, const UsageSample& last) {
+  const double seconds = get_seconds(last.time - first.time);
+  const auto get_increase = [&](const std::string& metric) {
+    const auto get_value = [&](const UsageSample& sample) {
+      return sample.usage.metrics.contains(metric) ? sample.usage.metrics.at(metric) : 0;
+    };
+    return get_value(last) - get_value(first);
+  };
+  const double scanned_row_count = std::max(1.0, get_increase("nyala_scanned_rows_total"));
+  const double written_bytes = static_cast<double>(last.usage.written_bytes) -
+                               static_cast<double>(first.usage.written_bytes);
+  return {{"cpu_cores", round_figure((last.usage.cpu_seconds - first.usage.cpu_seconds) / seconds)},
+          {"scan_ns_per_row",
+           round_figure(1e9 * get_increase("nyala_scan_cpu_seconds_total") / scanned_row_count)},
+          {"disk_write_bytes_per_second", std::llround(written_bytes / seconds)},
+          {"resident_bytes", last.usage.resident_bytes},
+          {"max_server_resident_bytes", last.usage.max_server_resident_bytes}};
+}
+
+Json make_timeline(const Measurements& measurements) {
+  Json timeline = Json::array();
+  for (size_t index = 1; index < measurements.usage_samples.size(); ++index) {
+    const UsageSample& first = measurements.usage_samples[index - 1];
+    const UsageSample& last = measurements.usage_samples[index];
+    const TimeRange interval{first.time, last.time};
+    timeline.push_back(
+        {{"end_seconds", round_figure(get_seconds(last.time - measurements.time_range.start))},
+         {"acknowledgements", summarize_latencies(measurements.write_latencies, interval)},
+         {"status_board", summarize_queries(measurements.queries, interval)["status_board"]},
+         {"tablet_servers", summarize_usage(first, last)},
+         {"metrics", last.usage.metrics}});
+  }
+  return timeline;
+}
+
+void print_report(const Json& report) {
+  if (report.contains("queries")) {
+    fmt::println("  {:<16}{:>8}{:>11}{:>11}{:>11}{:>14}", "", "count", "p50 ms", "p99 ms", "max ms",
+                 "quiet p50 ms");
+    print_latency_row("write batch", report["acknowledgements"], {});
+    for (const auto& [name, figures] : report["queries"].items()) {
+      print_latency_row(name, figures, report["quiet_queries"][name]);
+    }
+  }
+  for (const auto& [key, value] : report.items()) {
+    if (!key.ends_with("queries") && key != "acknowledgements" && key != "timeline") {
+      fmt::println("{}: {}", key, value.dump());
+    }
+  }
+}
+
+}  // namespace nyala::workload

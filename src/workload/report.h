@@ -1,0 +1,38 @@
+// The figures of a run. The JSON keys are a stable interface, listed in docs/benchmark.md.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "workload/query_load.h"
+#include "workload/resource_usage.h"
+
+namespace nyala::workload {
+
+using Json = nlohmann::ordered_json;
+
+struct UsageSample {
+  Clock::time_point time;
+  ResourceUsage usage;
+};
+
+/// What was recorded while the writers ran.
+struct Measurements {
+  TimeRange time_range;
+  std::vector<LatencySample> write_latencies;
+  std::vector<QueryRecord> queries;
+  std::vector<QueryRecord> long_scans;
+  /// One per interval boundary. The usage is zero unless the cluster is local.
+  std::vector<UsageSample> usage_samples;
+};
+
+/// Returns count, p50_ms, p99_ms and max_ms of the samples that were due in `time_range`.
+Json summarize_latencies(std::span<const LatencySample> samples, TimeRange time_range);
+/// Returns the same per query kind and for "all", without the failed queries.
+Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_range);
+Json summarize_usage(const UsageSample& first, const UsageSample& last);
+/// Returns one element per interval.
+Json make_timeline(const Measurements& measurements);
+
+void print_report(const Json& report);
+
+}  // namespace nyala::workload

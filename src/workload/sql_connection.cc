@@ -1,0 +1,156 @@
+#include "workload/sql_connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/check.h"
+
+namespace nyala::workload {
+namespace {
+
+constexpr char kTimeFormat[] = "%Y-%m-%d %H:%M:%E*S%Ez";
+
+enum TypeOid : Oid {
+  kBooleanOid = 16,
+  kTextOid = 25,
+  kDoubleOid = 701,
+  kTimestampTzOid = 1184,
+  kIntervalOid = 1186,
+};
+
+/// Parses "[N day[s]] HH:MM:SS[.F]".
+int64_t parse_interval(const std::string& text) {
+  const int64_t days = text.contains("day") ? std::stoll(text) : 0;
+  int64_t hours = 0;
+  int64_t minutes = 0;
+  double seconds = 0;
+  std::sscanf(text.c_str() + (text.rfind(' ') + 1), "%ld:%ld:%lf", &hours, &minutes, &seconds);
+  return ((days * 24 + hours) * 60 + minutes) * 60'000'000 + std::llround(seconds * 1e6);
+}
+
+Value parse_value(Oid type, std::string text) {
+  switch (type) {
+    case kTextOid:
+      return text;
+    case kBooleanOid:
+      return int64_t{text == "t"};
+    case kDoubleOid:
+      return std::stod(text);
+    case kIntervalOid:
+      return parse_interval(text);
+    case kTimestampTzOid: {
+      absl::Time time;
+      NYALA_CHECK(absl::ParseTime(kTimeFormat, text, &time, nullptr), "text={}", text);
+      return absl::ToUnixMicros(time);
+    }
+    default:
+      std::erase(text, '.');
+      return int64_t{std::stoll(text)};
+  }
+}
+
+std::string get_show_statement(TimestampKind kind) {
+  return kind == TimestampKind::kSnapshot ? "SHOW nyala.last_snapshot_timestamp"
+                                          : "SHOW nyala.last_commit_timestamp";
+}
+
+Timestamp parse_timestamp(const SqlResult& result) {
+  return {std::strtoull(PQgetvalue(result.get_native_result(), 0, 0), nullptr, 10)};
+}
+
+}  // namespace
+
+std::string format_time(int64_t unix_microseconds) {
+  return absl::FormatTime(kTimeFormat, absl::FromUnixMicros(unix_microseconds),
+                          absl::UTCTimeZone());
+}
+
+std::vector<Row> SqlResult::parse_rows() const {
+  PGresult* const result = result_.get();
+  std::vector<Row> rows(get_row_count());
+  for (int row = 0; row < PQntuples(result); ++row) {
+    for (int column = 0; column < PQnfields(result); ++column) {
+      rows[row].push_back(
+          PQgetisnull(result, row, column) != 0
+              ? Value()
+              : parse_value(PQftype(result, column), PQgetvalue(result, row, column)));
+    }
+  }
+  return rows;
+}
+
+Result<SqlConnection> SqlConnection::open_connection(const std::string& dsn) {
+  SqlConnection connection(PQconnectdb(dsn.c_str()));
+  RETURN_IF_ERROR(connection.execute_statement("SET timezone = 'UTC'"));
+  return connection;
+}
+
+Result<SqlResult> SqlConnection::check_result(PGresult* native_result) const {
+  SqlResult result(native_result);
+  const ExecStatusType status = PQresultStatus(native_result);
+  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) return result;
+  return make_error(ErrorCode::kUnavailable, "SQL: {}",
+                    absl::StripAsciiWhitespace(PQerrorMessage(connection_.get())));
+}
+
+Result<SqlResult> SqlConnection::execute_statement(const std::string& sql) {
+  if (PQstatus(connection_.get()) != CONNECTION_OK) return check_result(nullptr);
+  return check_result(PQexec(connection_.get(), sql.c_str()));
+}
+
+Result<std::string> SqlConnection::prepare_statement(const std::string& sql) {
+  const size_t index = std::ranges::find(prepared_statements_, sql) - prepared_statements_.begin();
+  std::string name = std::to_string(index);
+  if (index == prepared_statements_.size()) {
+    RETURN_IF_ERROR(
+        check_result(PQprepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr)));
+    prepared_statements_.push_back(sql);
+  }
+  return name;
+}
+
+Result<TimestampedResult> SqlConnection::execute_prepared(const std::string& sql,
+                                                          std::span<const std::string> parameters,
+                                                          ParameterFormat format,
+                                                          TimestampKind timestamp_kind) {
+  ASSIGN_OR_RETURN(const std::string name, prepare_statement(sql));
+  ASSIGN_OR_RETURN(const std::string show_name,
+                   prepare_statement(get_show_statement(timestamp_kind)));
+  std::vector<const char*> values;
+  std::vector<int> sizes;
+  for (const std::string& parameter : parameters) {
+    values.push_back(parameter.c_str());
+    sizes.push_back(static_cast<int>(parameter.size()));
+  }
+  const std::vector<int> formats(values.size(), format == ParameterFormat::kBinary ? 1 : 0);
+
+  // Each statement has its own synchronization point, so the first commits before the second runs.
+  PGconn* const connection = connection_.get();
+  PQenterPipelineMode(connection);
+  PQsendQueryPrepared(connection, name.c_str(), values.size(), values.data(), sizes.data(),
+                      formats.data(), 0);
+  PQsendPipelineSync(connection);
+  PQsendQueryPrepared(connection, show_name.c_str(), 0, nullptr, nullptr, nullptr, 0);
+  PQpipelineSync(connection);
+  const auto read_result = [&]() -> Result<SqlResult> {
+    ASSIGN_OR_RETURN(SqlResult result, check_result(PQgetResult(connection)));
+    PQclear(PQgetResult(connection));
+    const SqlResult synchronization(PQgetResult(connection));
+    if (PQresultStatus(synchronization.get_native_result()) != PGRES_PIPELINE_SYNC)
+      return check_result(nullptr);
+    return result;
+  };
+  ASSIGN_OR_RETURN(SqlResult result, read_result());
+  ASSIGN_OR_RETURN(const SqlResult show_result, read_result());
+  PQexitPipelineMode(connection);
+  return TimestampedResult{std::move(result), parse_timestamp(show_result)};
+}
+
+Result<Timestamp> SqlConnection::read_last_timestamp(TimestampKind kind) {
+  return execute_statement(get_show_statement(kind)).transform(parse_timestamp);
+}
+
+}  // namespace nyala::workload

@@ -1,0 +1,65 @@
+// A blocking libpq connection.
+#pragma once
+
+#include <libpq-fe.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/types.h"
+
+namespace nyala::workload {
+
+/// Timestamps and intervals are microseconds, and decimals are unscaled.
+using Row = std::vector<Value>;
+
+class SqlResult {
+ public:
+  explicit SqlResult(PGresult* result) : result_(result, PQclear) {}
+
+  PGresult* get_native_result() const { return result_.get(); }
+  size_t get_row_count() const { return PQntuples(result_.get()); }
+  std::vector<Row> parse_rows() const;
+
+ private:
+  std::unique_ptr<PGresult, decltype(&PQclear)> result_;
+};
+
+struct TimestampedResult {
+  SqlResult result;
+  Timestamp timestamp;
+};
+
+enum class TimestampKind : uint8_t { kSnapshot, kCommit };
+enum class ParameterFormat : uint8_t { kText, kBinary };
+
+class SqlConnection {
+ public:
+  static Result<SqlConnection> open_connection(const std::string& dsn);
+
+  Result<SqlResult> execute_statement(const std::string& sql);
+  /// Prepares `sql` on its first use, executes it, and reads the session's last timestamp of
+  /// `timestamp_kind` in the same round trip. After an error, the connection is unusable.
+  Result<TimestampedResult> execute_prepared(const std::string& sql,
+                                             std::span<const std::string> parameters,
+                                             ParameterFormat format, TimestampKind timestamp_kind);
+  Result<Timestamp> read_last_timestamp(TimestampKind kind);
+
+ private:
+  explicit SqlConnection(PGconn* connection) : connection_(connection, PQfinish) {}
+
+  Result<SqlResult> check_result(PGresult* native_result) const;
+  Result<std::string> prepare_statement(const std::string& sql);
+
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+  /// A statement's name is its index.
+  std::vector<std::string> prepared_statements_;
+};
+
+/// Returns the SQL literal, without quotes, of a timestamptz.
+std::string format_time(int64_t unix_microseconds);
+
+}  // namespace nyala::workload

@@ -1,0 +1,73 @@
+"""Runs `nyala bench` and `nyala demo` as a user does."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+NYALA = Path(os.environ.get("NYALA_BUILD", "build/release")) / "bin" / "nyala"
+SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
+
+
+def run_nyala(*arguments):
+    return subprocess.run([NYALA, *arguments], capture_output=True, text=True, timeout=600)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        [],
+        ["--via", "sql", "--writers", "4"],
+        ["--scatter-active", "--churn", "0.2", "--memory-limit", "128MiB"],
+        ["--fault", "kill"],
+        ["--fault", "pause"],
+        ["--fault", "wipe"],
+        ["--fault", "kill-all"],
+    ],
+    ids=" ".join,
+)
+def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
+    result = run_nyala(*SMOKE, "--work-dir", tmp_path, *flags)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["passed"]
+    assert report["checks"]["checked_answers"] > 20
+    assert report["checks"]["compared_rows"] > 300_000
+    assert report["acknowledgements"]["count"] == 300
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_checks_detect_a_row_changed_behind_the_writers(tmp_path):
+    directory = tmp_path / "cluster"
+    try:
+        assert run_nyala("cluster", "start", "--dir", directory).returncode == 0
+        dsn = json.loads(run_nyala("cluster", "status", "--dir", directory, "--json").stdout)["dsn"]
+        for phase in ("create", "load"):
+            assert run_nyala(*SMOKE, "--dir", directory, "--phase", phase).returncode == 0
+        with psycopg.connect(dsn, autocommit=True) as connection:
+            connection.execute("UPDATE shipments SET weight_kg = 0 WHERE shipment_id > 299900")
+        result = run_nyala(*SMOKE, "--dir", directory, "--phase", "run")
+    finally:
+        run_nyala("cluster", "stop", "--dir", directory)
+    assert result.returncode == 1
+    checks = json.loads(result.stdout)["checks"]
+    assert checks["wrong_answers"] > 0
+    assert checks["wrong_rows"] == 99
+
+
+def test_demo_shows_a_dashboard_and_leaves_a_usable_cluster(tmp_path):
+    directory = tmp_path / "demo"
+    try:
+        result = run_nyala("demo", "--dir", directory, "--duration", "2")
+        assert result.returncode == 0, result.stderr
+        assert result.stdout.count("in_transit") >= 2
+        command = next(line for line in result.stdout.splitlines() if line.startswith("SQL:"))
+        output = subprocess.check_output(
+            command.removeprefix("SQL:") + " -Atc 'SELECT count(*) FROM depots'", shell=True
+        )
+        assert output == b"500\n"
+    finally:
+        run_nyala("cluster", "stop", "--dir", directory)

@@ -1,0 +1,62 @@
+"""Unpacks the archive outside the checkout and uses it without the toolchain on PATH."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+BUILD = os.environ.get("NYALA_BUILD", ROOT / "build" / "release")
+
+
+def run_program(*arguments, **options):
+    return subprocess.check_output(arguments, text=True, timeout=900, **options).strip()
+
+
+def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
+    archive = run_program(ROOT / "scripts" / "package", BUILD, tmp_path / "dist")
+    run_program("tar", "--extract", "--zstd", "--file", archive, "--directory", tmp_path)
+    package, cluster = tmp_path / "nyala", tmp_path / "cluster"
+    environment = {"PATH": f"{package}/bin:/usr/bin:/bin", "PYTHONPATH": f"{package}/python"}
+    libraries = run_program(
+        "ldd", *package.glob("bin/*"), package / "lib/nyala.so", env=environment
+    )
+    assert os.environ["NYALA_TOOLCHAIN"] not in libraries
+
+    producer = tmp_path / "producer"
+    run_program(
+        "cmake",
+        "-GNinja",
+        f"-B{producer}",
+        f"-DCMAKE_PREFIX_PATH={package}",
+        ROOT / "examples/cpp_producer",
+    )
+    run_program("cmake", "--build", producer)
+
+    def run_installed(*arguments):
+        return run_program(*arguments, env=environment, cwd=tmp_path)
+
+    try:
+        run_installed("nyala", "cluster", "start", "--dir", cluster)
+        dsn = json.loads(run_installed("nyala", "cluster", "status", "--dir", cluster, "--json"))[
+            "dsn"
+        ]
+        report = run_installed(
+            "nyala", "bench", "--profile", "smoke", "--dir", cluster, "--duration", "2", "--json"
+        )
+        assert json.loads(report)["passed"]
+
+        run_installed(
+            "psql",
+            dsn,
+            "-c",
+            "CREATE TABLE trucks (truck_id bigint PRIMARY KEY, speed_kmh double precision, "
+            "event_seq bigint, report_count bigint)",
+        )
+        for _ in range(2):
+            assert run_installed(producer / "producer", cluster) == "delivered 20 batches"
+        summary = run_installed(sys.executable, ROOT / "examples/analyze_trucks.py", cluster)
+        assert summary == "100 fast trucks average 94.5 km/h in 2000 reports"
+    finally:
+        run_installed("nyala", "cluster", "stop", "--dir", cluster)
