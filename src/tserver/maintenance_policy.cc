@@ -7,11 +7,12 @@
 namespace nyala {
 namespace {
 
+constexpr double kUrgentFlushScore = 2;
+
 /// A flush is due from a score of 1.
 double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options) {
-  const auto size_bytes =
-      std::max<uint64_t>(candidate.store.buffer_bytes, candidate.unflushed_bytes);
-  const double size_score = static_cast<double>(size_bytes) /
+  // Not the buffer's size: pages that are updated continuously are dirty again after a flush.
+  const double size_score = static_cast<double>(candidate.unflushed_bytes) /
                             static_cast<double>(options.flush_threshold_bytes) /
                             candidate.jitter_factor;
   const bool is_old =
@@ -23,8 +24,6 @@ double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceO
   }
   return std::max(size_score, is_old ? 1.0 : 0.0);
 }
-
-constexpr double kUrgentFlushScore = 2;
 
 }  // namespace
 

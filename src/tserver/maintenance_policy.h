@@ -10,7 +10,7 @@
 namespace nyala {
 
 struct MaintenanceOptions {
-  /// A tablet flushes when its buffer or its unflushed log has about this size.
+  /// A tablet flushes when its unflushed writes have about this size.
   size_t flush_threshold_bytes = size_t{64} << 20;
   /// A tablet flushes about this long after its first unflushed write.
   Duration max_unflushed_age = std::chrono::minutes(2);

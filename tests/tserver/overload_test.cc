@@ -84,7 +84,7 @@ TEST_F(OverloadTest, rebuilds_a_replica_with_a_corrupt_block) {
   restart_node(follower);
   ASSERT_TRUE(wait_until([&] { return follower.get_metric("nyala_tablet_replicas") == 1; }));
   for (int count = 0; count < 20; ++count)
-    ASSERT_TRUE(follower.get_machine().corrupt_file(".data"));
+    ASSERT_TRUE(follower.get_machine().corrupt_file(".flush"));
 
   const auto response = check_ok(run_call<ChecksumResponse>(
       follower, kChecksumMethod, ChecksumRequest{kRequestTimeout, timestamp, tablets_}));
