@@ -53,6 +53,7 @@ void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredBlockList& blo
     }
   };
   add_data(rowset.directory);
+  directory_bytes_ += rowset.directory.size;
   for (const auto& block : blocks) {
     block->visit_data_extents(add_data);
     for (const UndoSegment& segment : block->undo_segments) {
@@ -114,7 +115,8 @@ uint64_t FileUsage::get_reclaimable_bytes() const {
       size_bytes += entry.file->size_bytes - entry.get_live_bytes();
     }
   }
-  return size_bytes;
+  // Moving extents replaces directories, which leaves new unreferenced bytes behind.
+  return size_bytes - std::min(size_bytes, 2 * directory_bytes_);
 }
 
 }  // namespace nyala::storage

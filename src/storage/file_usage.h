@@ -31,7 +31,7 @@ class FileUsage {
   /// Returns the numbers of the files whose extents the next flush should move to its own file,
   /// because they are mostly unreferenced, or small and numerous.
   std::set<uint64_t> choose_files_to_empty() const;
-  /// Returns the unreferenced bytes in the files that are worth emptying for their space.
+  /// Returns how much space emptying the mostly unreferenced files would free, at least.
   uint64_t get_reclaimable_bytes() const;
 
  private:
@@ -51,6 +51,7 @@ class FileUsage {
 
   std::map<uint64_t, Entry> files_;
   uint64_t leased_bytes_ = 0;
+  uint64_t directory_bytes_ = 0;
 };
 
 }  // namespace nyala::storage

@@ -1,0 +1,346 @@
+// Runs random histories against a store and a model.
+// NYALA_STORAGE_SEEDS=FIRST:COUNT chooses other seeds.
+#include <gtest/gtest.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <set>
+#include <variant>
+
+#include "storage/test_generator.h"
+#include "storage/test_machine.h"
+#include "storage/test_scan.h"
+
+namespace nyala::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct LoggedWrite {
+  std::string operations;
+  std::vector<RowOutcome> outcomes;
+};
+
+struct LoggedEntry {
+  Timestamp timestamp;
+  std::variant<LoggedWrite, Schema, HistoryPolicy> command;
+};
+
+struct OpenSnapshot {
+  Timestamp timestamp;
+  std::shared_ptr<const TabletSnapshot> snapshot;
+};
+
+StorageOptions draw_options(Random& random) {
+  const size_t rows_per_block = size_t{8} << random.draw_below(6);
+  return {.block_cache_bytes = random.draw_bool(0.5) ? random.draw_below(100000) : size_t{1} << 30,
+          .max_open_file_count = 1 + random.draw_below(8),
+          .rows_per_block = rows_per_block,
+          .max_rowset_row_count = rows_per_block * (1 + random.draw_below(8))};
+}
+
+/// Plays the tablet layer: it keeps a log, and replays it after a restart or a copy.
+class ModelRun {
+ public:
+  explicit ModelRun(uint64_t seed)
+      : random_(seed),
+        generator_(random_()),
+        model_(generator_.schema),
+        initial_schema_(generator_.schema),
+        machine_(seed, draw_options(random_)) {
+    store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
+    change_policy();
+  }
+
+  void run_steps(size_t step_count, bool has_faults) {
+    for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
+      const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
+      if (choice < 60) {
+        write_rows();
+      } else if (choice < 72) {
+        check_snapshot();
+      } else if (choice < 90) {
+        check_ok(choice < 83 ? flush_store() : compact_store());
+      } else if (choice < 94) {
+        change_policy();
+      } else if (choice < 96) {
+        alter_schema();
+      } else if (choice < 98) {
+        copy_store();
+      } else if (choice < 100) {
+        restart_store();
+      } else {
+        choice < 107 ? lose_power_during_maintenance() : fill_disk_during_maintenance();
+      }
+    }
+    check_history_is_released();
+  }
+
+ private:
+  void append_entry(decltype(LoggedEntry::command) command) {
+    log_.push_back({now_, std::move(command)});
+    apply_entry(log_.back());
+  }
+
+  void advance_time() { now_ = add_duration(now_ + 1, 10ms * random_.draw_below(20)); }
+
+  void apply_entry(const LoggedEntry& entry) {
+    if (const auto* write = std::get_if<LoggedWrite>(&entry.command)) {
+      std::vector<RowOutcome> outcomes;
+      if (random_.draw_bool(0.5) ||
+          !check_ok(store_->try_apply_operations(entry.timestamp, write->operations, outcomes))) {
+        check_ok(store_->apply_operations(entry.timestamp, write->operations, outcomes));
+      }
+      ASSERT_EQ(write->outcomes, outcomes);
+      return;
+    }
+    if (const auto* schema = std::get_if<Schema>(&entry.command)) {
+      store_->alter_schema(*schema);
+    } else {
+      store_->set_history_policy(std::get<HistoryPolicy>(entry.command));
+    }
+    store_->advance_log_time(entry.timestamp);
+  }
+
+  void write_rows() {
+    advance_time();
+    LoggedWrite write;
+    do {
+      const WriteBatch batch = generator_.draw_batch(add_duration(now_, -1s));
+      write.operations += encode_batch(batch);
+      write.outcomes.append_range(model_.apply_batch(now_, batch));
+    } while (random_.draw_bool(0.3));
+    append_entry(std::move(write));
+  }
+
+  void alter_schema() {
+    advance_time();
+    generator_.alter_schema();
+    model_.schema = generator_.schema;
+    append_entry(generator_.schema);
+  }
+
+  /// The window never grows, so that the servable set follows from the policy alone.
+  void change_policy() {
+    advance_time();
+    if (log_.empty()) policy_.window = 1s * random_.draw_below(8);
+    std::erase_if(policy_.leased_timestamps, [&](Timestamp) { return random_.draw_bool(0.2); });
+    policy_.leased_timestamps.push_back(draw_servable_timestamp());
+    append_entry(policy_);
+  }
+
+  Timestamp get_horizon() const { return add_duration(now_, -policy_.window); }
+
+  /// Prefers the timestamps of entries and their predecessors, where errors by one show.
+  Timestamp draw_timestamp() {
+    if (log_.empty() || random_.draw_bool(0.2)) return now_;
+    const size_t distance = random_.draw_below(std::min<size_t>(log_.size(), 100));
+    return log_[log_.size() - 1 - distance].timestamp - random_.draw_below(2);
+  }
+
+  Timestamp draw_servable_timestamp() {
+    const std::vector<Timestamp>& leases = policy_.leased_timestamps;
+    if (!leases.empty() && random_.draw_bool(0.4)) return leases[random_.draw_below(leases.size())];
+    return std::max(draw_timestamp(), get_horizon());
+  }
+
+  /// Runs `maintain` while writes and schema changes arrive at its file operations.
+  template <class Maintain>
+  Result<void> run_with_concurrent_writes(Maintain maintain) {
+    const auto change_store = [this] {
+      while (random_.draw_bool(0.5)) random_.draw_bool(0.02) ? alter_schema() : write_rows();
+    };
+    change_store();
+    machine_.environment->before_file_operation = change_store;
+    Result<void> result = maintain();
+    machine_.environment->before_file_operation = [] {};
+    return result;
+  }
+
+  Result<void> flush_store() {
+    const LogIndex index{log_.size()};
+    const auto job = store_->begin_flush({index, fmt::format("state {}", index)});
+    if (random_.draw_bool(0.03)) return {};
+    RETURN_IF_ERROR(run_with_concurrent_writes([&] { return job->run_flush(); }));
+    flushed_index_ = index;
+    EXPECT_EQ(index, store_->get_flush_mark().applied_index);
+    return {};
+  }
+
+  Result<void> compact_store() {
+    return run_with_concurrent_writes([&] { return store_->run_compaction(); });
+  }
+
+  void check_snapshot() {
+    if (const Timestamp timestamp = draw_timestamp();
+        timestamp < get_horizon() && !std::ranges::contains(policy_.leased_timestamps, timestamp)) {
+      const auto refused = store_->open_snapshot(timestamp);
+      ASSERT_FALSE(refused);
+      EXPECT_EQ(ErrorCode::kSnapshotTooOld, refused.error().code);
+    }
+    const Timestamp timestamp = draw_servable_timestamp();
+    snapshots_.push_back({timestamp, check_ok(store_->open_snapshot(timestamp))});
+    std::swap(snapshots_.back(), snapshots_[random_.draw_below(snapshots_.size())]);
+    const OpenSnapshot open = snapshots_.back();
+    if (snapshots_.size() > 2 || random_.draw_bool(0.7)) snapshots_.pop_back();
+
+    std::set<std::string> drawn_keys;
+    for (size_t count = 1 + random_.draw_below(30); count > 0; --count) {
+      drawn_keys.insert(generator_.draw_encoded_key());
+    }
+    const std::vector keys(drawn_keys.begin(), drawn_keys.end());
+    std::vector<KeyRange> ranges;
+    for (size_t index = 0; index < keys.size(); index += 2 + random_.draw_below(8)) {
+      ranges.push_back({keys[index], index + 1 < keys.size() ? keys[index + 1] : ""});
+    }
+    check_selection(open, {.keys = keys});
+    check_selection(open, {.key_ranges = ranges});
+    if (random_.draw_bool(0.8)) return check_selection(open, {});
+    const size_t chunk_row_count = 20 + random_.draw_below(300);
+    for (KeyRange chunk;; chunk.lower = chunk.upper) {
+      const Result<std::string> end = open.snapshot->find_chunk_end(chunk.lower, chunk_row_count);
+      chunk.upper = check_ok(end);
+      check_selection(open, {.key_ranges = {&chunk, 1}});
+      if (chunk.upper.empty()) break;
+      ASSERT_GT(chunk.upper, chunk.lower);
+    }
+  }
+
+  void check_selection(const OpenSnapshot& open, const RowSelection& selection) {
+    size_t interruption_count = random_.draw_below(4);
+    const Result<TableContents> actual =
+        read_snapshot(*open.snapshot, selection, 1 + random_.draw_below(3), [&] {
+          if (interruption_count == 0 || !random_.draw_bool(0.05)) return;
+          --interruption_count;
+          if (random_.draw_bool(0.7)) return write_rows();
+          check_ok(random_.draw_bool(0.5) ? flush_store() : compact_store());
+        });
+    const Schema& schema = open.snapshot->get_schema();
+    const auto is_dropped = [&](const ColumnSchema& column) {
+      return generator_.schema.find_column(column.id) == nullptr;
+    };
+    if (!actual && actual.error().code == ErrorCode::kSchemaMismatch &&
+        std::ranges::any_of(schema.columns, is_dropped)) {
+      return;
+    }
+    EXPECT_TRUE(
+        are_contents_equal(read_model(model_, schema, open.timestamp, selection), check_ok(actual)))
+        << "timestamp=" << open.timestamp.value << " now=" << now_.value;
+  }
+
+  void replay_log() {
+    const FlushMark mark = store_->get_flush_mark();
+    ASSERT_GE(mark.applied_index, flushed_index_);
+    flushed_index_ = mark.applied_index;
+    if (flushed_index_) {
+      ASSERT_EQ(fmt::format("state {}", flushed_index_), mark.caller_state);
+    }
+    for (size_t index = 0; index < log_.size(); ++index) {
+      if (index >= flushed_index_.value) {
+        apply_entry(log_[index]);
+      } else if (const auto* policy = std::get_if<HistoryPolicy>(&log_[index].command)) {
+        store_->set_history_policy(*policy);
+      }
+    }
+    EXPECT_EQ(encode_schema(generator_.schema), encode_schema(*store_->get_schema()));
+  }
+
+  void restart_store() {
+    snapshots_.clear();
+    store_.reset();
+    if (random_.draw_bool(0.3)) machine_.options = draw_options(random_);
+    machine_.restart_process(random_.draw_bool(0.7));
+    auto opened = TabletStore::open_store(*machine_.context, directory_);
+    if (!opened && opened.error().code == ErrorCode::kNotFound) {
+      opened = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
+    }
+    store_ = check_ok(std::move(opened));
+    replay_log();
+  }
+
+  void copy_store() {
+    const Result<StoreCheckpoint> checkpoint = store_->get_checkpoint();
+    if (!checkpoint) return;
+    check_ok(compact_store());
+    check_ok(flush_store());
+    const std::string source = std::exchange(directory_, directory_ + "x");
+    check_ok(machine_.copy_checkpoint(*checkpoint, source, directory_));
+    store_ = check_ok(
+        TabletStore::install_checkpoint(*machine_.context, directory_, checkpoint->manifest));
+    flushed_index_ = checkpoint->mark.applied_index;
+    replay_log();
+  }
+
+  void lose_power_during_maintenance() {
+    machine_.machine.cut_power_after(1 + random_.draw_below(12));
+    while (compact_store() && flush_store()) write_rows();
+    restart_store();
+  }
+
+  void fill_disk_during_maintenance() {
+    machine_.machine.set_disk_full(true);
+    const Result<void> result = random_.draw_bool(0.5) ? flush_store() : compact_store();
+    machine_.machine.set_disk_full(false);
+    if (!result) {
+      EXPECT_EQ(ErrorCode::kDiskFull, result.error().code);
+    }
+  }
+
+  void check_history_is_released() {
+    snapshots_.clear();
+    now_ = add_duration(now_, 100s);
+    policy_.leased_timestamps.clear();
+    append_entry(policy_);
+    StoreStatus status;
+    size_t round_count = 0;
+    do {
+      ASSERT_LT(++round_count, 1000)
+          << "maintenance does not terminate: compaction_score=" << status.compaction_score
+          << " cleanup_score=" << status.cleanup_score;
+      check_ok(store_->run_compaction());
+      now_ = add_duration(now_, 100s);
+      append_entry(policy_);
+      check_ok(store_->begin_flush({{log_.size()}})->run_flush());
+      status = store_->get_status();
+    } while (status.compaction_score >= 1 || status.cleanup_score >= 1);
+    EXPECT_EQ(0, status.history_bytes);
+    EXPECT_EQ(0, status.buffer_bytes);
+    EXPECT_EQ(status.file_count,
+              check_ok(machine_.get_file_system().list_directory(directory_)).size());
+    EXPECT_TRUE(
+        are_contents_equal(read_model(model_, generator_.schema, now_),
+                           check_ok(read_snapshot(*check_ok(store_->open_snapshot(now_))))));
+  }
+
+  Random random_;
+  WorkloadGenerator generator_;
+  TableModel model_;
+  const Schema initial_schema_;
+  TestMachine machine_;
+  std::string directory_ = "/data/tablet";
+  Timestamp now_ = make_timestamp(1'000'000s);
+  HistoryPolicy policy_;
+  std::vector<LoggedEntry> log_;
+  LogIndex flushed_index_;
+  std::unique_ptr<TabletStore> store_;
+  std::vector<OpenSnapshot> snapshots_;
+};
+
+void run_seeds(bool has_faults) {
+  unsigned first_seed = 1;
+  unsigned seed_count = 30;
+  if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
+    ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
+  }
+  for (unsigned index = 0; index < seed_count && !::testing::Test::HasFailure(); ++index) {
+    SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
+    ModelRun(2 * uint64_t{first_seed + index} + has_faults).run_steps(300, has_faults);
+  }
+}
+
+TEST(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) { run_seeds(false); }
+
+TEST(StoreModelTest, matches_model_across_power_loss_and_full_disk) { run_seeds(true); }
+
+}  // namespace
+}  // namespace nyala::storage::testing

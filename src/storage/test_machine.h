@@ -1,0 +1,128 @@
+// A simulated machine with a storage context.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/check.h"
+#include "sim/simulation.h"
+#include "storage/tablet_store.h"
+
+namespace nyala::storage::testing {
+
+/// Forwards to another environment, and runs a hook before each creation, rename and directory
+/// sync. That lets a single-threaded test write in the middle of a flush or merge.
+class HookedEnvironment final : public Environment, private FileSystem {
+ public:
+  explicit HookedEnvironment(Environment& base) : base_(base), files_(base.get_file_system()) {}
+
+  EventLoop& get_loop() override { return base_.get_loop(); }
+  Executor& get_executor() override { return base_.get_executor(); }
+  FileSystem& get_file_system() override { return *this; }
+  Network& get_network() override { return base_.get_network(); }
+  Random& get_random() override { return base_.get_random(); }
+  MetricRegistry& get_metrics() override { return base_.get_metrics(); }
+  void abort_process(const Error& reason) override { base_.abort_process(reason); }
+  void stop_tasks() override { base_.stop_tasks(); }
+  bool should_inject_fault(std::string_view site) override {
+    return base_.should_inject_fault(site);
+  }
+
+  std::function<void()> before_file_operation = [] {};
+
+ private:
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
+    if (mode == OpenMode::kCreate) before_file_operation();
+    return files_.open_file(path, mode);
+  }
+  Result<void> rename_file(const std::string& source, const std::string& target) override {
+    before_file_operation();
+    return files_.rename_file(source, target);
+  }
+  Result<void> sync_directory(const std::string& path) override {
+    before_file_operation();
+    return files_.sync_directory(path);
+  }
+  Result<void> remove_path(const std::string& path) override { return files_.remove_path(path); }
+  Result<void> create_directories(const std::string& path) override {
+    return files_.create_directories(path);
+  }
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    return files_.list_directory(path);
+  }
+  Result<uint64_t> get_free_bytes(const std::string& path) override {
+    return files_.get_free_bytes(path);
+  }
+  Result<void> lock_directory(const std::string& path) override {
+    return files_.lock_directory(path);
+  }
+
+  Environment& base_;
+  FileSystem& files_;
+};
+
+class TestMachine {
+ public:
+  TestMachine(uint64_t seed, const StorageOptions& options)
+      : options(options),
+        simulation_(Simulation::create_simulation({.seed = seed})),
+        machine(simulation_->get_machine("server")) {
+    start_process();
+  }
+
+  /// Requires that every store, snapshot and job has been destroyed. Verifies that they have
+  /// returned all their memory.
+  void restart_process(bool cuts_power) {
+    const StorageMemoryUsage usage = context->get_memory_usage();
+    NYALA_CHECK(usage.buffer_bytes + usage.metadata_bytes + usage.block_cache_bytes == 0,
+                "buffer_bytes={} metadata_bytes={} block_cache_bytes={}", usage.buffer_bytes,
+                usage.metadata_bytes, usage.block_cache_bytes);
+    context.reset();
+    // Lets a crash that cut_power_after has triggered complete.
+    simulation_->run_for(std::chrono::milliseconds(1));
+    if (machine.is_running()) cuts_power ? machine.cut_power() : machine.kill_process();
+    start_process();
+  }
+
+  FileSystem& get_file_system() { return environment->get_file_system(); }
+  double get_counter_value(const std::string& name) {
+    return get_counter(environment->get_metrics(), "nyala_storage_" + name + "_total", "").Value();
+  }
+
+  /// Copies the files of `checkpoint` and syncs them.
+  Result<void> copy_checkpoint(const StoreCheckpoint& checkpoint, const std::string& source,
+                               const std::string& target) {
+    FileSystem& files = get_file_system();
+    RETURN_IF_ERROR(files.create_directories(target));
+    for (const StoreCheckpoint::FileEntry& entry : checkpoint.files) {
+      std::string contents(entry.size_bytes, '\0');
+      ASSIGN_OR_RETURN(const auto input,
+                       files.open_file(source + "/" + entry.name, OpenMode::kRead));
+      RETURN_IF_ERROR(input->read_bytes(0, contents));
+      ASSIGN_OR_RETURN(const auto output,
+                       files.open_file(target + "/" + entry.name, OpenMode::kCreate));
+      RETURN_IF_ERROR(output->write_bytes(0, contents));
+      RETURN_IF_ERROR(output->sync_data());
+    }
+    return files.sync_directory(target);
+  }
+
+  /// Takes effect at the next restart.
+  StorageOptions options;
+
+ private:
+  void start_process() {
+    environment = std::make_unique<HookedEnvironment>(machine.start_process([] {}));
+    context = StorageContext::create_context(*environment, options);
+  }
+
+  std::unique_ptr<Simulation> simulation_;
+
+ public:
+  SimulatedMachine& machine;
+  std::unique_ptr<HookedEnvironment> environment;
+  std::unique_ptr<StorageContext> context;
+};
+
+}  // namespace nyala::storage::testing
