@@ -1,7 +1,5 @@
 #include "tablet/tablet.h"
 
-#include <spdlog/spdlog.h>
-
 #include "common/check.h"
 
 namespace nyala {
@@ -96,7 +94,6 @@ void Tablet::stop_replica(Task on_stopped) {
 
 void Tablet::report_failure(const Error& reason) {
   if (!is_active()) return;
-  spdlog::error("tablet {} failed: {}", tablet_id_, reason);
   has_failed_ = true;
   owner_.remove_tablet(*this);
   replica_->report_failure(reason);

@@ -82,7 +82,10 @@ TEST_F(OverloadTest, rebuilds_a_replica_with_a_corrupt_block) {
   SimulatedNode& follower = find_follower();
   // The restart empties the block cache.
   restart_node(follower);
-  ASSERT_TRUE(wait_until([&] { return follower.get_metric("nyala_tablet_replicas") == 1; }));
+  for (int attempt = 0; !scan_totals(follower, timestamp); ++attempt) {
+    ASSERT_LT(attempt, 100);
+    run_for(100ms);
+  }
   for (int count = 0; count < 20; ++count)
     ASSERT_TRUE(follower.get_machine().corrupt_file(".flush"));
 
