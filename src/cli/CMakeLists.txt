@@ -1,5 +1,6 @@
-nyala_add_component(cli DEPENDS nyala_protocol)
+nyala_add_component(cli DEPENDS nyala_server nyala_protocol)
 nyala_add_executable(nyala nyala_main.cc nyala_cli)
+add_dependencies(nyala nyala-master nyala-tserver)
 target_link_libraries(nyala_cli PRIVATE absl::strings OpenSSL::Crypto)
 set_source_files_properties(postgres_runtime.cc PROPERTIES
                             COMPILE_DEFINITIONS NYALA_TOOLCHAIN_PREFIX="${CMAKE_PREFIX_PATH}")

@@ -5,6 +5,7 @@
 int main(int argc, char** argv) {
   CLI::App app("Nyala, a replicated columnar table store", "nyala");
   app.require_subcommand(1);
+  nyala::add_cluster_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

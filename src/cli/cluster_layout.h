@@ -1,0 +1,68 @@
+// The directory of a local cluster.
+//
+//   cluster.json       the nodes, their ports and the settings
+//   credentials/       authority/, server/, admin/ and gateway_password
+//   logs/NAME.log      the output of each master and tablet server
+//   run/NAME.pid
+//   NAME/              the data directory of each node
+#pragma once
+
+#include <filesystem>
+
+#include "cli/gateway_process.h"
+#include "cli/local_cluster.h"
+
+namespace nyala {
+
+struct NodeLayout {
+  std::string name;
+  NodeRole role = NodeRole::kMaster;
+  uint16_t port = 0;
+  /// 0 for a gateway.
+  uint16_t http_port = 0;
+
+  std::string get_address() const;
+  std::string get_http_address() const;
+};
+
+class ClusterLayout {
+ public:
+  /// Errors: kNotFound, kCorruption, and kUnsupported for a newer format.
+  static Result<ClusterLayout> load_layout(const std::string& directory);
+  /// Creates the cluster's files, or applies `options` to those of an existing cluster. Requires
+  /// that the directory exists and is locked.
+  static Result<ClusterLayout> prepare_layout(const LocalClusterOptions& options);
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+  /// Ordered by role, then by number.
+  const std::vector<NodeLayout>& get_nodes() const { return nodes_; }
+  std::vector<NodeLayout> list_nodes(NodeRole role) const;
+  Result<NodeLayout> find_node(const std::string& name) const;
+  ClusterEndpoint get_endpoint() const;
+
+  std::filesystem::path get_log_path(const NodeLayout& node) const;
+  /// These two are for masters and tablet servers.
+  std::filesystem::path get_pid_path(const NodeLayout& node) const;
+  std::vector<std::string> make_command_line(const NodeLayout& node) const;
+  GatewayOptions make_gateway_options(const NodeLayout& node) const;
+
+ private:
+  Result<void> apply_options(const LocalClusterOptions& options);
+  Result<void> assign_ports();
+  Result<void> create_files() const;
+  Result<void> save_layout() const;
+
+  std::filesystem::path directory_;
+  std::vector<NodeLayout> nodes_;
+  /// 0 if the ports were chosen freely.
+  uint16_t base_port_ = 0;
+  /// 0 is the default.
+  uint64_t memory_limit_bytes_ = 0;
+  std::vector<std::string> master_flags_;
+  std::vector<std::string> tablet_server_flags_;
+};
+
+/// Returns master, tserver or gateway.
+std::string_view format_as(NodeRole role);
+
+}  // namespace nyala

@@ -1,0 +1,42 @@
+// Serializes the commands that change one directory.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <utility>
+
+#include "common/result.h"
+
+namespace nyala {
+
+/// An advisory lock, held until the object is destroyed. The default object holds none.
+class DirectoryLock {
+ public:
+  /// Waits until no other process or thread holds the lock.
+  static Result<DirectoryLock> acquire_lock(const std::filesystem::path& directory) {
+    DirectoryLock lock;
+    lock.descriptor_ = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    while (lock.descriptor_ < 0 || flock(lock.descriptor_, LOCK_EX) != 0) {
+      if (errno == EINTR && lock.descriptor_ >= 0) continue;
+      return make_error(ErrorCode::kIoError, "cannot lock {}: {}", directory.string(),
+                        std::strerror(errno));
+    }
+    return lock;
+  }
+
+  DirectoryLock() = default;
+  DirectoryLock(DirectoryLock&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~DirectoryLock() {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+
+ private:
+  int descriptor_ = -1;
+};
+
+}  // namespace nyala

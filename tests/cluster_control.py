@@ -1,0 +1,129 @@
+"""Controls a local cluster of real processes through the `nyala` command."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import psycopg
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("NYALA_BUILD", "build/release")
+
+
+def wait_until[T](condition: Callable[[], T], timeout: float = 120) -> T:
+    """Returns the first truthy result of `condition`, or raises after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is still false after {timeout} s")
+        time.sleep(0.05)
+    return result
+
+
+def run_nyala(*arguments, check: bool = True, timeout: float = 600) -> subprocess.CompletedProcess:
+    """Runs `nyala` and captures its output. With `check`, a nonzero exit code raises."""
+    command = [str(BUILD_DIRECTORY / "bin" / "nyala"), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+    if check and result.returncode != 0:
+        raise RuntimeError(
+            f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+        )
+    return result
+
+
+class Cluster:
+    """A local cluster. Nodes are named master-N, tserver-N and gateway-N, from 0."""
+
+    def __init__(self, directory: Path):
+        self.directory = Path(directory)
+
+    def run_command(self, *arguments, check: bool = True) -> subprocess.CompletedProcess:
+        """Runs `nyala ARGUMENTS --dir DIRECTORY`."""
+        return run_nyala(*arguments, "--dir", self.directory, check=check)
+
+    def start_cluster(self, *flags: str, **options) -> None:
+        """Starts the stopped nodes. The option memory_limit="1GiB" becomes --memory-limit=1GiB."""
+        option_flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        self.run_command("cluster", "start", *flags, *option_flags)
+
+    def stop_cluster(self) -> None:
+        self.run_command("cluster", "stop")
+
+    def destroy_cluster(self) -> None:
+        """Stops the cluster and removes its data, but not its logs."""
+        if not (self.directory / "cluster.json").exists():
+            return
+        self.stop_cluster()
+        for node in self.get_status()["nodes"]:
+            if node["role"] == "gateway" and Path(node["log_path"]).exists():
+                shutil.copy(node["log_path"], self.directory / "logs" / f"{node['name']}.log")
+            shutil.rmtree(node["data_directory"], ignore_errors=True)
+        (self.directory / "cluster.json").unlink()
+
+    def get_status(self) -> dict:
+        return json.loads(self.run_command("cluster", "status", "--json").stdout)
+
+    def get_node(self, name: str) -> dict:
+        return next(node for node in self.get_status()["nodes"] if node["name"] == name)
+
+    def list_node_names(self, role: str | None = None) -> list[str]:
+        return [node["name"] for node in self.get_status()["nodes"] if role in (None, node["role"])]
+
+    def get_dsn(self, gateway: str | None = None) -> str:
+        """Returns the superuser's connection string for all gateways, or for the named one."""
+        dsn = self.get_status()["dsn"]
+        if gateway is None:
+            return dsn
+        host, port = self.get_node(gateway)["address"].rsplit(":", 1)
+        return psycopg.conninfo.make_conninfo(dsn, host=host, port=port)
+
+    def open_connection(self, gateway: str | None = None, **options) -> psycopg.Connection:
+        """Connects in autocommit mode, unless `options` for psycopg.connect say otherwise."""
+        return psycopg.connect(self.get_dsn(gateway), **{"autocommit": True, **options})
+
+    def start_nodes(self, *names: str, wait: bool = True) -> None:
+        self.run_command("cluster", "start", *([] if wait else ["--no-wait"]), "--node", *names)
+
+    def stop_nodes(self, *names: str) -> None:
+        """Shuts the nodes down gracefully."""
+        self.run_command("cluster", "stop", "--node", *names)
+
+    def kill_nodes(self, *names: str) -> None:
+        """Sends SIGKILL to all the nodes, and then waits until they have exited."""
+        self._send_signal(names, signal.SIGKILL)
+        self.run_command("cluster", "stop", "--kill", "--node", *names)
+
+    def restart_nodes(self, *names: str) -> None:
+        """Kills the nodes and starts them again."""
+        self.kill_nodes(*names)
+        self.start_nodes(*names)
+
+    def pause_nodes(self, *names: str) -> None:
+        self._send_signal(names, signal.SIGSTOP)
+
+    def resume_nodes(self, *names: str) -> None:
+        self._send_signal(names, signal.SIGCONT)
+
+    def wipe_node(self, name: str) -> None:
+        """Kills the node and deletes its data directory."""
+        self.kill_nodes(name)
+        shutil.rmtree(self.get_node(name)["data_directory"])
+
+    def save_disk(self, name: str, image_directory: Path) -> None:
+        """Copies the data directory of a node, which must be stopped or paused."""
+        shutil.copytree(self.get_node(name)["data_directory"], image_directory)
+
+    def restore_disk(self, name: str, image_directory: Path) -> None:
+        """Kills the node and replaces its data directory with a copy from save_disk."""
+        self.wipe_node(name)
+        shutil.copytree(image_directory, self.get_node(name)["data_directory"])
+
+    def _send_signal(self, names, signal_number: int) -> None:
+        for node in self.get_status()["nodes"]:
+            if node["name"] in names and node["pid"] is not None:
+                os.kill(node["pid"], signal_number)

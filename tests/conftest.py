@@ -1,0 +1,33 @@
+"""Fixtures that run local clusters of real processes."""
+
+import pytest
+from cluster_control import Cluster
+
+# Several clusters share the machine, so each gets a small part of it.
+DEFAULT_OPTIONS = {"memory_limit": "1GiB"}
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """A cluster with default settings that all tests of one process share. Do not stop its nodes."""
+    shared_cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        shared_cluster.start_cluster(**DEFAULT_OPTIONS)
+        yield shared_cluster
+    finally:
+        shared_cluster.destroy_cluster()
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory):
+    """A function that starts a private cluster, with the arguments of Cluster.start_cluster."""
+    clusters = []
+
+    def start_private_cluster(*flags, **options):
+        clusters.append(Cluster(tmp_path_factory.mktemp("cluster")))
+        clusters[-1].start_cluster(*flags, **{**DEFAULT_OPTIONS, **options})
+        return clusters[-1]
+
+    yield start_private_cluster
+    for private_cluster in clusters:
+        private_cluster.destroy_cluster()
