@@ -147,6 +147,7 @@ class TableChecker {
                                          checksum.checksum));
     }
     if (!is_equal) {
+      check_.has_divergent_replicas |= has_one_version;
       check_.problems.push_back(fmt::format("the replicas of tablet {} differ: {}", tablet_id,
                                             fmt::join(descriptions, "; ")));
     }

@@ -15,6 +15,8 @@ struct TableCheck {
   uint64_t row_count = 0;
   /// One sentence each. The table is healthy if there is none.
   std::vector<std::string> problems;
+  /// Replicas with one schema version hold different rows, which waiting will not repair.
+  bool has_divergent_replicas = false;
 };
 
 /// Checks the named tables, or all, while writes continue. Runs the environment's loop until it

@@ -1,12 +1,11 @@
 #include <gtest/gtest.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <filesystem>
 
 #include "common/check.h"
 #include "io/credentials.h"
+#include "io/free_address.h"
 #include "io/rpc.h"
 
 namespace nyala {
@@ -17,16 +16,6 @@ using namespace std::chrono_literals;
 constexpr RpcMethod kEcho{1};
 constexpr RpcMethod kAdminEcho{2};
 constexpr Duration kTimeout = 60s;
-
-Address find_free_address() {
-  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  NYALA_CHECK(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) == 0);
-  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
-  close(descriptor);
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
-}
 
 class RealEnvironmentTest : public testing::Test {
  protected:

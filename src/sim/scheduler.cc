@@ -37,7 +37,9 @@ bool Scheduler::run_until(const std::function<bool()>& is_done, Duration timeout
       event.owner->delayed_events.push_back(event.key);
     } else if (auto node = event.owner->tasks.extract(event.key)) {
       trace_hash_ = trace_hash_ * 31 + now_.time_since_epoch().count();
+      current_host_name_ = event.owner->host_name;
       std::exchange(node.mapped(), nullptr)();
+      current_host_name_ = {};
       if (is_done()) return true;
     }
   }

@@ -13,6 +13,8 @@ namespace nyala::sim {
 
 /// The pending events of one process, or of the world outside every process.
 struct EventOwner {
+  /// Empty for the world.
+  std::string host_name;
   absl::flat_hash_map<uint64_t, Task> tasks;
   /// The events that became due during a pause, in order.
   std::vector<uint64_t> delayed_events;
@@ -40,6 +42,8 @@ class Scheduler {
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   void discard_world_events() { std::exchange(world_->tasks, {}); }
 
+  std::string_view get_current_host_name() const { return current_host_name_; }
+
   void record_trace(std::string_view bytes) { trace_hash_ = hash_bytes(bytes, trace_hash_); }
   uint64_t get_trace_hash() const { return trace_hash_; }
 
@@ -60,6 +64,7 @@ class Scheduler {
   std::priority_queue<Event> events_;
   uint64_t last_key_ = 0;
   uint64_t trace_hash_ = 0;
+  std::string_view current_host_name_;
   const std::shared_ptr<EventOwner> world_ = std::make_shared<EventOwner>();
 };
 

@@ -120,7 +120,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   Hardware& hardware_;
   Task on_abort_;
   mutable Duration cpu_time_{};
-  const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>();
+  const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>(hardware_.host_name);
   MetricRegistry metrics_;
   Random random_;
   SimulatedFileSystem file_system_;
@@ -222,6 +222,9 @@ class SimulationImpl final : public Simulation {
   }
   MonotonicTime get_time() const override { return world_.scheduler.get_time(); }
   Random& get_random() override { return world_.scheduler.get_random(); }
+  std::string_view get_current_host_name() const override {
+    return world_.scheduler.get_current_host_name();
+  }
 
   void set_link_blocked(const std::string& source, const std::string& target,
                         bool is_blocked) override {

@@ -31,8 +31,8 @@ class SimulatedMachine {
   virtual ~SimulatedMachine() = default;
 
   /// Requires that no process runs. The environment is valid until the process crashes.
-  /// `destroy_components` runs at the crash, after the process has lost all effect, and must destroy
-  /// every object that uses the environment.
+  /// `destroy_components` runs at the crash, after the process has lost all effect, and must
+  /// destroy every object that uses the environment.
   virtual Environment& start_process(Task destroy_components) = 0;
   virtual bool is_running() const = 0;
   /// Like kill -9: connections are reset and unsynced writes survive. Not from the process's tasks.
@@ -76,8 +76,11 @@ class Simulation {
   virtual void schedule_task(Duration delay, Task task) = 0;
   virtual MonotonicTime get_time() const = 0;
   virtual Random& get_random() = 0;
+  /// The machine whose task is running, for logs. Empty outside every process.
+  virtual std::string_view get_current_host_name() const = 0;
 
-  /// Holds back everything that `source` sends to `target` until the link is unblocked, as TCP does.
+  /// Holds back everything that `source` sends to `target` until the link is unblocked, as TCP
+  /// does.
   virtual void set_link_blocked(const std::string& source, const std::string& target,
                                 bool is_blocked) = 0;
   virtual void unblock_links() = 0;

@@ -1,6 +1,7 @@
 #include "simulation/history_checker.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "common/check.h"

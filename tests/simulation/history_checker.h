@@ -13,7 +13,7 @@
 namespace nyala::simulation {
 
 /// The replay is exponential in the unknown writes of one key, so a workload must stay below this.
-inline constexpr size_t kMaxUnknownWritesPerKey = 5;
+inline constexpr size_t kMaxUnknownWritesPerKey = 6;
 
 /// Returns the first violation, with the events that led to it.
 Result<void> check_history(const History& history);

@@ -1,0 +1,2 @@
+nyala_add_component(simulation DEPENDS nyala_client nyala_harness)
+nyala_add_executable(nyala-simulate simulate_main.cc nyala_simulation)

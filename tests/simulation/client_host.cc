@@ -1,0 +1,42 @@
+#include "simulation/client_host.h"
+
+namespace nyala::simulation {
+
+using namespace std::chrono_literals;
+
+ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions options)
+    : workload_(workload),
+      host_name_(std::move(host_name)),
+      options_(std::move(options)),
+      machine_(workload.simulation.get_machine(host_name_)),
+      producer_log_{.client_id = {hash_bytes(host_name_)}} {}
+
+void ClientHost::start_process() {
+  Environment& environment = machine_.start_process([this] {
+    readers_.clear();
+    writers_.clear();
+    process_.reset();
+  });
+  process_.emplace(workload_, environment, options_);
+  writers_.emplace_back(*process_, nullptr);
+  writers_.emplace_back(*process_, &producer_log_);
+  readers_.emplace_back(*process_);
+  readers_.emplace_back(*process_);
+  if (workload_.scenario.has_schema_changes) refresh_table();
+}
+
+void ClientHost::refresh_table() {
+  process_->schedule_task(1500ms, [this] {
+    if (workload_.is_stopped) return;
+    process_->client.open_table(process_->table->id, [this](const Result<TableHandle>& table) {
+      if (table) {
+        process_->table = *table;
+      } else {
+        workload_.check_error("open_table", table.error());
+      }
+      refresh_table();
+    });
+  });
+}
+
+}  // namespace nyala::simulation

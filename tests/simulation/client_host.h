@@ -1,0 +1,36 @@
+// A machine that runs writers and readers, and can crash and restart.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+
+#include "simulation/reader.h"
+#include "simulation/writer.h"
+
+namespace nyala::simulation {
+
+class ClientHost {
+ public:
+  ClientHost(Workload& workload, std::string host_name, ClientOptions options);
+  ~ClientHost() { machine_.kill_process(); }
+
+  /// Requires that the machine runs no process.
+  void start_process();
+  SimulatedMachine& get_machine() const { return machine_; }
+  const std::string& get_host_name() const { return host_name_; }
+
+ private:
+  void refresh_table();
+
+  Workload& workload_;
+  const std::string host_name_;
+  const ClientOptions options_;
+  SimulatedMachine& machine_;
+  ProducerLog producer_log_;
+  std::optional<ClientProcess> process_;
+  std::list<Writer> writers_;
+  std::list<Reader> readers_;
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,286 @@
+#include "simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace nyala::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSupervisionInterval = 50ms;
+/// Covers a heartbeat and a witness's periodic save.
+constexpr Duration kWitnessDelay = 4s;
+
+pb::SetServerModeRequest make_mode_request(const SimulatedNode& node, pb::ServerMode mode) {
+  pb::SetServerModeRequest request;
+  request.set_address(node.get_address());
+  request.set_mode(mode);
+  return request;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(Workload& workload, SimulatedCluster& cluster,
+                             std::list<ClientHost>& clients, MasterClient& master_client)
+    : workload_(workload),
+      simulation_(workload.simulation),
+      random_(simulation_.get_random()),
+      cluster_(cluster),
+      clients_(clients),
+      master_client_(master_client) {
+  for (SimulatedNode& node : cluster.get_masters()) nodes_.push_back(&node);
+  for (SimulatedNode& node : cluster.get_tservers()) nodes_.push_back(&node);
+  for (const SimulatedNode* node : nodes_) host_names_.push_back(node->get_host_name());
+  for (const ClientHost& client : clients) host_names_.push_back(client.get_host_name());
+
+  const Address address = draw_element(random_, workload.initial_table->tablets[0].replicas);
+  victims_.push_back({*std::ranges::find(nodes_, address, &SimulatedNode::get_address)});
+  if (cluster.get_masters().size() == 3) victims_.push_back({nodes_[random_.draw_below(3)]});
+  supervise_processes();
+}
+
+void FaultInjector::supervise_processes() {
+  const auto is_due = [&](const std::string& host_name) {
+    return !simulation_.get_machine(host_name).is_running() &&
+           (!is_injecting_ || simulation_.get_time() >= restart_times_[host_name]);
+  };
+  for (SimulatedNode* node : nodes_) {
+    if (is_due(node->get_host_name())) restart_node(*node);
+  }
+  for (ClientHost& client : clients_) {
+    if (is_due(client.get_host_name())) client.start_process();
+  }
+  simulation_.schedule_task(draw_duration(random_, kSupervisionInterval),
+                            [this] { supervise_processes(); });
+}
+
+void FaultInjector::restart_node(SimulatedNode& node) {
+  spdlog::info("starting {}", node.get_host_name());
+  stopping_hosts_.erase(node.get_host_name());
+  const Result<void> result = node.start_server();
+  if (result) return;
+  spdlog::info("{} cannot start: {}", node.get_host_name(), result.error());
+  const ErrorCode code = result.error().code;
+  ++workload_.statistics[fmt::format("error.start.{}", get_error_name(code))];
+  if (code == ErrorCode::kDiskFull && is_injecting_) return;
+  if (workload_.scenario.has_fault(FaultKind::kCorruption) &&
+      (code == ErrorCode::kCorruption || code == ErrorCode::kUnsupported) &&
+      std::ranges::contains(victims_, &node, &Victim::node)) {
+    return node.get_machine().restore_disk(nullptr);  // The operator replaces the disk.
+  }
+  workload_.report_violation(
+      fmt::format("{} cannot start: {}", node.get_host_name(), result.error()));
+}
+
+void FaultInjector::save_disk_images() {
+  if (!workload_.scenario.has_fault(FaultKind::kRestoredDisk)) return;
+  for (Victim& victim : victims_) {
+    victim.image = victim.node->get_machine().save_disk();
+    if (random_.draw_bool(0.3)) victim.node->get_machine().kill_process();
+  }
+  simulation_.run_for(kWitnessDelay);
+}
+
+void FaultInjector::start_faults() {
+  is_injecting_ = true;
+  simulation_.set_fault_injection(workload_.scenario.simulation.injects_faults);
+  if (!workload_.scenario.faults.empty()) schedule_fault();
+}
+
+void FaultInjector::stop_faults() {
+  spdlog::info("the faults stop");
+  is_injecting_ = false;
+  simulation_.set_fault_injection(false);
+  for (auto& [id, undo] : std::exchange(undo_tasks_, {})) undo();
+  if (!workload_.scenario.has_fault(FaultKind::kServerMode)) return;
+  simulation_.run_until([&] { return pending_mode_change_count_ == 0; }, 1min);
+  simulation_.run_for(1s);  // Delivers the requests that a blocked link held back.
+  for (const SimulatedNode& node : cluster_.get_tservers()) {
+    const auto response = master_client_.run_call(
+        kSetServerModeMethod, make_mode_request(node, pb::SERVER_MODE_ACTIVE), 1min);
+    if (!response) {
+      workload_.report_violation(fmt::format("cannot reset a server's mode: {}", response.error()));
+    }
+  }
+}
+
+void FaultInjector::schedule_fault() {
+  // Some faults come in quick succession, to hit the recovery from the previous one.
+  const Duration mean_delay = random_.draw_bool(0.25) ? 10ms : workload_.scenario.fault_interval;
+  simulation_.schedule_task(draw_duration(random_, mean_delay), [this] {
+    if (!is_injecting_) return;
+    const FaultKind kind = draw_element(random_, workload_.scenario.faults);
+    ++workload_.statistics[fmt::format("fault.{}", kind)];
+    spdlog::info("fault: {}", kind);
+    inject_fault(kind);
+    schedule_fault();
+  });
+}
+
+void FaultInjector::inject_fault(FaultKind kind) {
+  switch (kind) {
+    case FaultKind::kKill:
+    case FaultKind::kPowerLoss:
+      return crash_machine(draw_node().get_host_name(), kind == FaultKind::kPowerLoss);
+    case FaultKind::kPowerLossOfAllMachines:
+      for (const SimulatedNode* node : nodes_) crash_machine(node->get_host_name(), true);
+      return;
+    case FaultKind::kGracefulRestart:
+      return shut_down_node(draw_node());
+    case FaultKind::kClientCrash:
+      return crash_machine(host_names_[nodes_.size() + random_.draw_below(clients_.size())],
+                           random_.draw_bool(0.5));
+    case FaultKind::kPause: {
+      SimulatedMachine& machine = simulation_.get_machine(draw_host_name());
+      machine.set_paused(true);
+      return schedule_undo(draw_fault_duration(), [&machine] { machine.set_paused(false); });
+    }
+    case FaultKind::kClockJump: {
+      const auto bound = draw_element<Duration>(random_, {10ms, 300ms, 5s, 5h});
+      const Duration offset = draw_duration(random_, bound) - bound;
+      spdlog::info("clock offset: {} ms", offset / 1ms);
+      return simulation_.get_machine(draw_host_name()).set_wall_clock_offset(offset);
+    }
+    case FaultKind::kServerMode:
+      return change_server_mode();
+    case FaultKind::kIsolation:
+    case FaultKind::kOneWayPartition:
+    case FaultKind::kOutage:
+    case FaultKind::kConnectionReset:
+      return inject_network_fault(kind);
+    case FaultKind::kPowerLossWithinFileOperation:
+    case FaultKind::kFullDisk:
+    case FaultKind::kHungDisk:
+      return inject_disk_fault(kind);
+    case FaultKind::kWipedDisk:
+    case FaultKind::kRestoredDisk:
+    case FaultKind::kCorruption:
+      return destroy_data(kind);
+  }
+}
+
+void FaultInjector::inject_network_fault(FaultKind kind) {
+  const Duration duration = draw_fault_duration();
+  if (kind == FaultKind::kOutage) {
+    for (const SimulatedNode& source : cluster_.get_tservers()) {
+      for (const SimulatedNode& target : cluster_.get_tservers()) {
+        block_link(source.get_host_name(), target.get_host_name(), duration);
+      }
+    }
+    return schedule_undo(duration, [this, start_time = simulation_.get_time()] {
+      workload_.history.outages.push_back({start_time, simulation_.get_time()});
+    });
+  }
+  const std::string host_name = draw_host_name();
+  if (kind == FaultKind::kConnectionReset) return simulation_.reset_connections(host_name);
+  const bool blocks_output = random_.draw_bool(0.5);
+  const bool spares_clients = random_.draw_bool(0.6);
+  for (size_t index = 0; index < host_names_.size(); ++index) {
+    // A deposed leader that some clients still reach is the case that confirmation exists for.
+    if (index >= nodes_.size() && spares_clients && random_.draw_bool(0.6)) continue;
+    if (kind == FaultKind::kOneWayPartition && random_.draw_bool(0.3)) continue;
+    if (kind == FaultKind::kIsolation || blocks_output)
+      block_link(host_name, host_names_[index], duration);
+    if (kind == FaultKind::kIsolation || !blocks_output)
+      block_link(host_names_[index], host_name, duration);
+  }
+}
+
+void FaultInjector::inject_disk_fault(FaultKind kind) {
+  SimulatedMachine& machine = draw_node().get_machine();
+  if (kind == FaultKind::kPowerLossWithinFileOperation) {
+    machine.cut_power_after(1 + random_.draw_below(draw_element<uint64_t>(random_, {8, 60})));
+    schedule_undo(1h, [&machine] { machine.cut_power_after(0); });
+  } else if (kind == FaultKind::kFullDisk) {
+    machine.set_disk_full(true);
+    schedule_undo(draw_fault_duration(), [&machine] { machine.set_disk_full(false); });
+  } else {
+    machine.set_disk_hung(true);
+    schedule_undo(draw_fault_duration(), [&machine] { machine.set_disk_hung(false); });
+  }
+}
+
+void FaultInjector::destroy_data(FaultKind kind) {
+  const Victim& victim = random_.draw_bool(0.7) ? victims_.front() : victims_.back();
+  SimulatedMachine& machine = victim.node->get_machine();
+  spdlog::info("victim: {}", victim.node->get_host_name());
+  if (kind == FaultKind::kCorruption) {
+    machine.corrupt_file(
+        draw_element<std::string_view>(random_, {"", "tablets", "tablets", "wal"}));
+    // A restart empties the caches that would hide the damage.
+    if (random_.draw_bool(0.5)) crash_machine(victim.node->get_host_name(), false);
+    return;
+  }
+  crash_machine(victim.node->get_host_name(), random_.draw_bool(0.5));
+  machine.restore_disk(kind == FaultKind::kRestoredDisk ? victim.image : nullptr);
+}
+
+void FaultInjector::shut_down_node(SimulatedNode& node) {
+  if (node.get_server() == nullptr || !node.get_machine().is_running()) return;
+  if (!stopping_hosts_.insert(node.get_host_name()).second) return;
+  node.get_server()->prepare_shutdown([this, &node] {
+    simulation_.schedule_task({}, [this, &node] { crash_machine(node.get_host_name(), false); });
+  });
+}
+
+void FaultInjector::change_server_mode() {
+  const auto& servers = cluster_.get_tservers();
+  const pb::ServerMode mode =
+      draw_element(random_, {pb::SERVER_MODE_ACTIVE, pb::SERVER_MODE_ACTIVE,
+                             pb::SERVER_MODE_MAINTENANCE, pb::SERVER_MODE_DECOMMISSIONING});
+  const SimulatedNode& node = servers[random_.draw_below(servers.size())];
+  spdlog::info("{}: {}", node.get_host_name(), pb::ServerMode_Name(mode));
+  ++pending_mode_change_count_;
+  master_client_.send_call(kSetServerModeMethod, make_mode_request(node, mode), 1s,
+                           [this](const auto&) { --pending_mode_change_count_; });
+}
+
+SimulatedNode& FaultInjector::draw_node() {
+  auto& nodes = random_.draw_bool(0.8) ? cluster_.get_tservers() : cluster_.get_masters();
+  SimulatedNode& node = nodes[random_.draw_below(nodes.size())];
+  spdlog::info("target: {}", node.get_host_name());
+  return node;
+}
+
+std::string FaultInjector::draw_host_name() {
+  if (random_.draw_bool(0.8)) return draw_node().get_host_name();
+  std::string host_name = draw_element(random_, host_names_);
+  spdlog::info("target: {}", host_name);
+  return host_name;
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return draw_duration(random_, draw_element<Duration>(random_, {10ms, 300ms, 1500ms, 1500ms, 4s}));
+}
+
+void FaultInjector::crash_machine(const std::string& host_name, bool is_power_loss) {
+  SimulatedMachine& machine = simulation_.get_machine(host_name);
+  if (is_power_loss) {
+    machine.cut_power();
+  } else {
+    machine.kill_process();
+  }
+  restart_times_[host_name] = simulation_.get_time() + draw_fault_duration();
+}
+
+void FaultInjector::block_link(const std::string& source, const std::string& target,
+                               Duration duration) {
+  if (source == target) return;
+  ++link_block_counts_[{source, target}];
+  simulation_.set_link_blocked(source, target, true);
+  schedule_undo(duration, [=, this] {
+    if (--link_block_counts_[{source, target}] == 0)
+      simulation_.set_link_blocked(source, target, false);
+  });
+}
+
+void FaultInjector::schedule_undo(Duration duration, Task undo) {
+  undo_tasks_[++last_undo_id_] = std::move(undo);
+  simulation_.schedule_task(duration, [this, id = last_undo_id_] {
+    if (auto entry = undo_tasks_.extract(id)) entry.mapped()();
+  });
+}
+
+}  // namespace nyala::simulation

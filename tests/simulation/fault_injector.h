@@ -1,0 +1,76 @@
+// Injects a scenario's faults at random, and restarts stopped processes as a supervisor would.
+//
+// Any number of machines may crash, pause or be cut off at once. Data is destroyed (wiped, restored
+// or corrupted) on one tablet server and on one of three masters only, which is the minority that
+// the promises allow.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "harness/simulated_cluster.h"
+#include "protocol/master_client.h"
+#include "simulation/client_host.h"
+
+namespace nyala::simulation {
+
+class FaultInjector {
+ public:
+  /// `master_client` belongs to a machine without faults.
+  FaultInjector(Workload& workload, SimulatedCluster& cluster, std::list<ClientHost>& clients,
+                MasterClient& master_client);
+
+  /// If the scenario restores disks, saves their images and runs until the witnesses have
+  /// persisted a later state: a more recent image is outside the documented limit.
+  void save_disk_images();
+  void start_faults();
+  /// Ends every fault except wrong clocks. The supervisor keeps running.
+  void stop_faults();
+
+ private:
+  struct Victim {
+    SimulatedNode* node = nullptr;
+    std::shared_ptr<const DiskImage> image;
+  };
+
+  void supervise_processes();
+  void restart_node(SimulatedNode& node);
+  void schedule_fault();
+  void inject_fault(FaultKind kind);
+  void inject_network_fault(FaultKind kind);
+  void inject_disk_fault(FaultKind kind);
+  void destroy_data(FaultKind kind);
+  void shut_down_node(SimulatedNode& node);
+  void change_server_mode();
+
+  SimulatedNode& draw_node();
+  std::string draw_host_name();
+  Duration draw_fault_duration();
+  void crash_machine(const std::string& host_name, bool is_power_loss);
+  void block_link(const std::string& source, const std::string& target, Duration duration);
+  /// Runs `undo` after `duration` or in stop_faults, whichever is first.
+  void schedule_undo(Duration duration, Task undo);
+
+  Workload& workload_;
+  Simulation& simulation_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+  std::list<ClientHost>& clients_;
+  MasterClient& master_client_;
+  std::vector<SimulatedNode*> nodes_;
+  std::vector<std::string> host_names_;
+  std::vector<Victim> victims_;
+  std::map<std::string, MonotonicTime> restart_times_;
+  std::map<std::pair<std::string, std::string>, int> link_block_counts_;
+  std::set<std::string> stopping_hosts_;
+  std::map<uint64_t, Task> undo_tasks_;
+  uint64_t last_undo_id_ = 0;
+  size_t pending_mode_change_count_ = 0;
+  bool is_injecting_ = false;
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,63 @@
+// Runs random reads, one at a time, and records what they return.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "simulation/workload.h"
+
+namespace nyala::simulation {
+
+/// Drives one scanner to its end and appends its record to the history.
+class RecordedScan {
+ public:
+  struct Request {
+    /// Needs keys, min_counter, columns, is_latest, start_time and, to aggregate, an `aggregate`.
+    ReadRecord record;
+    /// Selects the keys by a key list instead of a filter. Otherwise they must be consecutive.
+    bool uses_key_list = false;
+    std::optional<uint64_t> limit;
+    ScanOptions options;
+    /// The mean time that the consumer spends on each batch.
+    Duration batch_delay{};
+  };
+
+  /// `on_done` may destroy the scan.
+  RecordedScan(ClientProcess& process, Request request, Callback<void> on_done);
+
+ private:
+  ScanPlan make_plan() const;
+  void read_batch();
+  void record_rows(const ColumnBatch& batch);
+  void finish_scan(Result<void> result);
+
+  ClientProcess& process_;
+  Request request_;
+  Callback<void> on_done_;
+  std::unique_ptr<Scanner> scanner_;
+};
+
+/// Returns a request for every key and column at the latest snapshot.
+RecordedScan::Request make_full_scan(const ClientProcess& process);
+
+class Reader {
+ public:
+  explicit Reader(ClientProcess& process);
+
+ private:
+  RecordedScan::Request draw_request();
+  void schedule_step();
+  void run_step();
+  void read_past_snapshot();
+  void start_transaction();
+  void read_in_transaction(const Snapshot& snapshot, MonotonicTime start_time, int remaining_count);
+  void check_result(const Result<void>& result, Timestamp timestamp, bool is_held);
+
+  ClientProcess& process_;
+  Workload& workload_;
+  Random& random_;
+  std::unique_ptr<RecordedScan> scan_;
+  std::unique_ptr<SnapshotLease> lease_;
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,126 @@
+#include "simulation/scenario.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+
+namespace nyala::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+void draw_servers(Random& random, Scenario& scenario) {
+  scenario.simulation.max_network_delay = draw_element<Duration>(random, {100us, 500us, 5ms, 20ms});
+  scenario.simulation.max_disk_delay = draw_element<Duration>(random, {200us, 2ms, 20ms});
+  scenario.simulation.max_executor_delay = draw_element<Duration>(random, {50us, 200us, 2ms});
+  scenario.simulation.executor_thread_count = 1 + random.draw_below(3);
+  scenario.master_count = draw_element<size_t>(random, {1, 3});
+  scenario.tablet_server_count = draw_element<size_t>(random, {3, 3, 4, 4, 5, 6});
+  if (scenario.tablet_server_count >= 5 && random.draw_bool(0.25)) scenario.replication_factor = 5;
+
+  scenario.replication.max_segment_bytes = draw_element<uint64_t>(random, {64 << 10, 256 << 10});
+  scenario.replication.wal_target_bytes =
+      scenario.replication.max_segment_bytes * draw_element<uint64_t>(random, {3, 4, 16});
+  scenario.replication.log_cache_bytes = draw_element<size_t>(random, {1 << 10, 32 << 10, 8 << 20});
+  scenario.replication.disk_hang_timeout = draw_element<Duration>(random, {1s, 5s});
+  scenario.master.liveness_timeout = draw_element<Duration>(random, {1500ms, 3s});
+  scenario.master.repair_grace_period =
+      scenario.master.liveness_timeout + draw_element<Duration>(random, {0s, 0s, 30s});
+  scenario.master.balance_delay = draw_element<Duration>(random, {500ms, 5s});
+  scenario.tablet_server.storage.rows_per_block = draw_element<size_t>(random, {64, 64, 256});
+  scenario.tablet_server.storage.max_rowset_row_count = draw_element<size_t>(random, {256, 4096});
+  scenario.tablet_server.maintenance.flush_threshold_bytes =
+      draw_element<size_t>(random, {4 << 10, 32 << 10, 1 << 20});
+  scenario.tablet_server.maintenance.max_unflushed_age = draw_element<Duration>(random, {1s, 2min});
+}
+
+void draw_workload(Random& random, Scenario& scenario) {
+  scenario.bucket_count = draw_element<uint32_t>(random, {1, 2, 3, 6});
+  if (scenario.bucket_count <= 2 && random.draw_bool(0.3)) scenario.range_count = 3;
+  scenario.key_layout =
+      draw_element(random, {KeyLayout::kId, KeyLayout::kZoneThenId, KeyLayout::kIdThenZone});
+  scenario.key_count = draw_element<uint32_t>(random, {12, 60, 60, 400});
+  scenario.history_window = draw_element<Duration>(random, {2s, 4s, 60s});
+  scenario.has_schema_changes = scenario.range_count > 0 || random.draw_bool(0.4);
+
+  scenario.client_count = 2 + random.draw_below(2);
+  scenario.client.default_timeout = draw_element<Duration>(random, {2s, 10s});
+  scenario.client.max_tablet_write_bytes = draw_element<size_t>(random, {200, 1 << 20});
+  scenario.client.scan_chunk_bytes = draw_element<size_t>(random, {64, 1000, 1 << 20});
+  scenario.client.max_prefetch_bytes =
+      scenario.client.scan_chunk_bytes * draw_element<size_t>(random, {1, 4});
+  scenario.client.lease_duration = 4s;
+  scenario.write_interval = draw_element<Duration>(random, {30ms, 100ms, 100ms, 400ms});
+  scenario.read_interval = draw_element<Duration>(random, {40ms, 150ms, 400ms});
+  scenario.max_batch_row_count =
+      std::min(draw_element<uint32_t>(random, {1, 4, 40}), scenario.key_count / 4);
+  scenario.max_text_bytes = draw_element<uint32_t>(random, {4, 40, 600});
+}
+
+void draw_faults(Random& random, Scenario& scenario) {
+  const double probability = draw_element(random, {0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1.0});
+  for (size_t index = 0; index < kFaultKindCount; ++index) {
+    if (random.draw_bool(probability)) scenario.faults.push_back(static_cast<FaultKind>(index));
+  }
+  scenario.simulation.injects_faults = probability > 0 && random.draw_bool(0.7);
+  scenario.fault_interval = draw_element<Duration>(random, {150ms, 500ms, 1500ms});
+  scenario.fault_phase_duration = draw_element<Duration>(random, {4s, 8s, 8s, 16s});
+}
+
+}  // namespace
+
+std::string_view format_as(FaultKind kind) {
+  static constexpr std::array<std::string_view, kFaultKindCount> kNames = {
+      "kill",
+      "power_loss",
+      "power_loss_within_file_operation",
+      "power_loss_of_all_machines",
+      "graceful_restart",
+      "pause",
+      "isolation",
+      "one_way_partition",
+      "outage",
+      "connection_reset",
+      "clock_jump",
+      "client_crash",
+      "wiped_disk",
+      "restored_disk",
+      "corruption",
+      "full_disk",
+      "hung_disk",
+      "server_mode"};
+  return kNames[std::to_underlying(kind)];
+}
+
+bool Scenario::has_fault(FaultKind kind) const { return std::ranges::contains(faults, kind); }
+
+Scenario draw_scenario(uint64_t seed) {
+  Random random(hash_bytes("scenario", seed));
+  Scenario scenario{.simulation = {.seed = seed}};
+  draw_servers(random, scenario);
+  draw_workload(random, scenario);
+  draw_faults(random, scenario);
+  return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  using std::chrono::duration_cast;
+  using std::chrono::microseconds;
+  using std::chrono::milliseconds;
+  return fmt::format(
+      "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
+      "schema_changes={} network_delay={} disk_delay={} segment_bytes={} flush_threshold_bytes={} "
+      "injects_faults={} fault_phase={} faults=[{}]",
+      scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
+      scenario.bucket_count, scenario.range_count, scenario.key_count,
+      duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
+      duration_cast<microseconds>(scenario.simulation.max_network_delay),
+      duration_cast<microseconds>(scenario.simulation.max_disk_delay),
+      scenario.replication.max_segment_bytes,
+      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,
+      duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "));
+}
+
+}  // namespace nyala::simulation

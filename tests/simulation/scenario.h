@@ -1,0 +1,93 @@
+// The configuration of one simulation, all of which is derived from its seed.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/client.h"
+#include "master/master_options.h"
+#include "sim/simulation.h"
+#include "tserver/tablet_server.h"
+
+namespace nyala::simulation {
+
+enum class FaultKind : uint8_t {
+  kKill,
+  kPowerLoss,
+  kPowerLossWithinFileOperation,
+  kPowerLossOfAllMachines,
+  kGracefulRestart,
+  kPause,
+  kIsolation,
+  kOneWayPartition,
+  kOutage,
+  kConnectionReset,
+  kClockJump,
+  kClientCrash,
+  kWipedDisk,
+  kRestoredDisk,
+  kCorruption,
+  kFullDisk,
+  kHungDisk,
+  kServerMode,
+};
+
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kServerMode) + 1;
+
+std::string_view format_as(FaultKind kind);
+
+enum class KeyLayout : uint8_t { kId, kZoneThenId, kIdThenZone };
+
+struct Scenario {
+  bool has_fault(FaultKind kind) const;
+
+  SimulationOptions simulation;
+  size_t master_count = 1;
+  size_t tablet_server_count = 3;
+  ReplicaHostOptions replication;
+  MasterOptions master;
+  TabletServerOptions tablet_server;
+
+  uint32_t replication_factor = 3;
+  uint32_t bucket_count = 1;
+  /// If not 0, the table starts with one of these ranges and gains the others during the run.
+  uint32_t range_count = 0;
+  KeyLayout key_layout = KeyLayout::kId;
+  uint32_t key_count = 1;
+  Duration history_window{};
+  bool has_schema_changes = false;
+
+  size_t client_count = 1;
+  ClientOptions client;
+  /// The mean time between two operations of one writer or reader.
+  Duration write_interval{};
+  Duration read_interval{};
+  uint32_t max_batch_row_count = 1;
+  uint32_t max_text_bytes = 0;
+
+  /// Each seed enables a subset, so that rare combinations are not drowned by the other faults.
+  std::vector<FaultKind> faults;
+  Duration fault_interval{};
+  Duration fault_phase_duration{};
+};
+
+Scenario draw_scenario(uint64_t seed);
+std::string describe_scenario(const Scenario& scenario);
+
+/// Returns a duration in [0, 2 * mean).
+inline Duration draw_duration(Random& random, Duration mean) {
+  return Duration(random.draw_below(2 * mean.count()));
+}
+
+template <class Range>
+auto draw_element(Random& random, const Range& range) {
+  return *std::next(std::begin(range), random.draw_below(std::size(range)));
+}
+
+template <class T>
+T draw_element(Random& random, std::initializer_list<T> values) {
+  return values.begin()[random.draw_below(values.size())];
+}
+
+}  // namespace nyala::simulation

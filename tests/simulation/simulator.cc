@@ -1,0 +1,235 @@
+#include "simulation/simulator.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/sinks/callback_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "client/cluster_check.h"
+#include "simulation/fault_injector.h"
+#include "simulation/history_checker.h"
+#include "simulation/schema_changer.h"
+#include "simulation/test_table.h"
+
+namespace nyala::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kConvergenceTimeout = 2min;
+constexpr Duration kOperationTimeout = 1min;
+
+/// Redirects the default logger for its lifetime.
+class LogRedirection {
+ public:
+  explicit LogRedirection(bool is_verbose) {
+    auto logger = std::make_shared<spdlog::logger>(
+        "simulation",
+        std::make_shared<spdlog::sinks::callback_sink_st>([this](const auto& message) {
+          const Duration time = simulation_ ? simulation_->get_time().time_since_epoch() : 0s;
+          fmt::println(stderr, "{:10.6f} {:8} {}", std::chrono::duration<double>(time).count(),
+                       simulation_ ? simulation_->get_current_host_name() : "", message.payload);
+        }));
+    logger->set_level(is_verbose ? spdlog::level::debug : spdlog::level::off);
+    spdlog::set_default_logger(std::move(logger));
+  }
+  ~LogRedirection() { spdlog::set_default_logger(previous_logger_); }
+
+  void set_simulation(const Simulation* simulation) { simulation_ = simulation; }
+
+ private:
+  const std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+  const Simulation* simulation_ = nullptr;
+};
+
+SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
+  SimulatedClusterOptions options{
+      scenario.simulation,  scenario.master_count, scenario.tablet_server_count,
+      scenario.replication, scenario.master,       scenario.tablet_server};
+  options.simulation.injects_faults = false;  // Until the fault phase.
+  return options;
+}
+
+class Simulator {
+ public:
+  explicit Simulator(const Scenario& scenario)
+      : scenario_(scenario),
+        cluster_(make_cluster_options(scenario)),
+        simulation_(cluster_.get_simulation()),
+        workload_(scenario, simulation_),
+        client_options_(scenario.client),
+        environment_(cluster_.create_client_environment("admin")) {
+    client_options_.master_addresses = cluster_.get_master_addresses();
+    workload_.wall_time_offset =
+        environment_.get_loop().get_wall_time() - simulation_.get_time().time_since_epoch();
+    ClientOptions options = client_options_;
+    options.default_timeout = kOperationTimeout;
+    process_.emplace(workload_, environment_, options);
+  }
+  ~Simulator() { environment_.stop_tasks(); }
+
+  Simulation& get_simulation() { return simulation_; }
+
+  SimulationReport run_phases() {
+    const Result<void> result = run_checked_phases();
+    if (!result) workload_.report_violation(result.error().message);
+    for (const auto& [site, count] : simulation_.get_fault_counts()) {
+      workload_.statistics["site." + site] = count;
+    }
+    workload_.statistics["virtual_ms"] = simulation_.get_time().time_since_epoch() / 1ms;
+    return {workload_.violation, simulation_.get_trace_hash(), std::move(workload_.statistics)};
+  }
+
+ private:
+  Result<void> run_checked_phases() {
+    RETURN_IF_ERROR(create_table());
+    for (size_t index = 0; index < scenario_.client_count; ++index) {
+      clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_);
+    }
+    schema_changer_.emplace(*process_);
+    injector_.emplace(workload_, cluster_, clients_, process_->client.get_master_client());
+    simulation_.run_for(300ms);
+    injector_->save_disk_images();
+    injector_->start_faults();
+    if (simulation_.run_until([&] { return workload_.violation.has_value(); },
+                              scenario_.fault_phase_duration)) {
+      return {};
+    }
+    injector_->stop_faults();
+    simulation_.run_for(500ms);
+    workload_.is_stopped = true;
+    simulation_.run_until([&] { return !schema_changer_->is_busy(); }, kOperationTimeout);
+
+    // A wrong answer is reported in preference to the failure to converge that it may cause.
+    const Result<void> convergence =
+        wait_for_convergence().and_then([&] { return verify_service(); });
+    RETURN_IF_ERROR(check_history(workload_.history));
+    return convergence;
+  }
+
+  template <class T, class Start>
+  Result<T> run_operation(std::string_view description, Start start) {
+    auto result = std::make_shared<std::optional<Result<T>>>();
+    start([result](Result<T> value) { *result = std::move(value); });
+    if (!simulation_.run_until([&] { return result->has_value(); }, 3 * kOperationTimeout)) {
+      return make_error(ErrorCode::kTimedOut, "{} never completed", description);
+    }
+    if (!**result) return add_context((*result)->error(), description);
+    return **std::move(result);
+  }
+
+  Result<void> create_table() {
+    if (!cluster_.wait_until_ready()) {
+      return make_error(ErrorCode::kTimedOut, "the cluster did not start");
+    }
+    ASSIGN_OR_RETURN(workload_.initial_table,
+                     run_operation<TableHandle>("the creation of the table", [&](auto on_result) {
+                       process_->client.create_table(make_table_definition(scenario_), on_result);
+                     }));
+    process_->table = workload_.initial_table;
+    return {};
+  }
+
+  Result<void> check_membership() {
+    ASSIGN_OR_RETURN(
+        const pb::GetClusterStatusResponse status,
+        process_->client.get_master_client().run_call(kGetClusterStatusMethod, {}, 2s));
+    const auto is_live_voter = [](const auto& master) {
+      return master.is_live() && !master.member().is_learner();
+    };
+    const size_t live_server_count = std::ranges::count_if(
+        status.servers(),
+        [](const auto& server) { return server.is_live() && !server.is_replaced(); });
+    const pb::TabletHealth& health = status.health();
+    if (std::cmp_equal(status.masters_size(), scenario_.master_count) &&
+        std::ranges::all_of(status.masters(), is_live_voter) &&
+        live_server_count == scenario_.tablet_server_count && health.leaderless_count() == 0 &&
+        health.under_replicated_count() == 0 && health.moving_count() == 0) {
+      return {};
+    }
+    return make_error(ErrorCode::kUnavailable, "{}", status.ShortDebugString());
+  }
+
+  Result<void> check_replicas() {
+    ClientOptions options = client_options_;
+    options.default_timeout = 2s;
+    ASSIGN_OR_RETURN(const std::vector<TableCheck> checks, check_cluster(environment_, options));
+    for (const TableCheck& check : checks) {
+      if (check.problems.empty()) continue;
+      return make_error(
+          check.has_divergent_replicas ? ErrorCode::kCorruption : ErrorCode::kUnavailable, "{}",
+          fmt::join(check.problems, "\n"));
+    }
+    return {};
+  }
+
+  Result<void> wait_for_convergence() {
+    const MonotonicTime deadline = simulation_.get_time() + kConvergenceTimeout;
+    while (!workload_.violation) {
+      const Result<void> result = check_membership().and_then([&] { return check_replicas(); });
+      if (result || result.error().code == ErrorCode::kCorruption) return result;
+      if (simulation_.get_time() > deadline) {
+        return add_context(result.error(), "the cluster did not converge");
+      }
+      simulation_.run_for(500ms);
+    }
+    return {};
+  }
+
+  /// Reads every row from followers, increments it, and reads it from the leaders.
+  Result<void> verify_service() {
+    ASSIGN_OR_RETURN(process_->table,
+                     run_operation<TableHandle>("the final open_table", [&](auto on_result) {
+                       process_->client.open_table(process_->table->id, on_result);
+                     }));
+    RETURN_IF_ERROR(scan_table(ReplicaPreference::kFollower));
+    RETURN_IF_ERROR(run_operation<void>(
+        "the final write", [&](auto on_result) { increment_all_rows(*process_, on_result); }));
+    return scan_table(ReplicaPreference::kLeader);
+  }
+
+  Result<void> scan_table(ReplicaPreference preference) {
+    RecordedScan::Request request = make_full_scan(*process_);
+    request.options.replica_preference = preference;
+    return run_operation<void>("the final scan", [&](auto on_result) {
+      final_scan_.emplace(*process_, std::move(request), on_result);
+    });
+  }
+
+  const Scenario& scenario_;
+  SimulatedCluster cluster_;
+  Simulation& simulation_;
+  Workload workload_;
+  ClientOptions client_options_;
+  /// The machine of the test itself, which has no faults.
+  Environment& environment_;
+  std::optional<ClientProcess> process_;
+  std::optional<RecordedScan> final_scan_;
+  std::list<ClientHost> clients_;
+  std::optional<SchemaChanger> schema_changer_;
+  std::optional<FaultInjector> injector_;
+};
+
+}  // namespace
+
+std::string get_replay_command(uint64_t seed) {
+  return fmt::format("build/release/bin/nyala-simulate --seed {} --verbose", seed);
+}
+
+SimulationReport run_simulation(uint64_t seed, bool is_verbose) {
+  const Scenario scenario = draw_scenario(seed);
+  LogRedirection log(is_verbose);
+  spdlog::info("scenario: {}", describe_scenario(scenario));
+  Simulator simulator(scenario);
+  log.set_simulation(&simulator.get_simulation());
+  SimulationReport report = simulator.run_phases();
+  log.set_simulation(nullptr);
+  if (report.violation) {
+    report.violation = fmt::format("{}\n  scenario: {}\n  replay: {}", *report.violation,
+                                   describe_scenario(scenario), get_replay_command(seed));
+  }
+  return report;
+}
+
+}  // namespace nyala::simulation

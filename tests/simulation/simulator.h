@@ -1,0 +1,25 @@
+// Runs one seed: a cluster, a workload and faults, then convergence and the history check.
+// docs/simulation.md describes it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "simulation/workload.h"
+
+namespace nyala::simulation {
+
+struct SimulationReport {
+  /// Includes the scenario and the command that replays it.
+  std::optional<std::string> violation;
+  /// Equal for equal seeds.
+  uint64_t trace_hash = 0;
+  Statistics statistics;
+};
+
+/// If `is_verbose`, the log of every process goes to standard error, with the virtual time.
+SimulationReport run_simulation(uint64_t seed, bool is_verbose = false);
+
+std::string get_replay_command(uint64_t seed);
+
+}  // namespace nyala::simulation

@@ -1,0 +1,43 @@
+#include "simulation/workload.h"
+
+namespace nyala::simulation {
+
+void Workload::report_violation(std::string description) {
+  if (violation) return;
+  violation = fmt::format(
+      "at {:.6f}: {}",
+      std::chrono::duration<double>(simulation.get_time().time_since_epoch()).count(), description);
+}
+
+void Workload::check_error(std::string_view operation, const Error& error) {
+  ++statistics[fmt::format("error.{}.{}", operation, get_error_name(error.code))];
+  const bool has_faults = !scenario.faults.empty() || scenario.simulation.injects_faults;
+  const bool is_explained = [&] {
+    switch (error.code) {
+      case ErrorCode::kCancelled:
+        return true;
+      case ErrorCode::kTimedOut:
+      case ErrorCode::kUnavailable:
+      case ErrorCode::kSnapshotTooOld:
+        return has_faults;
+      case ErrorCode::kSchemaMismatch:
+      case ErrorCode::kSnapshotNotConfirmed:
+        return scenario.has_schema_changes;
+      case ErrorCode::kOutcomeUnknown:
+      case ErrorCode::kInvalidArgument:
+        // Cluster time can pass the retry window, or differ so much that a server refuses it.
+        return scenario.has_fault(FaultKind::kClockJump);
+      case ErrorCode::kConflict:
+        return scenario.has_fault(FaultKind::kClientCrash);
+      default:
+        return false;
+    }
+  }();
+  if (!is_explained) report_violation(fmt::format("unexpected error in {}: {}", operation, error));
+}
+
+Duration Workload::get_age(Timestamp timestamp) const {
+  return simulation.get_time().time_since_epoch() + wall_time_offset - get_physical_time(timestamp);
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,69 @@
+// What the client processes of a simulation share. It outlives their crashes.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "simulation/history.h"
+#include "simulation/scenario.h"
+
+namespace nyala::simulation {
+
+/// Event counts by name, which show what a range of seeds has exercised.
+using Statistics = std::map<std::string, uint64_t, std::less<>>;
+
+struct Workload {
+  Workload(const Scenario& scenario, Simulation& simulation)
+      : scenario(scenario),
+        simulation(simulation),
+        history{.key_count = scenario.key_count},
+        unresolved_write_counts(scenario.key_count) {}
+
+  /// Keeps the first violation, which ends the run.
+  void report_violation(std::string description);
+  /// Counts an operation's error, and reports it if the scenario's faults cannot explain it.
+  void check_error(std::string_view operation, const Error& error);
+  /// The time since `timestamp` on an accurate clock.
+  Duration get_age(Timestamp timestamp) const;
+
+  const Scenario& scenario;
+  Simulation& simulation;
+  /// The difference between an accurate wall clock and the simulation's time.
+  Duration wall_time_offset{};
+  /// The first version of the table, which a restarted client uses without asking the master.
+  TableHandle initial_table;
+  History history;
+  /// Per key, the writes that are in flight or have an unknown outcome.
+  std::vector<uint32_t> unresolved_write_counts;
+  /// While set, no new operation starts.
+  bool is_stopped = false;
+  Statistics statistics;
+  std::optional<std::string> violation;
+};
+
+/// One run of a client process.
+struct ClientProcess {
+  ClientProcess(Workload& workload, Environment& environment, const ClientOptions& options)
+      : workload(workload),
+        environment(environment),
+        client(environment, options),
+        table(workload.initial_table) {}
+
+  Random& get_random() const { return environment.get_random(); }
+  /// Runs `task` after a random delay with this mean.
+  void schedule_task(Duration mean_delay, Task task) const {
+    environment.get_loop().start_timer(draw_duration(get_random(), mean_delay), std::move(task));
+  }
+
+  Workload& workload;
+  Environment& environment;
+  Client client;
+  /// Lags behind schema changes.
+  TableHandle table;
+};
+
+}  // namespace nyala::simulation
