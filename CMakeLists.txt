@@ -34,3 +34,7 @@ foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+if(NOT NYALA_SANITIZER)
+  include(cmake/install.cmake)
+endif()

@@ -1,11 +1,14 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "workload/commands.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Nyala, a replicated columnar table store", "nyala");
   app.require_subcommand(1);
   nyala::add_cluster_command(app);
+  nyala::add_bench_command(app);
+  nyala::add_demo_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
