@@ -60,7 +60,6 @@ max_wal_senders = 0
 max_wal_size = 64MB
 min_wal_size = 4MB
 shared_buffers = 64MB
-synchronous_commit = off
 timezone = 'UTC'
 unix_socket_directories = ''
 update_process_title = off
@@ -253,7 +252,7 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
   change_owner(data_directory, accounts.initdb_user_id);
   RETURN_IF_ERROR(run_postgres_command(
       runtime,
-      {.arguments = {"initdb", "--pgdata", kDataDirectoryAlias, "--username", kGatewayDatabaseName,
+      {.arguments = {"initdb", "--pgdata", kDataDirectoryAlias, "--username", kGatewaySuperuserName,
                      "--auth=reject", "--encoding=UTF8", "--locale=C", "--locale-provider=builtin",
                      "--builtin-locale=C.UTF-8", "--no-sync", "--no-instructions",
                      "--no-data-checksums", "--wal-segsize=1",
@@ -394,8 +393,9 @@ Result<std::string> get_gateway_dsn(std::span<const GatewayOptions> gateways) {
                                                          : host,
                                     gateway.port));
   }
-  return fmt::format("postgresql://{0}:{1}@{2}/{0}", kGatewayDatabaseName,
-                     encode_uri_component(password), fmt::join(addresses, ","));
+  return fmt::format("postgresql://{}:{}@{}/{}", kGatewaySuperuserName,
+                     encode_uri_component(password), fmt::join(addresses, ","),
+                     kGatewayDatabaseName);
 }
 
 }  // namespace nyala

@@ -7,7 +7,8 @@ add_library(nyala_gateway MODULE ${sources})
 set_target_properties(nyala_gateway PROPERTIES PREFIX "" OUTPUT_NAME nyala
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
                       CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
-target_include_directories(nyala_gateway SYSTEM PRIVATE compat ${CMAKE_PREFIX_PATH}/include/server)
+# Not SYSTEM, which would let src/storage/block.h hide PostgreSQL's storage/block.h.
+target_include_directories(nyala_gateway BEFORE PRIVATE compat ${CMAKE_PREFIX_PATH}/include/server)
 # PostgreSQL's headers require these options.
 target_compile_options(nyala_gateway PRIVATE -fno-strict-aliasing -fwrapv)
 target_link_libraries(nyala_gateway PRIVATE nyala_client -Wl,--exclude-libs,ALL)

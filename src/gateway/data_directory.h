@@ -18,7 +18,9 @@ inline constexpr char kTableCacheDirectory[] = "nyala_tables";
 
 namespace nyala {
 
-/// The name of the only database, and of its superuser.
+/// The only database.
 inline constexpr char kGatewayDatabaseName[] = "nyala";
+/// Not "nyala", which would put the extension's schema first in the default search path.
+inline constexpr char kGatewaySuperuserName[] = "postgres";
 
 }  // namespace nyala

@@ -210,6 +210,13 @@ std::optional<ValueView> convert_datum(Type type, Datum datum) {
   return std::nullopt;
 }
 
+ValueView convert_column_datum(const ColumnSchema& column, Datum datum) {
+  if (const std::optional<ValueView> value = convert_datum(column.type, datum)) return *value;
+  if (column.type.kind != TypeKind::kDecimal) raise_datetime_overflow("timestamp");
+  ereport(ERROR, errcode(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE),
+          errmsg("numeric column \"%s\" cannot hold NaN", column.name.c_str()));
+}
+
 Datum make_datum(Type type, const ValueView& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return make_int64_datum(type, *integer);
   if (const auto* real = std::get_if<double>(&value)) return make_double_datum(type, *real);
@@ -264,6 +271,17 @@ Datum make_numeric_datum(Int128 unscaled_value, int scale) {
   std::memcpy(numeric + VARHDRSZ, &header, sizeof header);
   std::memcpy(numeric + VARHDRSZ + sizeof header, first, (last - first) * sizeof *first);
   return PointerGetDatum(numeric);
+}
+
+char* format_datum(Oid type_oid, Datum datum) {
+  Oid output_function = InvalidOid;
+  bool is_varlena = false;
+  getTypeOutputInfo(type_oid, &output_function, &is_varlena);
+  return OidOutputFunctionCall(output_function, datum);
+}
+
+char* format_value(Type type, const ValueView& value) {
+  return format_datum(get_postgres_type(type).oid, make_datum(type, value));
 }
 
 }  // namespace nyala

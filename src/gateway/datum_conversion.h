@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/column_batch.h"
-#include "common/types.h"
+#include "common/schema.h"
 #include "gateway/postgres.h"
 
 namespace nyala {
@@ -24,6 +24,8 @@ PostgresType get_postgres_type(Type type);
 /// 294246, or an interval with days or months. The length of a varchar is not checked. Bytes refer
 /// to `datum` or to the current memory context. Requires PostgreSQL mode.
 std::optional<ValueView> convert_datum(Type type, Datum datum);
+/// The same for a Datum that is to be stored in `column`. Raises an error if it cannot be.
+ValueView convert_column_datum(const ColumnSchema& column, Datum datum);
 
 /// Converts a non-NULL value, allocating in the current memory context. Requires PostgreSQL mode.
 Datum make_datum(Type type, const ValueView& value);
@@ -31,5 +33,9 @@ Datum make_datum(Type type, const ValueView& value);
 Datum make_datum(const Column& column, size_t row);
 /// Returns the numeric unscaled_value / 10^scale, displayed with `scale` digits after the point.
 Datum make_numeric_datum(Int128 unscaled_value, int scale);
+
+/// Return the text form of a non-NULL value. Require PostgreSQL mode.
+char* format_datum(Oid type_oid, Datum datum);
+char* format_value(Type type, const ValueView& value);
 
 }  // namespace nyala

@@ -87,15 +87,12 @@ char* copy_error_text(std::string_view text) {
   return copy;
 }
 
-ErrorData* make_error_data(int sqlstate, std::string_view message, std::string_view detail = {},
-                           std::string_view hint = {}) {
+ErrorData* make_error_data(int sqlstate, std::string_view message) {
   static ErrorData error;
   error = {};
   error.elevel = ERROR;
   error.sqlerrcode = sqlstate;
   error.message = copy_error_text(message);
-  error.detail = copy_error_text(detail);
-  error.hint = copy_error_text(hint);
   return &error;
 }
 
@@ -120,7 +117,12 @@ ErrorData* convert_current_exception() noexcept {
   } catch (const PostgresError&) {
     return nullptr;
   } catch (const SqlError& error) {
-    return make_error_data(error.sqlstate, error.message, error.detail, error.hint);
+    ErrorData* data = make_error_data(error.sqlstate, error.message);
+    data->detail = copy_error_text(error.detail);
+    data->hint = copy_error_text(error.hint);
+    data->table_name = copy_error_text(error.table_name);
+    data->constraint_name = copy_error_text(error.constraint_name);
+    return data;
   } catch (const std::bad_alloc&) {
     return make_error_data(ERRCODE_OUT_OF_MEMORY, "out of memory");
   } catch (const std::exception& error) {

@@ -22,6 +22,8 @@ struct SqlError {
   std::string message;
   std::string detail;
   std::string hint;
+  std::string table_name;
+  std::string constraint_name;
 };
 
 /// Thrown by pg_call. The error stays on PostgreSQL's error stack, so only cpp_call may catch it.
@@ -53,12 +55,11 @@ ErrorData* convert_current_exception() noexcept;
 /// Runs `function` in PostgreSQL mode from C++ mode, and throws PostgresError if it raises an
 /// error. An exception that `function` throws passes through. Costs about 10 ns.
 template <class Function>
-auto pg_call(Function&& function) {
+auto pg_call(Function function) {
   using Return = decltype(function());
   if constexpr (std::is_void_v<Return>) {
     error_bridge_internal::call_catching_postgres_error(
-        [](void* argument) { (*static_cast<std::remove_reference_t<Function>*>(argument))(); },
-        &function);
+        [](void* argument) { (*static_cast<Function*>(argument))(); }, &function);
   } else {
     static_assert(std::is_trivially_destructible_v<Return>);
     Return result{};

@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include <locale>
+#include <memory>  // ICU includes it from within extern "C".
 #include <type_traits>
 
 extern "C" {

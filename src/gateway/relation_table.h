@@ -1,4 +1,4 @@
-// The mapping from PostgreSQL relations to Nyala tables.
+// The mapping from PostgreSQL relations to Nyala tables. Requires C++ mode unless stated.
 //
 // Invariant: a column's ColumnId equals its attribute number, on every gateway.
 #pragma once
@@ -21,28 +21,49 @@ constexpr AttrNumber get_attribute_number(ColumnId id) { return static_cast<Attr
 bool is_nyala_relation(Relation relation);
 /// Requires PostgreSQL mode. False if there is no such relation.
 bool is_nyala_relation(Oid relation_id);
+/// Requires PostgreSQL mode. Returns the Nyala relations of one schema, or of all for InvalidOid.
+List* list_nyala_relations(Oid namespace_id);
 
 /// What the local catalog says about a Nyala relation, as the current transaction sees it.
 struct RelationTable {
   /// None while the transaction that creates the table is in progress.
   TableId table_id;
-  /// The relation's columns and key, without defaults or a version.
+  /// The relation's columns and key, without a version. Only columns that ALTER TABLE added have a
+  /// default: the value of the older rows.
   Schema schema;
 };
 
-/// A hash lookup, except after the relation has changed. Uses no network. Requires C++ mode.
+/// A hash lookup, except after the relation has changed. Uses no network. Throws if a column has an
+/// unsupported type.
 std::shared_ptr<const RelationTable> get_relation_table(Relation relation);
 
-/// Returns the table for a scan that starts now, or nullptr if the relation is empty because this
-/// transaction created or truncated it. Throws if the scan would miss this transaction's own
-/// changes. Uses the network only if no backend has opened the table. Requires C++ mode.
+/// Read and write the table ID in the local catalog.
+TableId get_table_id(Oid relation_id);
+void set_table_id(Oid relation_id, TableId table_id);
+
+/// Returns the table that holds the relation's committed rows, or nullptr if this transaction
+/// created or truncated it. It lacks the columns that this transaction added. Uses the network only
+/// if the gateway has not cached the table.
 TableHandle open_table_for_scan(Relation relation);
 
 /// Returns the masters' estimate, some seconds old, or 0 if it is unknown. Uses no network.
-/// Requires C++ mode.
 double get_row_count_estimate(Relation relation);
 
-/// Returns every table of the local catalog that exists in the cluster. Requires C++ mode.
+/// Returns every table of the local catalog that exists in the cluster.
 std::vector<TableHandle> open_all_tables();
+
+/// Holds a relation open. The lock is kept until the transaction ends.
+class OpenRelation {
+ public:
+  OpenRelation(Oid relation_id, LOCKMODE lock_mode);
+  ~OpenRelation() { RelationClose(relation_); }
+  OpenRelation(const OpenRelation&) = delete;
+  OpenRelation& operator=(const OpenRelation&) = delete;
+
+  Relation get_relation() const { return relation_; }
+
+ private:
+  Relation relation_;
+};
 
 }  // namespace nyala

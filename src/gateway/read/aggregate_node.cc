@@ -89,7 +89,6 @@ bool AggregateScan::load_groups() {
 }
 
 std::optional<ScanPlan> AggregateScan::make_plan() try {
-  if (!remote_.get_table()) return std::nullopt;
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   std::vector<Expression> join_filters;
@@ -103,7 +102,7 @@ std::optional<ScanPlan> AggregateScan::make_plan() try {
   }
   std::ranges::move(join_filters, std::back_inserter(conjuncts));
   ScanPlan plan{.is_aggregation = true};
-  set_filter(plan, std::move(conjuncts), remote_.get_table()->schema);
+  set_filter(plan, std::move(conjuncts), remote_.get_schema());
   add_outputs(translator, plan);
   return plan;
 } catch (const UnsupportedExpression&) {

@@ -41,7 +41,10 @@ bool is_key_list(const Expression& predicate, const Schema& schema) {
 }  // namespace
 
 RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_values)
-    : node_(node), relation_(relation), table_(open_table_for_scan(relation)) {
+    : node_(node),
+      relation_(relation),
+      local_table_(get_relation_table(relation)),
+      table_(open_table_for_scan(relation)) {
   PlanState& state = node.ss.ps;
   runtime_expressions_ = pg_call([&] { return ExecInitExprList(runtime_values, &state); });
   if (table_) register_scan(state.state, table_, state.plan->allParam != nullptr);
@@ -59,13 +62,30 @@ ExpressionTranslator RemoteScan::make_translator(const ScanDescription& descript
 }
 
 void RemoteScan::start_scan(ScanPlan plan) {
-  scanner_.reset();
-  ScanOptions options{.snapshot = get_scan_snapshot(node_.ss.ps.state)};
+  stop_scan();
+  EState* const statement = node_.ss.ps.state;
+  ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
+  if (const CommandId command_id = statement->es_snapshot->curcid;
+      has_pending_changes(relation_, command_id)) {
+    if (table_ && !options.snapshot) {
+      const SnapshotTarget target{table_};
+      options.snapshot = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1}));
+      adopt_scan_timestamp(statement, options.snapshot->timestamp);
+    }
+    pending_scan_ = std::make_unique<PendingScan>(relation_, command_id, plan, options.snapshot);
+    return;
+  }
   is_choosing_snapshot_ = !options.snapshot;
   scanner_ = get_backend_client().open_scanner(table_, std::move(plan), std::move(options));
 }
 
+void RemoteScan::stop_scan() {
+  scanner_.reset();
+  pending_scan_.reset();
+}
+
 Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
+  if (pending_scan_) return pending_scan_->read_batch();
   if (!scanner_) return std::nullopt;
   Result<std::optional<ColumnBatch>> batch = get_backend_client().read_batch(*scanner_);
   if (batch && std::exchange(is_choosing_snapshot_, false)) {

@@ -9,6 +9,7 @@
 #include "client/scan.h"
 #include "gateway/read/expression_translator.h"
 #include "gateway/read/scan_description.h"
+#include "gateway/write/pending_scan.h"
 
 namespace nyala {
 
@@ -17,27 +18,30 @@ class RemoteScan {
   /// Registers the scan with the statement's snapshot. `node` and `relation` must outlive it.
   RemoteScan(CustomScanState& node, Relation relation, List* runtime_values);
 
-  /// Null if the relation is empty, because this transaction created or truncated it.
-  const TableHandle& get_table() const { return table_; }
+  const Schema& get_schema() const { return local_table_->schema; }
   uint64_t get_received_row_count() const { return received_row_count_; }
 
   /// Evaluates the runtime values. The translator is valid until the node's per-tuple memory is
   /// reset, which must be the current memory context.
   ExpressionTranslator make_translator(const ScanDescription& description);
 
-  /// Requires a table. Ends the previous scan.
+  /// Ends the previous scan.
   void start_scan(ScanPlan plan);
   /// Returns nothing at the end of the scan, and when none was started.
   Result<std::optional<ColumnBatch>> read_batch();
-  void stop_scan() { scanner_.reset(); }
+  void stop_scan();
 
  private:
   CustomScanState& node_;
   Relation relation_;
+  std::shared_ptr<const RelationTable> local_table_;
+  /// Null if this transaction created or truncated the table.
   TableHandle table_;
   List* runtime_expressions_ = NIL;
   std::vector<NullableDatum> runtime_values_;
+  /// At most one is set.
   std::unique_ptr<Scanner> scanner_;
+  std::unique_ptr<PendingScan> pending_scan_;
   bool is_choosing_snapshot_ = false;
   uint64_t received_row_count_ = 0;
 };

@@ -75,7 +75,6 @@ class RowScan {
 
 void RowScan::start_scan() {
   is_started_ = true;
-  if (!remote_.get_table()) return;
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   RowRequest request = make_request(translator, true);
@@ -107,7 +106,7 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
       request.has_all_filters = false;
     }
   }
-  set_filter(request.plan, std::move(conjuncts), remote_.get_table()->schema);
+  set_filter(request.plan, std::move(conjuncts), remote_.get_schema());
   const bool needs_all_conditions = !request.has_all_filters || !allows_speculation;
   select_columns(needs_all_conditions ? get_all_conditions() : plan_.scan.plan.qual, request.plan);
   if (!needs_all_conditions) add_limit(translator, request);

@@ -1,0 +1,37 @@
+#include "gateway/backend_client.h"
+
+#include <unistd.h>
+
+#include <absl/strings/str_split.h>
+
+#include "gateway/data_directory.h"
+
+namespace nyala {
+namespace {
+
+char* master_addresses = nullptr;
+
+BlockingClient* create_backend_client() {
+  ConnectOptions options;
+  options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
+  if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
+    options.credentials_directory = gateway_files::kCredentialsDirectory;
+  }
+  options.is_interrupted = [] { return QueryCancelPending || ProcDiePending; };
+  return get_or_throw(BlockingClient::create_client(std::move(options))).release();
+}
+
+}  // namespace
+
+void define_client_settings() {
+  DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
+                             nullptr, &master_addresses, "", PGC_POSTMASTER, 0, nullptr, nullptr,
+                             nullptr);
+}
+
+BlockingClient& get_backend_client() {
+  static BlockingClient* const client = create_backend_client();
+  return *client;
+}
+
+}  // namespace nyala

@@ -1,0 +1,194 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/catalog_worker.h"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "gateway/backend_client.h"
+#include "gateway/data_directory.h"
+#include "gateway/ddl/ddl_replay.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/shared_state.h"
+#include "gateway/table_access_method.h"
+#include "gateway/table_cache.h"
+
+extern "C" {
+#include <catalog/pg_database_d.h>
+#include <commands/defrem.h>
+#include <libpq/auth.h>
+#include <postmaster/bgworker.h>
+#include <storage/ipc.h>
+#include <storage/pmsignal.h>
+#include <tcop/tcopprot.h>
+}
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kPollInterval = 1s;
+constexpr auto kMasterTimeout = 3s;
+constexpr auto kRouteRefreshInterval = 5s;
+constexpr size_t kMaxRouteRefreshesPerPoll = 16;
+
+/// {0} is the library, {1} the database, {2} the superuser's password.
+constexpr char kBootstrapSql[] = R"(
+CREATE SCHEMA nyala;
+GRANT USAGE ON SCHEMA nyala TO PUBLIC;
+CREATE FUNCTION nyala.get_table_access_method(internal) RETURNS table_am_handler
+  LANGUAGE c AS {0}, 'nyala_get_table_access_method';
+CREATE ACCESS METHOD nyala TYPE TABLE HANDLER nyala.get_table_access_method;
+CREATE FUNCTION nyala.add_range_partition(regclass, lower "any", upper "any") RETURNS void
+  LANGUAGE c AS {0}, 'nyala_add_range_partition';
+CREATE FUNCTION nyala.drop_range_partition(regclass, lower "any", upper "any") RETURNS void
+  LANGUAGE c AS {0}, 'nyala_drop_range_partition';
+CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text, upper text)
+  STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
+ALTER ROLE CURRENT_USER PASSWORD {2};
+UPDATE pg_database SET datallowconn = false;
+UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'postgres';
+)";
+
+bool is_worker_process = false;
+bool is_bootstrap_running = false;
+ClientAuthentication_hook_type previous_authentication_hook = nullptr;
+
+std::string get_library_path() { return fmt::format("{}/{}", DataDir, gateway_files::kExtension); }
+
+void bootstrap_database() {
+  if (OidIsValid(pg_call([] { return get_table_am_oid(kAccessMethodName, true); }))) return;
+  std::ostringstream password;
+  password << std::ifstream(gateway_files::kPassword).rdbuf();
+  is_bootstrap_running = true;
+  execute_sql(fmt::format(kBootstrapSql, quote_sql_literal(get_library_path()),
+                          kGatewayDatabaseName, quote_sql_literal(password.str())));
+  is_bootstrap_running = false;
+}
+
+/// Applies the entries that arrive within `wait_time`, and returns true if no more exist.
+Result<bool> follow_ddl_log(std::chrono::milliseconds wait_time) {
+  SharedState& shared_state = get_shared_state();
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(shared_state.reader_id);
+  request.set_after_position(shared_state.applied_position);
+  request.set_wait_ms(wait_time.count());
+  ASSIGN_OR_RETURN(
+      const pb::ReadDdlLogResponse response,
+      call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
+  for (const pb::DdlEntry& entry : response.entries()) {
+    replay_entry(entry);
+    shared_state.applied_position = entry.position();
+  }
+  return shared_state.applied_position >= response.last_position();
+}
+
+/// Fetches every new or changed table, and the routes of a few others.
+class TableCacheRefresher {
+ public:
+  Result<void> refresh_tables() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
+                     call_master(get_backend_client(), kListTablesMethod, pb::ListTablesRequest(),
+                                 kMasterTimeout));
+    std::map<TableId, FetchedTable> old_tables = std::exchange(tables_, {});
+    size_t route_refresh_count = 0;
+    for (const pb::ListTablesResponse::Entry& entry : response.tables()) {
+      const TableId id{entry.table().table_id()};
+      get_shared_state().get_table_slot(id).row_count = entry.statistics().row_count();
+      FetchedTable& table = tables_[id] = old_tables[id];
+      old_tables.erase(id);
+      const bool needs_fetch = table.encoded_schema != entry.table().schema() ||
+                               (Clock::now() > table.fetch_time + kRouteRefreshInterval &&
+                                route_refresh_count++ < kMaxRouteRefreshesPerPoll);
+      if (needs_fetch && fetch_table(id, kMasterTimeout)) {
+        table = {entry.table().schema(), Clock::now()};
+      }
+    }
+    for (const auto& [id, dropped_table] : old_tables) remove_cached_table(id);
+    return {};
+  }
+
+ private:
+  struct FetchedTable {
+    std::string encoded_schema;
+    Clock::time_point fetch_time;
+  };
+
+  std::map<TableId, FetchedTable> tables_;
+};
+
+bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }
+
+[[noreturn]] void run_worker() {
+  run_transaction([] {
+    bootstrap_database();
+    get_shared_state().applied_position = read_applied_position();
+  });
+  TableCacheRefresher refresher;
+  for (bool has_logged_failure = false;;) {
+    const bool is_ready = is_gateway_ready();
+    const Result<bool> is_current = follow_ddl_log(is_ready ? kPollInterval : 0s);
+    if (is_current.value_or(false) && refresher.refresh_tables() && !is_ready) {
+      std::ofstream marker(gateway_files::kReadyMarker);
+    }
+    pg_call([&] {
+      CHECK_FOR_INTERRUPTS();
+      if (!PostmasterIsAlive()) proc_exit(1);
+      if (is_current) return;
+      if (!has_logged_failure) {
+        ereport(LOG, errmsg("could not read the DDL log: %s", is_current.error().message.c_str()));
+      }
+      pg_usleep(100'000);
+    });
+    has_logged_failure = !is_current;
+  }
+}
+
+void check_gateway_ready(Port* port, int status) {
+  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
+  if (!is_gateway_ready()) {
+    ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg("the gateway is applying the cluster's DDL log"));
+  }
+}
+
+}  // namespace
+
+void register_catalog_worker() {
+  BackgroundWorker worker{.bgw_name = "nyala catalog worker",
+                          .bgw_type = "nyala catalog worker",
+                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
+                          .bgw_restart_time = 1,
+                          .bgw_function_name = "nyala_run_catalog_worker"};
+  cpp_call([&] { get_library_path().copy(worker.bgw_library_name, MAXPGPATH - 1); });
+  RegisterBackgroundWorker(&worker);
+  previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_gateway_ready);
+}
+
+bool is_catalog_worker() { return is_worker_process; }
+bool is_bootstrapping() { return is_bootstrap_running; }
+
+}  // namespace nyala
+
+extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
+  nyala::is_worker_process = true;
+  pqsignal(SIGTERM, die);
+  BackgroundWorkerUnblockSignals();
+  BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
+  // Settings of ALTER ROLE and ALTER DATABASE apply to a restarted worker, and must not hinder it.
+  for (const auto& [name, value] : {std::pair{"default_transaction_read_only", "off"},
+                                    {"default_transaction_isolation", "read committed"},
+                                    {"transaction_timeout", "0"},
+                                    {"lock_timeout", "0"},
+                                    {"search_path", "pg_catalog"}}) {
+    SetConfigOption(name, value, PGC_SUSET, PGC_S_OVERRIDE);
+  }
+  nyala::cpp_call(nyala::run_worker);
+}

@@ -1,0 +1,14 @@
+// The background worker that makes a gateway follow the cluster's catalog. It initializes a new
+// data directory, replays the DDL log and keeps the table cache current. Clients are refused until
+// it has caught up for the first time.
+#pragma once
+
+namespace nyala {
+
+void register_catalog_worker();
+
+bool is_catalog_worker();
+/// True while the worker creates the extension's own objects, which are not in the DDL log.
+bool is_bootstrapping();
+
+}  // namespace nyala

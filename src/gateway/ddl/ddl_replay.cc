@@ -1,0 +1,139 @@
+#include "protocol/master.pb.h"
+
+#include "gateway/ddl/ddl_replay.h"
+
+#include <chrono>
+#include <csignal>
+
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/native_changes.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/error_bridge.h"
+
+extern "C" {
+#include <storage/latch.h>
+#include <storage/proc.h>
+#include <storage/procarray.h>
+#include <utils/timeout.h>
+#include <utils/timestamp.h>
+#include <utils/wait_event.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr int kLockTimeoutMs = 200;
+constexpr int kRetryDelayMs = 800;
+constexpr auto kTerminationDelay = std::chrono::seconds(30);
+
+/// Written by a signal handler: the lock for which the cancelled attempt was waiting.
+LOCKTAG awaited_lock;
+LOCKMODE awaited_lock_mode = NoLock;
+
+void cancel_lock_wait() {
+  const LOCALLOCK* lock = GetAwaitedLock();
+  if (lock == nullptr) return;
+  awaited_lock = lock->tag.lock;
+  awaited_lock_mode = lock->tag.mode;
+  kill(MyProcPid, SIGINT);
+}
+
+void terminate_lock_holders() {
+  for (const VirtualTransactionId* holder =
+           GetLockConflicts(&awaited_lock, awaited_lock_mode, nullptr);
+       VirtualTransactionIdIsValid(*holder); ++holder) {
+    const PGPROC* process = ProcNumberGetProc(holder->procNumber);
+    if (process == nullptr || process->vxid.lxid != holder->localTransactionId) continue;
+    ereport(LOG, errmsg("terminating process %d, which blocks the DDL log", process->pid));
+    if (const int pid = process->pid; pid > 0) kill(pid, SIGTERM);
+  }
+}
+
+/// A temporary object can also block an entry, as when it belongs to a role that is dropped.
+void terminate_temporary_schema_owners() {
+  execute_sql(
+      "SELECT pg_terminate_backend(pg_stat_get_backend_pid(substr(nspname, 9)::integer)) "
+      "FROM pg_namespace WHERE nspname LIKE 'pg\\_temp\\_%' "
+      "AND oid IN (SELECT relnamespace FROM pg_class)");
+}
+
+void apply_entry(const pb::DdlEntry& entry) {
+  // The entry is present if it came from this gateway, once its transaction releases the lock.
+  if (read_applied_position() >= entry.position()) return;
+  acquire_ddl_lock();
+  if (read_applied_position() >= entry.position()) return;
+  if (entry.sql_payload().empty()) {
+    apply_native_changes(entry);
+    discard_ddl(TopSubTransactionId);
+  } else {
+    for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
+      replay_statement(statement);
+    }
+  }
+  mark_entry_applied(entry);
+}
+
+/// Returns the error, or nullptr on success. Requires PostgreSQL mode.
+ErrorData* try_entry(const pb::DdlEntry& entry) {
+  static const TimeoutId lock_timer = RegisterTimeout(USER_TIMEOUT, cancel_lock_wait);
+  const MemoryContext memory_context = CurrentMemoryContext;
+  ErrorData* volatile error = nullptr;
+  awaited_lock_mode = NoLock;
+  enable_timeout_every(lock_timer,
+                       TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kLockTimeoutMs),
+                       kLockTimeoutMs);
+  PG_TRY();
+  {
+    cpp_call([&] { run_transaction([&] { apply_entry(entry); }); });
+  }
+  PG_CATCH();
+  {
+    MemoryContextSwitchTo(memory_context);
+    error = CopyErrorData();
+    FlushErrorState();
+    AbortOutOfAnyTransaction();
+    cpp_call(restore_worker_role);
+  }
+  PG_END_TRY();
+  disable_timeout(lock_timer, false);
+  QueryCancelPending = false;
+  return error;
+}
+
+}  // namespace
+
+void run_transaction(const std::function<void()>& function) {
+  pg_call([] {
+    SetCurrentStatementStartTimestamp();
+    StartTransactionCommand();
+  });
+  function();
+  pg_call([] { CommitTransactionCommand(); });
+}
+
+void replay_entry(const pb::DdlEntry& entry) {
+  const auto termination_time = std::chrono::steady_clock::now() + kTerminationDelay;
+  while (ErrorData* error = pg_call([&] { return try_entry(entry); })) {
+    const bool is_blocked = awaited_lock_mode != NoLock;
+    const bool has_dependents = error->sqlerrcode == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
+    pg_call([&] {
+      ereport(LOG,
+              errmsg("could not apply DDL log position " UINT64_FORMAT ": %s", entry.position(),
+                     is_blocked ? "a transaction holds a conflicting lock" : error->message));
+      FreeErrorData(error);
+    });
+    if (std::chrono::steady_clock::now() > termination_time) {
+      run_transaction([&] {
+        if (is_blocked) pg_call([] { terminate_lock_holders(); });
+        if (has_dependents) terminate_temporary_schema_owners();
+      });
+    }
+    pg_call([] {
+      ResetLatch(MyLatch);
+      WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kRetryDelayMs, PG_WAIT_EXTENSION);
+      CHECK_FOR_INTERRUPTS();
+    });
+  }
+}
+
+}  // namespace nyala

@@ -1,0 +1,225 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/ddl_transaction.h"
+
+#include <set>
+#include <vector>
+
+#include "gateway/backend_client.h"
+#include "gateway/relation_table.h"
+#include "gateway/shared_state.h"
+#include "gateway/table_access_method.h"
+#include "gateway/table_cache.h"
+
+extern "C" {
+#include <catalog/pg_am_d.h>
+#include <commands/defrem.h>
+#include <commands/seclabel.h>
+#include <storage/lmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kMasterTimeout = 30s;
+constexpr auto kTabletCreationTimeout = 60s;
+
+struct PendingChange {
+  Oid relation_id = InvalidOid;
+  pb::TableChange change;
+};
+
+/// The elements are in execution order, so a subtransaction's are a suffix.
+template <class T>
+struct TransactionalList {
+  std::vector<T> elements;
+  std::vector<SubTransactionId> subtransaction_ids;
+
+  void append_element(T element) {
+    elements.push_back(std::move(element));
+    subtransaction_ids.push_back(GetCurrentSubTransactionId());
+  }
+  void discard_subtransaction(SubTransactionId id) {
+    while (!elements.empty() && subtransaction_ids.back() >= id) {
+      elements.pop_back();
+      subtransaction_ids.pop_back();
+    }
+  }
+};
+
+TransactionalList<LoggedStatement> pending_statements;
+TransactionalList<PendingChange> pending_changes;
+
+/// The access method is the object of the DDL lock, and its label is the applied position.
+ObjectAddress get_catalog_address() {
+  return {AccessMethodRelationId, get_table_am_oid(kAccessMethodName, false), 0};
+}
+
+uint64_t fetch_last_position(uint64_t applied_position) {
+  pb::ReadDdlLogRequest request;
+  request.set_after_position(applied_position);
+  return get_or_throw(call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout))
+      .last_position();
+}
+
+void wait_for_replay(uint64_t position) {
+  const auto deadline = std::chrono::steady_clock::now() + 2 * kMasterTimeout;
+  while (get_shared_state().applied_position < position) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw SqlError{
+          .sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
+          .message = fmt::format("this gateway has not applied DDL log position {}", position),
+          .hint = "Retry the transaction. If this persists, see gateway.log."};
+    }
+    pg_call([] {
+      pg_usleep(1000);
+      CHECK_FOR_INTERRUPTS();
+    });
+  }
+}
+
+pb::DdlEntry append_entry() {
+  pb::ChangeCatalogRequest request;
+  uint64_t request_id = 0;
+  if (!pg_strong_random(&request_id, sizeof request_id)) {
+    throw SqlError{.message = "could not generate a request ID"};
+  }
+  request.set_request_id(request_id | 1);
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_expected_position(read_applied_position());
+  request.set_sql_payload(encode_statements(pending_statements.elements));
+  for (const PendingChange& pending : pending_changes.elements) {
+    *request.add_changes() = pending.change;
+  }
+  Result<pb::ChangeCatalogResponse> response =
+      call_master(get_backend_client(), kChangeCatalogMethod, request, kMasterTimeout);
+  if (response) return response->entry();
+  switch (response.error().code) {
+    case ErrorCode::kConflict:
+      throw SqlError{.sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
+                     .message = "could not serialize DDL because of concurrent DDL elsewhere",
+                     .hint = "Nothing was changed. Retry the transaction."};
+    case ErrorCode::kCancelled:
+    case ErrorCode::kTimedOut:
+      QueryCancelPending = false;
+      throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+                     .message = "outcome unknown: the DDL may or may not have been committed",
+                     .detail = format_as(response.error())};
+    default:
+      throw_error(response.error());
+  }
+}
+
+}  // namespace
+
+bool has_pending_ddl() {
+  return !pending_statements.elements.empty() || !pending_changes.elements.empty();
+}
+
+void acquire_ddl_lock() {
+  pg_call([] {
+    const ObjectAddress address = get_catalog_address();
+    LockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
+  });
+}
+
+void begin_ddl() {
+  if (has_pending_ddl()) return;
+  while (true) {
+    acquire_ddl_lock();
+    const uint64_t applied_position = read_applied_position();
+    const uint64_t last_position = fetch_last_position(applied_position);
+    if (last_position <= applied_position) return;
+    pg_call([] {
+      const ObjectAddress address = get_catalog_address();
+      UnlockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
+    });
+    wait_for_replay(last_position);
+  }
+}
+
+void record_statement(LoggedStatement statement) {
+  pending_statements.append_element(std::move(statement));
+}
+
+void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
+  change.set_table_name(table_name);
+  pending_changes.append_element({relation_id, std::move(change)});
+}
+
+PendingDefinition get_pending_definition(Oid relation_id) {
+  PendingDefinition definition;
+  for (const PendingChange& pending : pending_changes.elements) {
+    if (pending.relation_id != relation_id) continue;
+    definition.is_changed = true;
+    definition.is_truncated |= pending.change.has_truncate_table();
+    definition.has_added_column |= pending.change.has_add_column();
+    definition.has_added_range |= pending.change.has_add_range();
+    definition.has_dropped_range |= pending.change.has_drop_range();
+    const pb::PartitionSchema& partition_schema = pending.change.create_table().partition_schema();
+    if (partition_schema.has_range_key_index()) {
+      definition.range_key_index = partition_schema.range_key_index();
+    }
+  }
+  return definition;
+}
+
+bool commit_ddl() {
+  if (!has_pending_ddl()) return false;
+  // If the local transaction fails after this, the catalog worker replays the entry.
+  const pb::DdlEntry entry = append_entry();
+  mark_entry_applied(entry);
+  std::set<TableId> changed_tables;
+  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+    const TableId id{applied.table().table_id()};
+    changed_tables.insert(id);
+    if (applied.change().has_drop_table()) changed_tables.erase(id);
+  }
+  // The entry is committed, so a failure here only postpones the fetch to the table's first use.
+  for (const TableId id : changed_tables) {
+    std::ignore = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
+  }
+  QueryCancelPending = false;
+  return true;
+}
+
+void mark_entry_applied(const pb::DdlEntry& entry) {
+  auto applied = entry.changes().begin();
+  for (const PendingChange& pending : pending_changes.elements) {
+    if (!pending.change.has_create_table()) continue;
+    while (applied != entry.changes().end() && !applied->change().has_create_table()) ++applied;
+    if (applied == entry.changes().end() ||
+        applied->change().table_name() != pending.change.table_name()) {
+      throw SqlError{.message = fmt::format("DDL log position {} does not create table \"{}\"",
+                                            entry.position(), pending.change.table_name())};
+    }
+    if (pg_call([&] { return is_nyala_relation(pending.relation_id); })) {
+      set_table_id(pending.relation_id, {applied->table().table_id()});
+    }
+    ++applied;
+  }
+  discard_ddl(TopSubTransactionId);
+  const std::string label = std::to_string(entry.position());
+  pg_call([&] {
+    const ObjectAddress address = get_catalog_address();
+    SetSecurityLabel(&address, kAccessMethodName, label.c_str());
+    CommandCounterIncrement();
+  });
+}
+
+void discard_ddl(SubTransactionId subtransaction_id) {
+  pending_statements.discard_subtransaction(subtransaction_id);
+  pending_changes.discard_subtransaction(subtransaction_id);
+}
+
+uint64_t read_applied_position() {
+  const char* label = pg_call([] {
+    const ObjectAddress address = get_catalog_address();
+    return GetSecurityLabel(&address, kAccessMethodName);
+  });
+  return label == nullptr ? 0 : std::strtoull(label, nullptr, 10);
+}
+
+}  // namespace nyala

@@ -1,0 +1,56 @@
+// The DDL of the current transaction. Statements run on the local catalog at once, and the commit
+// appends them, with the table changes they imply, to the masters' DDL log in one atomic request.
+//
+// Invariant: the local catalog is the result of a prefix of the DDL log, plus the changes of the
+// one transaction that holds the DDL lock. Requires C++ mode unless stated.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "gateway/ddl/logged_statement.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+namespace pb {
+class DdlEntry;
+class TableChange;
+}  // namespace pb
+
+/// Takes the gateway's DDL lock until the transaction ends, once the local catalog has caught up.
+void begin_ddl();
+/// Takes the lock without catching up.
+void acquire_ddl_lock();
+
+/// Raises no error.
+bool has_pending_ddl();
+void record_statement(LoggedStatement statement);
+/// `table_name` is the table's name in the cluster before the change.
+void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
+
+struct PendingDefinition {
+  bool is_changed = false;
+  bool is_truncated = false;
+  bool has_added_column = false;
+  bool has_added_range = false;
+  bool has_dropped_range = false;
+  /// Of a table that the transaction created.
+  std::optional<uint32_t> range_key_index;
+};
+/// Returns what this transaction has done to a table. Raises no error.
+PendingDefinition get_pending_definition(Oid relation_id);
+
+/// Appends the recorded DDL to the log, and returns false if there is none. Throws SQLSTATE 40001
+/// if another gateway has appended since begin_ddl.
+bool commit_ddl();
+/// Records in the local catalog that the recorded DDL is `entry`, and forgets it.
+void mark_entry_applied(const pb::DdlEntry& entry);
+/// Forgets what a subtransaction and all later ones recorded. Raises no error.
+void discard_ddl(SubTransactionId subtransaction_id);
+
+/// Returns the position of the last entry that the local catalog includes.
+uint64_t read_applied_position();
+
+}  // namespace nyala

@@ -1,0 +1,172 @@
+#include "gateway/ddl/logged_statement.h"
+
+#include <array>
+
+#include "common/bytes.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/error_bridge.h"
+
+extern "C" {
+#include <catalog/pg_authid_d.h>
+#include <libpq/crypt.h>
+#include <parser/scanner.h>
+#include <utils/acl.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+/// The settings that change how DDL is parsed or what it does.
+constexpr std::array kLoggedSettings = {"DateStyle",
+                                        "IntervalStyle",
+                                        "TimeZone",
+                                        "array_nulls",
+                                        "backslash_quote",
+                                        "createrole_self_grant",
+                                        "search_path",
+                                        "standard_conforming_strings",
+                                        "timezone_abbreviations",
+                                        "transform_null_equals"};
+
+/// Token numbers, which parser/scanner.h documents as fixed.
+constexpr int kStringLiteralToken = 261;
+constexpr int kFirstKeywordToken = 275;
+
+struct TextRange {
+  int begin = -1;
+  int end = -1;
+};
+
+/// Returns the string literal after the keywords at `offset`, with the white space that follows it.
+TextRange find_string_literal(const char* text, int offset) {
+  core_yy_extra_type scanner_state;
+  const core_yyscan_t scanner =
+      scanner_init(text + offset, &scanner_state, &ScanKeywords, ScanKeywordTokens);
+  core_YYSTYPE value;
+  TextRange range;
+  int token = core_yylex(&value, &range.begin, scanner);
+  while (token >= kFirstKeywordToken) token = core_yylex(&value, &range.begin, scanner);
+  if (token != kStringLiteralToken) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("a password with Unicode escapes is not supported"));
+  }
+  if (core_yylex(&value, &range.end, scanner) == 0) range.end = strlen(text + offset);
+  scanner_finish(scanner);
+  return {range.begin + offset, range.end + offset};
+}
+
+/// `text_offset` is the position of `text` in the string that was parsed.
+void replace_password(Node* statement, std::string& text, int text_offset) {
+  List* options = NIL;
+  const char* role_name = nullptr;
+  if (IsA(statement, CreateRoleStmt)) {
+    options = castNode(CreateRoleStmt, statement)->options;
+    role_name = castNode(CreateRoleStmt, statement)->role;
+  } else if (IsA(statement, AlterRoleStmt)) {
+    options = castNode(AlterRoleStmt, statement)->options;
+    role_name =
+        pg_call([&] { return get_rolespec_name(castNode(AlterRoleStmt, statement)->role); });
+  }
+  foreach_node(DefElem, option, options) {
+    if (std::string_view(option->defname) != "password" || option->arg == nullptr ||
+        *strVal(option->arg) == '\0') {
+      continue;
+    }
+    const TextRange literal =
+        pg_call([&] { return find_string_literal(text.c_str(), option->location - text_offset); });
+    strVal(option->arg) = pg_call([&] {
+      return encrypt_password(PASSWORD_TYPE_SCRAM_SHA_256, role_name, strVal(option->arg));
+    });
+    text.replace(literal.begin, literal.end - literal.begin,
+                 ' ' + quote_sql_literal(strVal(option->arg)) + ' ');
+    return;  // PostgreSQL refuses a second password.
+  }
+}
+
+void set_setting(const char* name, const char* value) {
+  set_config_option(name, value, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR, false);
+}
+
+}  // namespace
+
+LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string) {
+  const int offset = std::max(statement->stmt_location, 0);
+  const size_t length = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
+  LoggedStatement logged{
+      .text = std::string(std::string_view(query_string).substr(offset, length)),
+      .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
+      .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); })};
+  replace_password(statement->utilityStmt, logged.text, offset);
+  for (const char* name : kLoggedSettings) {
+    logged.settings.emplace_back(name,
+                                 pg_call([&] { return GetConfigOption(name, false, false); }));
+  }
+  return logged;
+}
+
+void replay_statement(const LoggedStatement& statement) {
+  const int setting_level = pg_call([&] {
+    const int level = NewGUCNestLevel();
+    for (const auto& [name, value] : statement.settings) set_setting(name.c_str(), value.c_str());
+    set_setting("check_function_bodies", "off");
+    const Oid session_role_id = get_role_oid(statement.session_role.c_str(), false);
+    SetSessionAuthorization(session_role_id, superuser_arg(session_role_id));
+    // The flag keeps any function that the statement calls from changing the role.
+    SetUserIdAndSecContext(get_role_oid(statement.current_role.c_str(), false),
+                           SECURITY_LOCAL_USERID_CHANGE);
+    return level;
+  });
+  execute_sql(statement.text);
+  restore_worker_role();
+  pg_call([&] { AtEOXact_GUC(false, setting_level); });
+}
+
+void restore_worker_role() {
+  pg_call([] {
+    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, 0);
+    SetSessionAuthorization(BOOTSTRAP_SUPERUSERID, true);
+  });
+}
+
+std::string encode_statements(std::span<const LoggedStatement> statements) {
+  std::string payload;
+  ByteWriter writer(payload);
+  writer.write_fixed(kFormatVersion);
+  writer.write_varint(statements.size());
+  for (const LoggedStatement& statement : statements) {
+    writer.write_string(statement.text);
+    writer.write_string(statement.current_role);
+    writer.write_string(statement.session_role);
+    writer.write_varint(statement.settings.size());
+    for (const auto& [name, value] : statement.settings) {
+      writer.write_string(name);
+      writer.write_string(value);
+    }
+  }
+  return payload;
+}
+
+Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload) {
+  ByteReader reader(payload);
+  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "DDL log entry has format version {}; expected {}",
+                      version, kFormatVersion);
+  }
+  std::vector<LoggedStatement> statements(reader.read_count());
+  for (LoggedStatement& statement : statements) {
+    statement.text = reader.read_string();
+    statement.current_role = reader.read_string();
+    statement.session_role = reader.read_string();
+    statement.settings.resize(reader.read_count());
+    for (auto& [name, value] : statement.settings) {
+      name = reader.read_string();
+      value = reader.read_string();
+    }
+  }
+  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
+  return statements;
+}
+
+}  // namespace nyala

@@ -1,0 +1,203 @@
+#include "protocol/master.pb.h"
+
+#include "gateway/ddl/native_changes.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "gateway/datum_conversion.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+
+extern "C" {
+#include <catalog/namespace.h>
+#include <utils/resowner.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Unlike PostgreSQL, refuses a long name instead of truncating it.
+std::string quote_name(const std::string& name) {
+  if (name.size() >= NAMEDATALEN) {
+    throw SqlError{.sqlstate = ERRCODE_NAME_TOO_LONG,
+                   .message = fmt::format("name \"{}\" exceeds {} bytes", name, NAMEDATALEN - 1)};
+  }
+  return quote_sql_identifier(name);
+}
+
+/// The inverse of get_table_name.
+struct QualifiedName {
+  explicit QualifiedName(const std::string& table_name) : relation_name(table_name) {
+    const size_t dot = table_name.find('.');
+    if (dot == std::string::npos || table_name.starts_with("public.")) return;
+    schema_name = table_name.substr(0, dot);
+    relation_name = table_name.substr(dot + 1);
+  }
+
+  std::string get_sql() const { return quote_name(schema_name) + '.' + quote_name(relation_name); }
+
+  /// Returns InvalidOid if there is no such relation.
+  Oid find_relation() const {
+    return pg_call([&] {
+      return get_relname_relid(relation_name.c_str(), get_namespace_oid(schema_name.c_str(), true));
+    });
+  }
+
+  void create_schema() const {
+    execute_sql("CREATE SCHEMA IF NOT EXISTS " + quote_name(schema_name));
+  }
+
+  std::string schema_name = "public";
+  std::string relation_name;
+};
+
+/// Returns InvalidOid if the table was left out of the local catalog.
+Oid find_table_relation(TableId table_id) {
+  foreach_oid(relation_id, pg_call([] { return list_nyala_relations(InvalidOid); })) {
+    if (get_table_id(relation_id) == table_id) return relation_id;
+  }
+  return InvalidOid;
+}
+
+std::string get_relation_sql(Oid relation_id) {
+  return pg_call([&] {
+    return quote_qualified_identifier(get_namespace_name(get_rel_namespace(relation_id)),
+                                      get_rel_name(relation_id));
+  });
+}
+
+std::string make_column_definition(const ColumnSchema& column) {
+  std::string sql = fmt::format("{} {}{}", quote_name(column.name), column.type,
+                                column.is_nullable ? "" : " NOT NULL");
+  if (is_null(column.default_value)) return sql;
+  const ValueView value = view_value(column.default_value);
+  return sql + " DEFAULT " +
+         quote_sql_literal(pg_call([&] { return format_value(column.type, value); }));
+}
+
+void create_relation(const pb::TableDefinition& table) {
+  const Schema schema = get_or_throw(decode_schema(table.schema()));
+  const QualifiedName name(table.name());
+  // Columns that are dropped at once fill the gaps between IDs, to keep attribute numbers equal.
+  std::vector<std::string> definitions;
+  std::string gap_removal;
+  for (uint32_t id = 1; id <= std::min<uint32_t>(table.max_column_id(), MaxHeapAttributeNumber + 1);
+       ++id) {
+    if (const ColumnSchema* column = schema.find_column(ColumnId{id})) {
+      definitions.push_back(make_column_definition(*column));
+    } else {
+      definitions.push_back(fmt::format("\"unused column {}\" boolean", id));
+      gap_removal += fmt::format("; ALTER TABLE {} DROP \"unused column {}\"", name.get_sql(), id);
+    }
+  }
+  std::vector<std::string> key_names;
+  for (const ColumnId id : schema.key_columns) {
+    key_names.push_back(quote_name(schema.find_column(id)->name));
+  }
+  name.create_schema();
+  execute_sql(fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})) WITH (tablets = {}){}",
+                          name.get_sql(), fmt::join(definitions, ", "), fmt::join(key_names, ", "),
+                          table.partition_schema().bucket_count(), gap_removal));
+  set_table_id(name.find_relation(), {table.table_id()});
+}
+
+/// Passes through a unique name, because either intermediate name could be taken.
+void rename_relation(Oid relation_id, const pb::TableDefinition& table) {
+  const QualifiedName name(table.name());
+  name.create_schema();
+  for (const std::string& action : {fmt::format("RENAME TO \"table {}\"", table.table_id()),
+                                    "SET SCHEMA " + quote_name(name.schema_name),
+                                    "RENAME TO " + quote_name(name.relation_name)}) {
+    execute_sql(fmt::format("ALTER TABLE {} {}", get_relation_sql(relation_id), action));
+  }
+}
+
+void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied) {
+  const pb::TableChange& change = applied.change();
+  std::string action;
+  switch (change.change_case()) {
+    case pb::TableChange::kRenameTable:
+      return rename_relation(relation_id, applied.table());
+    case pb::TableChange::kAddColumn: {
+      const Schema schema = get_or_throw(decode_schema(applied.table().schema()));
+      action = "ADD " + make_column_definition(*schema.find_column(change.add_column().name()));
+      break;
+    }
+    case pb::TableChange::kDropColumn:
+      action = "DROP " + quote_name(change.drop_column());
+      break;
+    case pb::TableChange::kRenameColumn:
+      action = fmt::format("RENAME {} TO {}", quote_name(change.rename_column().name()),
+                           quote_name(change.rename_column().new_name()));
+      break;
+    case pb::TableChange::kMakeColumnNullable:
+      action = fmt::format("ALTER {} DROP NOT NULL", quote_name(change.make_column_nullable()));
+      break;
+    default:
+      return;
+  }
+  execute_sql(fmt::format("ALTER TABLE {} {}", get_relation_sql(relation_id), action));
+}
+
+/// True for an error that depends only on the catalog and the change, and so on no gateway's state.
+bool is_definition_error(int sqlstate) {
+  const int category = ERRCODE_TO_CATEGORY(sqlstate);
+  return category == ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION ||
+         category == ERRCODE_PROGRAM_LIMIT_EXCEEDED || category == ERRCODE_DATA_EXCEPTION ||
+         category == ERRCODE_FEATURE_NOT_SUPPORTED;
+}
+
+/// Runs `apply_change` in a subtransaction, and returns false after a definition error.
+template <class Function>
+bool try_change(const pb::TableDefinition& table, const Function& apply_change) {
+  return pg_call([&] {
+    const MemoryContext memory_context = CurrentMemoryContext;
+    const ResourceOwner owner = CurrentResourceOwner;
+    volatile bool has_succeeded = true;
+    BeginInternalSubTransaction(nullptr);
+    PG_TRY();
+    {
+      cpp_call(apply_change);
+      ReleaseCurrentSubTransaction();
+    }
+    PG_CATCH();
+    {
+      if (!is_definition_error(geterrcode())) PG_RE_THROW();
+      MemoryContextSwitchTo(memory_context);
+      const ErrorData* error = CopyErrorData();
+      FlushErrorState();
+      RollbackAndReleaseCurrentSubTransaction();
+      ereport(LOG, errmsg("table \"%s\" is not available through SQL: %s", table.name().c_str(),
+                          error->message));
+      has_succeeded = false;
+    }
+    PG_END_TRY();
+    MemoryContextSwitchTo(memory_context);
+    CurrentResourceOwner = owner;
+    return bool{has_succeeded};
+  });
+}
+
+}  // namespace
+
+void apply_native_changes(const pb::DdlEntry& entry) {
+  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+    const pb::TableDefinition& table = applied.table();
+    if (applied.change().has_create_table()) {
+      try_change(table, [&] { create_relation(table); });
+      continue;
+    }
+    const Oid relation_id = find_table_relation({table.table_id()});
+    if (!OidIsValid(relation_id)) continue;
+    if (applied.change().has_drop_table() ||
+        !try_change(table, [&] { alter_relation(relation_id, applied); })) {
+      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
+    }
+  }
+}
+
+}  // namespace nyala

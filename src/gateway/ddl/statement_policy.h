@@ -1,0 +1,19 @@
+// The allow-list of utility statements. A statement that is not known to be safe is refused,
+// because PostgreSQL would accept many that Nyala cannot honor. Requires C++ mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+enum class StatementScope {
+  /// Affects only the session or its temporary objects, and runs as in PostgreSQL.
+  kSession,
+  /// Changes the catalog that all gateways share.
+  kCluster,
+};
+
+/// Throws SQLSTATE 0A000 for a statement that is not supported.
+StatementScope classify_statement(Node* statement);
+
+}  // namespace nyala

@@ -1,0 +1,32 @@
+// The statements that change Nyala tables. Each checks the statement, lets PostgreSQL run it on the
+// local catalog and records the table changes for the commit. Requires C++ mode and the DDL lock.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Runs the statement, which the caller may have modified, in PostgreSQL.
+using RunStatement = std::function<void()>;
+
+void create_table(CreateStmt* statement, const RunStatement& run_statement);
+void alter_table(AlterTableStmt* statement, const RunStatement& run_statement);
+void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement);
+/// For ALTER ... RENAME and ALTER ... SET SCHEMA of any object.
+void rename_objects(Node* statement, const RunStatement& run_statement);
+/// Call before PostgreSQL drops a Nyala relation, for whichever reason.
+void record_dropped_table(Oid relation_id);
+
+/// Returns the name in the cluster: the plain name in schema public, and schema.name elsewhere.
+std::string get_table_name(Oid relation_id);
+
+/// Throws if the relation has a feature that Nyala cannot honor.
+void check_table_definition(Relation relation);
+
+/// True if `expression` calls no user-defined function. Requires PostgreSQL mode.
+bool is_builtin_expression(Node* expression);
+
+}  // namespace nyala

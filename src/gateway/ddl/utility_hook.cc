@@ -1,0 +1,183 @@
+#include "gateway/ddl/utility_hook.h"
+
+#include <utility>
+
+#include "gateway/ddl/catalog_worker.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/statement_policy.h"
+#include "gateway/ddl/table_statements.h"
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/write/copy_statement.h"
+
+extern "C" {
+#include <catalog/namespace.h>
+#include <catalog/objectaccess.h>
+#include <catalog/pg_am_d.h>
+#include <catalog/pg_largeobject_d.h>
+#include <tcop/utility.h>
+}
+
+namespace nyala {
+namespace {
+
+ProcessUtility_hook_type next_utility_hook = nullptr;
+object_access_hook_type previous_object_access_hook = nullptr;
+
+/// The innermost running statement that has cluster scope, if any.
+Node* cluster_statement = nullptr;
+
+class ClusterStatementScope {
+ public:
+  explicit ClusterStatementScope(Node* statement)
+      : outer_statement_(std::exchange(cluster_statement, statement)) {}
+  ~ClusterStatementScope() { cluster_statement = outer_statement_; }
+
+ private:
+  Node* outer_statement_;
+};
+
+/// Returns the number of objects that depend on this session's temporary relations and types.
+uint64_t count_temporary_dependents() {
+  Oid namespace_id = InvalidOid;
+  Oid toast_namespace_id = InvalidOid;
+  GetTempNamespaceState(&namespace_id, &toast_namespace_id);
+  if (!OidIsValid(namespace_id)) return 0;
+  return execute_sql(fmt::format(
+      "SELECT FROM pg_catalog.pg_depend WHERE refobjid OPERATOR(pg_catalog.=) ANY ("
+      "SELECT oid FROM pg_catalog.pg_class WHERE relnamespace OPERATOR(pg_catalog.=) {0} UNION ALL "
+      "SELECT oid FROM pg_catalog.pg_type WHERE typnamespace OPERATOR(pg_catalog.=) {0})",
+      namespace_id));
+}
+
+/// Other gateways cannot replay a statement that uses a temporary object.
+void run_without_temporary_objects(Node* statement, const RunStatement& run_statement) {
+  if (IsA(statement, DropStmt) || IsA(statement, DropOwnedStmt)) return run_statement();
+  const uint64_t dependent_count = count_temporary_dependents();
+  const int outer_flag = MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
+  MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
+  run_statement();
+  const bool has_accessed_temporary_object = MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
+  MyXactFlags |= outer_flag;
+  if (has_accessed_temporary_object || count_temporary_dependents() > dependent_count) {
+    throw_unsupported("a permanent object cannot be defined with a temporary object",
+                      "Only tables, views and sequences can be temporary. Say TEMPORARY.");
+  }
+}
+
+/// The statement succeeded on its own gateway, so whatever depends on its objects here is
+/// temporary.
+void drop_dependent_objects(Node* statement) {
+  if (IsA(statement, DropStmt)) castNode(DropStmt, statement)->behavior = DROP_CASCADE;
+  if (IsA(statement, DropOwnedStmt)) castNode(DropOwnedStmt, statement)->behavior = DROP_CASCADE;
+  if (IsA(statement, AlterTableStmt)) {
+    foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+      command->behavior = DROP_CASCADE;
+    }
+  }
+}
+
+void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
+  const ClusterStatementScope scope(statement);
+  switch (nodeTag(statement)) {
+    case T_CreateStmt:
+      return create_table(castNode(CreateStmt, statement), run_statement);
+    case T_AlterTableStmt:
+      return alter_table(castNode(AlterTableStmt, statement), run_statement);
+    case T_TruncateStmt:
+      return truncate_tables(castNode(TruncateStmt, statement), run_statement);
+    case T_AlterObjectSchemaStmt:
+    case T_RenameStmt:
+      return rename_objects(statement, run_statement);
+    default:
+      return run_statement();
+  }
+}
+
+/// Runs a statement that PostgreSQL generated as a part of a statement with cluster scope.
+void run_subcommand(Node* statement, const RunStatement& run_statement) {
+  // The result of these is checked as a whole, by check_table_definition.
+  const bool is_part_of_table =
+      (IsA(cluster_statement, CreateStmt) || IsA(cluster_statement, AlterTableStmt)) &&
+      (IsA(statement, IndexStmt) || IsA(statement, AlterTableStmt) || IsA(statement, CommentStmt));
+  if (is_part_of_table) return run_statement();
+  classify_statement(statement);
+  run_cluster_statement(statement, run_statement);
+}
+
+void run_logged_statement(PlannedStmt* planned, const char* query_string,
+                          const RunStatement& run_statement) {
+  Node* statement = planned->utilityStmt;
+  if (is_catalog_worker()) {
+    drop_dependent_objects(statement);
+    return run_cluster_statement(statement, run_statement);
+  }
+  pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
+  if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
+  begin_ddl();
+  LoggedStatement logged = capture_statement(planned, query_string);
+  run_without_temporary_objects(statement,
+                                [&] { run_cluster_statement(statement, run_statement); });
+  // TRUNCATE leaves the local catalog as it was, so other gateways need no lock for it.
+  if (!IsA(statement, TruncateStmt)) record_statement(std::move(logged));
+}
+
+void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* destination,
+                     QueryCompletion* completion) {
+  const auto run_in_postgres = [&] {
+    next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
+                      destination, completion);
+  };
+  if (IsA(planned->utilityStmt, CopyStmt)) {
+    planned = copyObject(planned);
+    if (run_copy_statement(castNode(CopyStmt, planned->utilityStmt), query_string, completion)) {
+      return;
+    }
+  }
+  const bool is_subcommand = context == PROCESS_UTILITY_SUBCOMMAND;
+  const bool has_cluster_scope = is_subcommand ? cluster_statement != nullptr : cpp_call([&] {
+    return !is_bootstrapping() &&
+           classify_statement(planned->utilityStmt) == StatementScope::kCluster;
+  });
+  if (!has_cluster_scope) return run_in_postgres();
+
+  planned = copyObject(planned);
+  cpp_call([&] {
+    const RunStatement run_statement = [&] { pg_call(run_in_postgres); };
+    if (is_subcommand) return run_subcommand(planned->utilityStmt, run_statement);
+    run_logged_statement(planned, query_string, run_statement);
+  });
+}
+
+/// Sees the changes that no statement names: cascaded drops, and objects that functions create.
+void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                         void* argument) {
+  if (previous_object_access_hook != nullptr) {
+    previous_object_access_hook(access, class_id, object_id, column_number, argument);
+  }
+  const char* refusal = nullptr;
+  if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
+    refusal = "large objects are not supported by Nyala";
+  } else if (access == OAT_DROP && class_id == AccessMethodRelationId) {
+    refusal = "the nyala access method cannot be dropped";
+  } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
+             is_nyala_relation(object_id)) {
+    cpp_call([&] { record_dropped_table(object_id); });
+  }
+  if (refusal != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("%s", refusal));
+  }
+}
+
+}  // namespace
+
+void install_utility_hooks() {
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
+}
+
+}  // namespace nyala

@@ -1,0 +1,30 @@
+// The entry point of the extension, which the postmaster preloads.
+#include "gateway/backend_client.h"
+#include "gateway/ddl/catalog_worker.h"
+#include "gateway/ddl/utility_hook.h"
+#include "gateway/read/hooks.h"
+#include "gateway/shared_state.h"
+#include "gateway/transaction.h"
+#include "gateway/write/commit.h"
+#include "gateway/write/planner_hook.h"
+
+extern "C" {
+
+PG_MODULE_MAGIC;
+
+void _PG_init() {
+  if (!process_shared_preload_libraries_in_progress) {
+    ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
+  }
+  nyala::define_client_settings();
+  nyala::define_commit_settings();
+  nyala::install_shared_state_hooks();
+  nyala::install_read_hooks();
+  nyala::install_planner_hook();
+  nyala::install_utility_hooks();
+  nyala::install_transaction_callbacks();
+  nyala::register_catalog_worker();
+  MarkGUCPrefixReserved("nyala");
+}
+
+}  // extern "C"

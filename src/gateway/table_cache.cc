@@ -1,0 +1,87 @@
+#include "client/master_call.h"
+
+#include "gateway/table_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "gateway/backend_client.h"
+#include "gateway/data_directory.h"
+#include "gateway/shared_state.h"
+
+namespace nyala {
+namespace {
+
+struct CachedTable {
+  uint64_t generation = 0;
+  TableHandle table;
+};
+
+absl::flat_hash_map<TableId, CachedTable> cached_tables;
+
+std::string get_cache_path(TableId id) {
+  return fmt::format("{}/{}", gateway_files::kTableCacheDirectory, id);
+}
+
+std::string read_cache_file(TableId id) {
+  std::ostringstream contents;
+  contents << std::ifstream(get_cache_path(id), std::ios::binary).rdbuf();
+  return std::move(contents).str();
+}
+
+/// A failure leaves the old file, which costs a call to the masters at worst.
+void write_cache_file(const Table& table) {
+  const std::string encoded = encode_table(table);
+  const std::string old_encoded = read_cache_file(table.id);
+  if (encoded == old_encoded) return;
+  const Result<TableHandle> old_table = decode_table(old_encoded);
+  if (old_table && (*old_table)->schema.version > table.schema.version) return;
+
+  const std::string path = get_cache_path(table.id);
+  std::error_code error;
+  std::filesystem::create_directory(gateway_files::kTableCacheDirectory, error);
+  if (!(std::ofstream(path + ".new", std::ios::binary) << encoded).flush()) return;
+  std::filesystem::rename(path + ".new", path, error);
+  ++get_shared_state().get_table_slot(table.id).generation;
+}
+
+}  // namespace
+
+TableHandle find_cached_table(TableId id) {
+  const uint64_t generation = get_shared_state().get_table_slot(id).generation;
+  CachedTable& entry = cached_tables[id];
+  if (entry.table == nullptr || entry.generation != generation) {
+    entry = {generation, decode_table(read_cache_file(id)).value_or(nullptr)};
+  }
+  return entry.table;
+}
+
+Result<TableHandle> fetch_table(TableId id, Duration timeout,
+                                std::chrono::milliseconds ready_timeout) {
+  pb::GetTableRequest request;
+  request.set_table_id(id.value);
+  request.set_wait_ms(ready_timeout.count());
+  ASSIGN_OR_RETURN(
+      const pb::GetTableResponse response,
+      call_master(get_backend_client(), kGetTableMethod, request, timeout + ready_timeout));
+  ASSIGN_OR_RETURN(TableHandle table, convert_table(response));
+  SharedState& shared_state = get_shared_state();
+  shared_state.get_table_slot(id).row_count = response.statistics().row_count();
+  pg_call([&] {
+    LWLockAcquire(shared_state.table_cache_lock, LW_EXCLUSIVE);
+    cpp_call([&] { write_cache_file(*table); });
+    LWLockRelease(shared_state.table_cache_lock);
+  });
+  return table;
+}
+
+void remove_cached_table(TableId id) {
+  std::error_code error;
+  std::filesystem::remove(get_cache_path(id), error);
+  cached_tables.erase(id);
+}
+
+}  // namespace nyala

@@ -1,0 +1,23 @@
+// The gateway-wide cache of table schemas and routes: one file per table, and a decoded copy in
+// each backend. With it a new backend reads and writes while every master is down. An outdated
+// entry is safe, because tablets refuse it and the client then fetches the table. Requires C++
+// mode.
+#pragma once
+
+#include <chrono>
+
+#include "client/table.h"
+
+namespace nyala {
+
+/// Returns nullptr if the table is not cached.
+TableHandle find_cached_table(TableId id);
+
+/// Fetches the table from the masters and caches it. Waits up to `ready_timeout` for its tablets to
+/// have leaders with the current schema.
+Result<TableHandle> fetch_table(TableId id, Duration timeout,
+                                std::chrono::milliseconds ready_timeout = {});
+
+void remove_cached_table(TableId id);
+
+}  // namespace nyala

@@ -1,0 +1,109 @@
+#include "gateway/write/blind_write.h"
+
+#include <algorithm>
+#include <array>
+
+#include "gateway/write/comparison.h"
+#include "gateway/write/row_constraints.h"
+
+extern "C" {
+#include <access/stratnum.h>
+#include <utils/fmgroids.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr std::array<Oid, 12> kAdditions = {F_INT2PL, F_INT24PL,  F_INT28PL,  F_INT42PL,
+                                            F_INT4PL, F_INT48PL,  F_INT82PL,  F_INT84PL,
+                                            F_INT8PL, F_FLOAT4PL, F_FLOAT8PL, F_NUMERIC_ADD};
+constexpr std::array<Oid, 12> kSubtractions = {F_INT2MI, F_INT24MI,  F_INT28MI,  F_INT42MI,
+                                               F_INT4MI, F_INT48MI,  F_INT82MI,  F_INT84MI,
+                                               F_INT8MI, F_FLOAT4MI, F_FLOAT8MI, F_NUMERIC_SUB};
+/// The assignment casts that only check the range of an exact sum.
+constexpr std::array<Oid, 4> kRangeChecks = {F_INT2_INT4, F_INT2_INT8, F_INT4_INT8,
+                                             F_NUMERIC_NUMERIC_INT4};
+
+bool uses_target(void* node, Relation relation) {
+  return find_used_attributes(static_cast<Node*>(node), kTargetVarno, relation) != nullptr;
+}
+
+std::optional<BlindValue> match_increment(const TargetEntry* entry, Relation relation) {
+  auto* node = reinterpret_cast<Node*>(entry->expr);
+  if (IsA(node, FuncExpr) &&
+      std::ranges::contains(kRangeChecks, castNode(FuncExpr, node)->funcid)) {
+    node = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
+  }
+  if (!IsA(node, OpExpr)) return std::nullopt;
+  const OpExpr* operation = castNode(OpExpr, node);
+  const bool is_negated = std::ranges::contains(kSubtractions, operation->opfuncid);
+  if (!is_negated && !std::ranges::contains(kAdditions, operation->opfuncid)) return std::nullopt;
+  for (int side = 0; side < (is_negated ? 1 : 2); ++side) {
+    auto* column = static_cast<Node*>(list_nth(operation->args, side));
+    auto* increment = static_cast<Expr*>(list_nth(operation->args, 1 - side));
+    if (get_column_attribute(column, kTargetVarno) == entry->resno &&
+        !uses_target(increment, relation)) {
+      return BlindValue{.attribute = entry->resno,
+                        .action = UpdateAction::kIncrement,
+                        .is_negated = is_negated,
+                        .expression = increment};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<BlindValue> match_assignment(const TargetEntry* entry, Relation relation) {
+  if (uses_target(entry->expr, relation)) return match_increment(entry, relation);
+  return BlindValue{
+      .attribute = entry->resno, .action = UpdateAction::kSet, .expression = entry->expr};
+}
+
+std::optional<BlindValue> match_guard(Node* condition, Relation relation) {
+  const auto comparison = match_comparison(condition, kTargetVarno, relation);
+  // The order of text would depend on the collation.
+  if (!comparison || comparison->strategy > BTLessEqualStrategyNumber ||
+      OidIsValid(castNode(OpExpr, condition)->inputcollid)) {
+    return std::nullopt;
+  }
+  return BlindValue{.attribute = comparison->attribute,
+                    .guard = comparison->strategy == BTLessStrategyNumber
+                                 ? VersionGuard::kGreater
+                                 : VersionGuard::kGreaterOrEqual,
+                    .expression = comparison->value};
+}
+
+}  // namespace
+
+void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
+  if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
+    plan.is_blind = true;
+    return;
+  }
+  if (plan.returning != NIL || plan.assumed_values != NIL ||
+      (plan.command == WriteCommand::kDelete ? plan.conditions != NIL : plan.assignments == NIL)) {
+    return;
+  }
+  WritePlan blind_plan = plan;
+  Bitmapset* known_attributes = nullptr;
+  foreach_int(attribute, key_attributes) known_attributes =
+      bms_add_member(known_attributes, attribute);
+  const auto add_value = [&](const std::optional<BlindValue>& value) {
+    if (!value || list_member_int(key_attributes, value->attribute)) return false;
+    if (value->action == UpdateAction::kSet) {
+      known_attributes = bms_add_member(known_attributes, value->attribute);
+    }
+    append_blind_value(blind_plan, *value);
+    return true;
+  };
+  foreach_node(TargetEntry, entry, plan.assignments) {
+    if (!add_value(match_assignment(entry, relation))) return;
+  }
+  foreach_ptr(Node, condition, plan.conditions) {
+    if (!add_value(match_guard(condition, relation))) return;
+  }
+  if (!bms_is_subset(find_checked_attributes(relation, plan.assignments), known_attributes)) return;
+  plan = blind_plan;
+  plan.is_blind = true;
+}
+
+}  // namespace nyala

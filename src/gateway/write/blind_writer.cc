@@ -1,0 +1,158 @@
+#include "gateway/write/blind_writer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/value_validator.h"
+#include "gateway/datum_conversion.h"
+#include "gateway/write/comparison.h"
+#include "gateway/write/write_errors.h"
+
+namespace nyala {
+namespace {
+
+OperationKind get_operation_kind(WriteCommand command) {
+  constexpr std::array kKinds = {OperationKind::kInsert, OperationKind::kInsert,
+                                 OperationKind::kUpsert, OperationKind::kUpdate,
+                                 OperationKind::kDelete};
+  return kKinds[std::to_underlying(command)];
+}
+
+/// Returns false if the column cannot hold the result.
+bool negate_value(Type type, ValueView& value) {
+  if (auto* integer = std::get_if<int64_t>(&value)) {
+    if (*integer == INT64_MIN) return false;
+    *integer = -*integer;
+  }
+  if (auto* wide = std::get_if<Int128>(&value)) *wide = -*wide;
+  if (auto* real = std::get_if<double>(&value)) *real = -*real;
+  return ValueValidator(type).is_valid_value(value);
+}
+
+}  // namespace
+
+BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState* executor)
+    : writes_(writes), context_(pg_call([&] { return GetPerTupleExprContext(executor); })) {
+  WriteSpec spec{.kind = get_operation_kind(plan.command)};
+  if (is_insertion(plan.command)) add_inserted_columns(plan, spec);
+  for (const BlindValue& value : list_blind_values(plan)) add_blind_value(value, spec);
+  pg_call([&] {
+    for (ValueSource& source : sources_) source.state = ExecInitExpr(source.expression, nullptr);
+    if (std::ranges::none_of(sources_, &ValueSource::expression)) return;
+    update_constraints_ =
+        RowConstraints::create_for_update(writes.get_relation(), executor, plan.assignments);
+    updated_row_ = create_row_slot(writes.get_relation(), executor);
+  });
+  values_.resize(writes.get_schema().key_columns.size() + sources_.size());
+  builder_.emplace(writes.get_schema(), std::move(spec),
+                   ChunkOptions{.is_plain_insert = plan.command == WriteCommand::kInsert});
+}
+
+void BlindWriter::add_inserted_columns(const WritePlan& plan, WriteSpec& spec) {
+  const Schema& schema = writes_.get_schema();
+  const TableHandle& table = writes_.get_table();
+  for (const ColumnSchema& column : schema.columns) {
+    if (schema.is_key_column(column.id)) continue;
+    // A column without a value is NULL, and need not be sent if that is also the table's default.
+    if (!list_member_int(plan.source_attributes, get_attribute_number(column.id))) {
+      const ColumnSchema* stored =
+          table == nullptr ? nullptr : table->schema.find_column(column.id);
+      if (stored != nullptr && is_null(stored->default_value)) continue;
+    }
+    spec.assignments.push_back({.column = column.id, .update_action = UpdateAction::kKeep});
+    sources_.push_back({.column = &column});
+  }
+}
+
+void BlindWriter::add_blind_value(const BlindValue& value, WriteSpec& spec) {
+  const ColumnId id = get_column_id(value.attribute);
+  auto* node = reinterpret_cast<Node*>(value.expression);
+  const bool is_proposed_value =
+      !value.is_negated && get_column_attribute(node, INNER_VAR) == value.attribute;
+  const ValueSource source{.column = writes_.get_schema().find_column(id),
+                           .expression = is_proposed_value ? nullptr : value.expression,
+                           .is_negated = value.is_negated};
+  // One value can serve as the inserted value, the new value and the guard of a column.
+  size_t index = 0;
+  while (index < sources_.size() &&
+         !(sources_[index].column == source.column && !sources_[index].is_negated &&
+           (value.guard == VersionGuard::kNone ||
+            spec.assignments[index].guard == VersionGuard::kNone) &&
+           pg_call([&] { return equal(sources_[index].expression, source.expression); }))) {
+    ++index;
+  }
+  if (index == sources_.size()) {
+    spec.assignments.push_back(
+        {.column = id, .update_action = UpdateAction::kKeep, .sets_on_insert = false});
+    sources_.push_back(source);
+  }
+  if (value.guard == VersionGuard::kNone) {
+    spec.assignments[index].update_action = value.action;
+  } else {
+    spec.assignments[index].guard = value.guard;
+    has_version_guard_ = true;
+  }
+}
+
+bool BlindWriter::evaluate_value(size_t assignment_index, const SourceRow& source_row,
+                                 ValueView& value) {
+  const ValueSource& source = sources_[assignment_index];
+  const int index = get_attribute_number(source.column->id) - 1;
+  Datum datum = 0;
+  bool is_null_datum = false;
+  if (source.state == nullptr) {
+    value = get_slot_value(source_row.get_proposed_row(), *source.column);
+    if (updated_row_ == nullptr) return true;
+    datum = source_row.get_proposed_row()->tts_values[index];
+    is_null_datum = is_null(value);
+  } else {
+    datum = ExecEvalExpr(source.state, context_, &is_null_datum);
+    const std::optional<ValueView> operand =
+        is_null_datum
+            ? ValueView{}
+            : convert_operand(source.column->type,
+                              exprType(reinterpret_cast<Node*>(source.expression)), datum);
+    if (!operand) return false;
+    value = *operand;
+    if (source.is_negated && !negate_value(source.column->type, value)) return false;
+  }
+  // No CHECK constraint uses an incremented column, so for that only the null flag matters.
+  if (builder_->batch.spec.assignments[assignment_index].update_action != UpdateAction::kKeep) {
+    updated_row_->tts_values[index] = datum;
+    updated_row_->tts_isnull[index] = is_null_datum;
+  }
+  return true;
+}
+
+bool BlindWriter::evaluate_row(const SourceRow& source) {
+  const std::span<const ValueView> key_values = source.get_key_values();
+  ValueView* value = std::ranges::copy(key_values, values_.data()).out;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    if (!evaluate_value(index, source, *value++)) return false;
+  }
+  if (!update_constraints_) return true;
+  for (size_t position = 0; update_constraints_->has_checks() && position < key_values.size();
+       ++position) {
+    const ColumnId id = writes_.get_schema().key_columns[position];
+    const int index = get_attribute_number(id) - 1;
+    updated_row_->tts_values[index] =
+        make_datum(writes_.get_schema().find_column(id)->type, key_values[position]);
+    updated_row_->tts_isnull[index] = false;
+  }
+  return update_constraints_->is_satisfied(updated_row_);
+}
+
+void BlindWriter::append_row(RowNumber row_number) {
+  builder_->append_row(values_, row_number);
+  if (builder_->is_full()) flush_rows(false);
+}
+
+void BlindWriter::flush_rows(bool is_last) { writes_.buffer_blind_rows(*builder_, is_last); }
+
+void BlindWriter::throw_duplicate_key() {
+  builder_->append_row(values_, 0);
+  const ColumnBatch& rows = builder_->batch.rows;
+  throw make_row_error(writes_.get_relation(), RowOutcome::kDuplicateKey, rows, rows.row_count - 1);
+}
+
+}  // namespace nyala

@@ -1,0 +1,54 @@
+// Turns source rows into operations that need no read.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/write/source_row.h"
+#include "gateway/write/statement_writes.h"
+
+namespace nyala {
+
+class BlindWriter {
+ public:
+  /// Requires plan.is_blind and C++ mode.
+  BlindWriter(const WritePlan& plan, StatementWrites& writes, EState* executor);
+
+  /// Evaluates the operation of the current row. Returns false if its effect depends on the stored
+  /// row after all: a value does not fit its column exactly, or violates a constraint only if the
+  /// row exists. Requires PostgreSQL mode.
+  bool evaluate_row(const SourceRow& source);
+
+  /// These require C++ mode. append_row adds the operation that was evaluated last.
+  void append_row(RowNumber row_number);
+  void flush_rows(bool is_last);
+  [[noreturn]] void throw_duplicate_key();
+
+  bool has_version_guard() const { return has_version_guard_; }
+
+ private:
+  /// How to compute the value of one assignment.
+  struct ValueSource {
+    const ColumnSchema* column = nullptr;
+    /// Null for the proposed row's value of `column`.
+    Expr* expression = nullptr;
+    ExprState* state = nullptr;
+    bool is_negated = false;
+  };
+
+  void add_inserted_columns(const WritePlan& plan, WriteSpec& spec);
+  void add_blind_value(const BlindValue& value, WriteSpec& spec);
+  bool evaluate_value(size_t assignment_index, const SourceRow& source, ValueView& value);
+
+  StatementWrites& writes_;
+  ExprContext* context_;
+  std::vector<ValueSource> sources_;
+  bool has_version_guard_ = false;
+  /// Set unless the new values of an existing row are those of the proposed row, which is checked.
+  std::optional<RowConstraints> update_constraints_;
+  TupleTableSlot* updated_row_ = nullptr;
+  std::vector<ValueView> values_;
+  std::optional<BatchBuilder> builder_;
+};
+
+}  // namespace nyala

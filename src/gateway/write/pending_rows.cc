@@ -1,0 +1,207 @@
+#include "gateway/write/pending_rows.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/key_encoding.h"
+#include "exec/expression_builder.h"
+#include "gateway/backend_client.h"
+#include "gateway/relation_table.h"
+
+namespace nyala {
+namespace {
+
+using PendingRows = absl::flat_hash_map<std::string, PendingRow>;
+
+size_t get_column_index(const Schema& schema, ColumnId id) {
+  return schema.find_column(id) - schema.columns.data();
+}
+
+bool passes_guard(VersionGuard guard, const ValueView& value, const Value& stored) {
+  if (guard == VersionGuard::kNone) return true;
+  if (is_null(value) || is_null(stored)) return false;
+  // The key encoding has the order of SQL, NaN included.
+  std::string left;
+  std::string right;
+  append_key_column(left, value);
+  append_key_column(right, view_value(stored));
+  return guard == VersionGuard::kGreater ? left > right : left >= right;
+}
+
+/// Returns nothing on overflow.
+std::optional<Value> add_values(Type type, const Value& stored, const ValueView& increment) {
+  if (is_null(stored) || is_null(increment)) return Value{};
+  if (const auto* left = std::get_if<double>(&stored)) {
+    const double right = std::get<double>(increment);
+    const double sum = type.kind == TypeKind::kFloat32
+                           ? static_cast<float>(*left) + static_cast<float>(right)
+                           : *left + right;
+    if (std::isinf(sum) && !std::isinf(*left) && !std::isinf(right)) return std::nullopt;
+    return sum;
+  }
+  const bool is_wide = std::holds_alternative<Int128>(stored);
+  Int128 sum = is_wide ? std::get<Int128>(stored) : std::get<int64_t>(stored);
+  const Int128 right = is_wide ? std::get<Int128>(increment) : std::get<int64_t>(increment);
+  const IntegerRange range = get_integer_range(type);
+  if (__builtin_add_overflow(sum, right, &sum) || sum < range.min || sum > range.max) {
+    return std::nullopt;
+  }
+  return is_wide ? Value(sum) : Value(static_cast<int64_t>(sum));
+}
+
+Row make_default_row(const Schema& schema) {
+  Row row;
+  row.reserve(schema.columns.size());
+  for (const ColumnSchema& column : schema.columns) row.push_back(column.default_value);
+  return row;
+}
+
+Row make_inserted_row(const Schema& schema, const WriteBatch& batch, size_t batch_row) {
+  Row row = make_default_row(schema);
+  auto column = batch.rows.columns.begin();
+  for (const ColumnId id : schema.key_columns) {
+    row[get_column_index(schema, id)] = copy_value(column++->get_value(batch_row));
+  }
+  for (const Assignment& assignment : batch.spec.assignments) {
+    const ValueView value = column++->get_value(batch_row);
+    if (assignment.sets_on_insert)
+      row[get_column_index(schema, assignment.column)] = copy_value(value);
+  }
+  return row;
+}
+
+RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batch_row, Row& row) {
+  std::vector<std::pair<size_t, Value>> changes;
+  std::optional<RowOutcome> failure;
+  auto column = batch.rows.columns.begin() + schema.key_columns.size();
+  for (const Assignment& assignment : batch.spec.assignments) {
+    const size_t index = get_column_index(schema, assignment.column);
+    const ValueView value = column++->get_value(batch_row);
+    if (!passes_guard(assignment.guard, value, row[index])) return RowOutcome::kSkipped;
+    if (assignment.update_action == UpdateAction::kSet) {
+      changes.emplace_back(index, copy_value(value));
+    } else if (assignment.update_action == UpdateAction::kIncrement) {
+      std::optional<Value> sum = add_values(schema.columns[index].type, row[index], value);
+      if (!sum) failure = RowOutcome::kOverflow;
+      changes.emplace_back(index, std::move(sum).value_or(Value{}));
+    }
+  }
+  if (failure) return *failure;
+  for (auto& [index, value] : changes) row[index] = std::move(value);
+  return RowOutcome::kUpdated;
+}
+
+/// Adds the stored rows to `rows`, and returns the timestamp at which they were read.
+Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
+                           PendingRows& rows) {
+  ScanPlan plan{.keys = std::move(request.keys)};
+  for (const ColumnId id : schema.key_columns) {
+    plan.projections.push_back(make_column_reference(*schema.find_column(id)));
+  }
+  for (const ColumnId id : request.columns) {
+    // A column that this transaction added has its default.
+    if (!schema.is_key_column(id) && table->schema.find_column(id) != nullptr) {
+      plan.projections.push_back(make_column_reference(*schema.find_column(id)));
+    }
+  }
+  std::vector<size_t> column_indexes;
+  for (const Expression& projection : plan.projections) {
+    column_indexes.push_back(get_column_index(schema, projection.column));
+  }
+  const ScanResult result = get_or_throw(get_backend_client().collect_rows(
+      table, std::move(plan), {.snapshot = std::move(request.snapshot)}));
+  const Row default_row = make_default_row(schema);
+  for (const ColumnBatch& batch : result.batches) {
+    for (size_t batch_row = 0; batch_row < batch.row_count; ++batch_row) {
+      std::string key;
+      append_row_key(key, batch, schema.key_columns.size(), batch_row);
+      PendingRow& pending = rows[std::move(key)];
+      pending.row = default_row;
+      pending.is_stored = true;
+      for (size_t index = 0; index < column_indexes.size(); ++index) {
+        (*pending.row)[column_indexes[index]] =
+            copy_value(batch.columns[index].get_value(batch_row));
+      }
+    }
+  }
+  return result.timestamp;
+}
+
+struct BufferedOperation {
+  OperationIndex index = 0;
+  std::string key;
+};
+
+void apply_buffered_operation(const Schema& schema, OperationIndex operation, PendingRow& pending) {
+  WriteBuffer& buffer = get_write_buffer();
+  const WriteChunk& chunk = buffer.find_chunk(operation);
+  const Timestamp unchanged_since = chunk.spec.unchanged_since;
+  const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
+  if (!pending.last_operation && (is_insert || unchanged_since || chunk.options.is_local)) {
+    pending.is_stored = !is_insert && !chunk.options.is_local;
+  }
+  if (unchanged_since && (!pending.unchanged_since || unchanged_since < pending.unchanged_since)) {
+    pending.unchanged_since = unchanged_since;
+  }
+  pending.last_operation = operation;
+  // If another client has inserted the key since, the commit fails; until then this row is visible.
+  if (is_insert) pending.row.reset();
+  apply_operation(schema, *buffer.load_batch(chunk), operation - chunk.first_operation,
+                  pending.row);
+}
+
+}  // namespace
+
+RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
+                           std::optional<Row>& row) {
+  const OperationKind kind = batch.spec.kind;
+  if (!row) {
+    if (kind == OperationKind::kUpdate || kind == OperationKind::kDelete)
+      return RowOutcome::kNotFound;
+    row = make_inserted_row(schema, batch, batch_row);
+    return RowOutcome::kInserted;
+  }
+  if (kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
+  const RowOutcome outcome = update_row(schema, batch, batch_row, *row);
+  if (kind != OperationKind::kDelete || outcome != RowOutcome::kUpdated) return outcome;
+  row.reset();
+  return RowOutcome::kDeleted;
+}
+
+PendingRows read_pending_rows(Relation relation, RowRequest request) {
+  const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
+  const Schema& schema = local->schema;
+  std::vector<std::string>& keys = request.keys;
+  if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+
+  WriteBuffer& buffer = get_write_buffer();
+  const Oid relation_id = RelationGetRelid(relation);
+  std::vector<BufferedOperation> operations;
+  if (buffer.has_writes(relation_id, request.operation_limit)) {
+    for (const std::string& key : keys) {
+      for (const OperationIndex index :
+           buffer.list_operations(relation_id, key, request.operation_limit)) {
+        operations.push_back({index, key});
+      }
+    }
+  }
+  if (!operations.empty()) {
+    request.columns.clear();
+    for (const ColumnSchema& column : schema.columns) request.columns.push_back(column.id);
+  }
+
+  PendingRows rows;
+  if (const TableHandle table = open_table_for_scan(relation); table != nullptr && !keys.empty()) {
+    const Timestamp timestamp = read_stored_rows(table, schema, std::move(request), rows);
+    for (auto& [key, pending] : rows) pending.unchanged_since = timestamp;
+  }
+  // In buffer order, each spilled chunk is read once.
+  std::ranges::sort(operations, {}, &BufferedOperation::index);
+  for (const BufferedOperation& operation : operations) {
+    apply_buffered_operation(schema, operation.index, rows[operation.key]);
+  }
+  return rows;
+}
+
+}  // namespace nyala

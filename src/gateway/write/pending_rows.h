@@ -1,0 +1,48 @@
+// Rows as the current transaction sees them: the stored row with the buffered operations applied.
+// Requires C++ mode.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/scan.h"
+#include "gateway/write/write_buffer.h"
+
+namespace nyala {
+
+/// One value per column of the relation's Schema, in its order. A column that was not read is NULL.
+using Row = std::vector<Value>;
+
+/// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.
+RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
+                           std::optional<Row>& row);
+
+struct PendingRow {
+  std::optional<Row> row;
+  /// The last buffered operation on the row, if there is one. All columns were then read.
+  std::optional<OperationIndex> last_operation;
+  /// What the transaction assumes of the stored row: whether it exists, and that it has not been
+  /// written after a timestamp.
+  bool is_stored = false;
+  Timestamp unchanged_since;
+};
+
+struct RowRequest {
+  /// Encoded, in any order and with any duplicates.
+  std::vector<std::string> keys;
+  /// The columns to read besides the key.
+  std::vector<ColumnId> columns;
+  /// The number of buffered operations that are visible.
+  OperationIndex operation_limit = 0;
+  /// The latest snapshot if absent.
+  std::optional<Snapshot> snapshot;
+};
+
+/// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.
+absl::flat_hash_map<std::string, PendingRow> read_pending_rows(Relation relation,
+                                                               RowRequest request);
+
+}  // namespace nyala

@@ -1,0 +1,206 @@
+#include "gateway/write/pending_scan.h"
+
+#include <algorithm>
+#include <cstring>
+#include <functional>
+#include <map>
+
+#include "exec/expression_builder.h"
+#include "exec/plan_validation.h"
+#include "gateway/backend_client.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/write/pending_rows.h"
+
+namespace nyala {
+namespace {
+
+/// Presents rows that are in memory as blocks.
+class ValueCursor final : public BlockCursor {
+ public:
+  using GetValue = std::function<ValueView(const ColumnSchema& column, size_t row)>;
+
+  ValueCursor(const Schema& schema, size_t row_count, GetValue get_value)
+      : schema_(schema), row_count_(row_count), get_value_(std::move(get_value)) {}
+
+  Result<size_t> advance_block() override {
+    first_row_ += block_row_count_;
+    return block_row_count_ = std::min(kMaxBlockRows, row_count_ - first_row_);
+  }
+  BlockStatistics get_statistics(ColumnId) override { return {}; }
+  Result<const uint64_t*> read_visible_rows() override { return nullptr; }
+
+  Result<Vector> read_column(ColumnId id, std::span<const uint16_t>) override {
+    const ColumnSchema& column = *schema_.find_column(id);
+    ColumnBuffers& buffers = columns_[id];
+    buffers.elements.assign(block_row_count_ + kVectorPaddingBytes / sizeof(Int128), 0);
+    buffers.null_bitmap.assign(block_row_count_ / 64 + 1 + kVectorPaddingBytes / sizeof(uint64_t),
+                               0);
+    auto* elements = reinterpret_cast<char*>(buffers.elements.data());
+    for (size_t row = 0; row < block_row_count_; ++row) {
+      const ValueView value = get_value_(column, first_row_ + row);
+      if (is_null(value)) {
+        buffers.null_bitmap[row / 64] |= uint64_t{1} << row % 64;
+      } else {
+        std::visit(
+            [&](auto typed) { std::memcpy(elements + row * sizeof typed, &typed, sizeof typed); },
+            value);
+      }
+    }
+    const bool is_integer = get_physical_type(column.type) == PhysicalType::kInt64;
+    return Vector{
+        .encoding = is_integer ? VectorEncoding::kFrameOfReference : VectorEncoding::kPlain,
+        .width = is_integer ? uint8_t{sizeof(int64_t)} : uint8_t{0},
+        .data = elements,
+        .null_bitmap = buffers.null_bitmap.data()};
+  }
+
+ private:
+  struct ColumnBuffers {
+    /// Int128 is the largest element.
+    std::vector<Int128> elements;
+    std::vector<uint64_t> null_bitmap;
+  };
+
+  const Schema& schema_;
+  const size_t row_count_;
+  const GetValue get_value_;
+  size_t first_row_ = 0;
+  size_t block_row_count_ = 0;
+  std::map<ColumnId, ColumnBuffers> columns_;
+};
+
+}  // namespace
+
+bool has_pending_changes(Relation relation, CommandId command_id) {
+  const WriteBuffer& buffer = get_write_buffer();
+  const Oid relation_id = RelationGetRelid(relation);
+  const PendingDefinition definition = get_pending_definition(relation_id);
+  return definition.is_truncated || definition.has_added_column ||
+         !get_relation_table(relation)->table_id ||
+         buffer.has_writes(relation_id, buffer.count_operations_before(command_id));
+}
+
+PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
+                         std::optional<Snapshot> snapshot)
+    : relation_(relation),
+      local_table_(get_relation_table(relation)),
+      operation_limit_(get_write_buffer().count_operations_before(command_id)),
+      snapshot_(std::move(snapshot)),
+      is_streaming_(is_streaming_plan(plan)),
+      executor_(get_or_throw(compile_scan_plan(plan, local_table_->schema))),
+      merger_(plan),
+      key_selection_(derive_key_selection(plan, local_table_->schema)) {
+  if (const TableHandle table = open_table_for_scan(relation)) open_stored_scanner(table, plan);
+}
+
+void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan) {
+  ScanPlan stored_plan{.keys = plan.keys, .filter = plan.filter};
+  // The tablets do not have the columns that this transaction added.
+  if (!validate_scan_plan(stored_plan, table->schema)) {
+    stored_plan = {.keys = key_selection_.keys};
+  }
+  stored_columns_ = table->schema.key_columns;
+  for (const ColumnId id : get_referenced_columns(plan)) {
+    if (table->schema.find_column(id) != nullptr && !table->schema.is_key_column(id)) {
+      stored_columns_.push_back(id);
+    }
+  }
+  for (const ColumnId id : stored_columns_) {
+    stored_plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
+  }
+  stored_scanner_ =
+      get_backend_client().open_scanner(table, std::move(stored_plan), {.snapshot = snapshot_});
+}
+
+std::vector<OperationIndex> PendingScan::list_operations(std::string_view key) const {
+  return get_write_buffer().list_operations(RelationGetRelid(relation_), key, operation_limit_);
+}
+
+Result<bool> PendingScan::consume_stored_rows() {
+  if (stored_scanner_ == nullptr) return false;
+  ASSIGN_OR_RETURN(const std::optional<ColumnBatch> batch,
+                   get_backend_client().read_batch(*stored_scanner_));
+  if (!batch) {
+    stored_scanner_.reset();
+    return false;
+  }
+  const Schema& schema = local_table_->schema;
+  std::vector<size_t> unwritten_rows;
+  std::string key;
+  for (size_t row = 0; row < batch->row_count; ++row) {
+    key.clear();
+    append_row_key(key, *batch, schema.key_columns.size(), row);
+    if (list_operations(key).empty()) unwritten_rows.push_back(row);
+  }
+  ValueCursor cursor(schema, unwritten_rows.size(), [&](const ColumnSchema& column, size_t row) {
+    const auto stored = std::ranges::find(stored_columns_, column.id);
+    if (stored == stored_columns_.end()) return view_value(column.default_value);
+    return batch->columns[stored - stored_columns_.begin()].get_value(unwritten_rows[row]);
+  });
+  RETURN_IF_ERROR(executor_.consume_blocks(cursor));
+  return true;
+}
+
+std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
+  if (next_operation_ >= operation_limit_) return std::nullopt;
+  std::vector<std::string> keys;
+  if (key_selection_.keys) {
+    next_operation_ = operation_limit_;
+    std::ranges::copy_if(*key_selection_.keys, std::back_inserter(keys),
+                         [&](const std::string& key) { return !list_operations(key).empty(); });
+    return keys;
+  }
+  WriteBuffer& buffer = get_write_buffer();
+  while (next_operation_ < operation_limit_ && keys.size() < kMaxBlockRows) {
+    const WriteChunk& chunk = buffer.find_chunk(next_operation_);
+    if (chunk.relation_id != RelationGetRelid(relation_) || chunk.discarded_by) {
+      next_operation_ += chunk.row_count;
+      continue;
+    }
+    const OperationIndex operation = next_operation_++;
+    std::string key;
+    append_row_key(key, buffer.load_batch(chunk)->rows, chunk.key_column_count,
+                   operation - chunk.first_operation);
+    const auto contains_key = [&](const KeyRange& range) { return range.contains_key(key); };
+    if (std::ranges::any_of(key_selection_.ranges, contains_key) &&
+        list_operations(key).back() == operation) {
+      keys.push_back(std::move(key));
+    }
+  }
+  return keys;
+}
+
+Result<bool> PendingScan::consume_written_rows() {
+  std::optional<std::vector<std::string>> keys = list_written_keys();
+  if (!keys) return false;
+  const auto pending_rows = read_pending_rows(
+      relation_, {.keys = *keys, .operation_limit = operation_limit_, .snapshot = snapshot_});
+  std::vector<const Row*> rows;
+  for (const std::string& key : *keys) {
+    if (const std::optional<Row>& row = pending_rows.at(key).row) rows.push_back(&*row);
+  }
+  const Schema& schema = local_table_->schema;
+  ValueCursor cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {
+    return view_value((*rows[row])[&column - schema.columns.data()]);
+  });
+  RETURN_IF_ERROR(executor_.consume_blocks(cursor));
+  return true;
+}
+
+Result<std::optional<ColumnBatch>> PendingScan::read_batch() {
+  while (!has_ended_) {
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+    ASSIGN_OR_RETURN(bool has_rows, consume_stored_rows());
+    if (!has_rows) {
+      ASSIGN_OR_RETURN(has_rows, consume_written_rows());
+    }
+    if (has_rows && !is_streaming_) continue;
+    RETURN_IF_ERROR(merger_.add_partial_result(executor_.take_partial_result()));
+    has_ended_ = !has_rows || merger_.is_limit_reached();
+    ASSIGN_OR_RETURN(ColumnBatch batch, merger_.take_result());
+    if (batch.row_count > 0) return batch;
+  }
+  return std::nullopt;
+}
+
+}  // namespace nyala

@@ -1,0 +1,138 @@
+#include "gateway/write/planner_hook.h"
+
+#include <utility>
+
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/write/blind_write.h"
+#include "gateway/write/source_query.h"
+#include "gateway/write/write_node.h"
+
+extern "C" {
+#include <catalog/pg_proc.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/planner.h>
+#include <parser/parsetree.h>
+}
+
+namespace nyala {
+namespace {
+
+planner_hook_type next_planner = nullptr;
+
+[[noreturn]] void raise_unsupported(const char* feature, const char* hint) {
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("%s is not supported on Nyala tables", feature), errhint("%s", hint));
+}
+
+bool writes_nyala_table(const Query* query) {
+  return query->resultRelation > 0 &&
+         is_nyala_relation(rt_fetch(query->resultRelation, query->rtable)->relid);
+}
+
+void check_common_table_expressions(const Query* query, bool is_nyala_write) {
+  foreach_node(CommonTableExpr, expression, query->cteList) {
+    const Query* inner = castNode(Query, expression->ctequery);
+    if (inner->commandType != CMD_SELECT && (is_nyala_write || writes_nyala_table(inner))) {
+      raise_unsupported("a data-modifying statement in WITH", "Use separate statements.");
+    }
+  }
+}
+
+void check_write_statement(const Query* query) {
+  if (query->commandType == CMD_MERGE) {
+    raise_unsupported("MERGE", "Use INSERT ... ON CONFLICT, UPDATE ... FROM or DELETE ... USING.");
+  }
+  if (query->withCheckOptions != NIL ||
+      rt_fetch(query->resultRelation, query->rtable)->securityQuals != NIL) {
+    raise_unsupported("writing under row security, a security barrier or a check option",
+                      "Write to the table as a role that is not subject to them.");
+  }
+}
+
+void check_row_locks(const PlannedStmt* planned) {
+  foreach_node(PlanRowMark, mark, planned->rowMarks) {
+    if (mark->strength != LCS_NONE &&
+        is_nyala_relation(rt_fetch(mark->rti, planned->rtable)->relid)) {
+      raise_unsupported("FOR UPDATE or FOR SHARE",
+                        "Put the condition in the UPDATE, or use REPEATABLE READ.");
+    }
+  }
+}
+
+bool has_volatile_user_function(Node* node, void*) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), has_volatile_user_function, nullptr, 0);
+  }
+  const auto is_volatile = [](Oid id, void*) {
+    return id >= FirstNormalObjectId && func_volatile(id) == PROVOLATILE_VOLATILE;
+  };
+  return check_functions_in_node(node, is_volatile, nullptr) ||
+         expression_tree_walker(node, has_volatile_user_function, nullptr);
+}
+
+List* list_key_attributes(Relation relation) {
+  return cpp_call([&] {
+    List* attributes = NIL;
+    for (const ColumnId id : get_relation_table(relation)->schema.key_columns) {
+      attributes = pg_call([&] { return lappend_int(attributes, get_attribute_number(id)); });
+    }
+    return attributes;
+  });
+}
+
+/// Folds constants, and makes `planned` depend on the functions that the expressions call.
+List* plan_expressions(List* expressions, PlannedStmt* planned) {
+  if (expressions == NIL) return NIL;
+  List* relation_ids = NIL;
+  List* invalidation_items = NIL;
+  Expr* result = expression_planner_with_deps(reinterpret_cast<Expr*>(expressions), &relation_ids,
+                                              &invalidation_items);
+  planned->relationOids = list_concat(planned->relationOids, relation_ids);
+  planned->invalItems = list_concat(planned->invalItems, invalidation_items);
+  return castNode(List, result);
+}
+
+PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
+  check_write_statement(query);
+  const CmdType command_type = query->commandType;
+  const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
+  const Relation relation =
+      table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  List* key_attributes = list_key_attributes(relation);
+
+  WritePlan plan = split_statement(query, relation, key_attributes);
+  plan.has_side_effects = has_side_effects;
+  PlannedStmt* planned = next_planner(query, query_string, 0, parameters);
+  plan.assignments = plan_expressions(plan.assignments, planned);
+  plan.conditions = plan_expressions(plan.conditions, planned);
+  plan.returning = plan_expressions(plan.returning, planned);
+  plan_blind_write(plan, relation, key_attributes);
+  table_close(relation, NoLock);
+
+  planned->commandType = command_type;
+  planned->hasReturning = plan.returning != NIL;
+  planned->planTree = make_write_node(plan, planned->planTree);
+  return planned;
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
+                            ParamListInfo parameters) {
+  const bool is_nyala_write = writes_nyala_table(query);
+  check_common_table_expressions(query, is_nyala_write);
+  PlannedStmt* planned = is_nyala_write
+                             ? plan_write(query, query_string, parameters)
+                             : next_planner(query, query_string, cursor_options, parameters);
+  check_row_locks(planned);
+  return planned;
+}
+
+}  // namespace
+
+void install_planner_hook() {
+  next_planner = std::exchange(planner_hook, plan_statement);
+  if (next_planner == nullptr) next_planner = standard_planner;
+}
+
+}  // namespace nyala

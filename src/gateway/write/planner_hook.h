@@ -1,0 +1,8 @@
+// Plans INSERT, UPDATE and DELETE on Nyala tables, and refuses the forms that cannot be honored.
+#pragma once
+
+namespace nyala {
+
+void install_planner_hook();
+
+}  // namespace nyala

@@ -1,0 +1,44 @@
+#include "gateway/write/returning_rows.h"
+
+#include "gateway/write/source_row.h"
+
+namespace nyala {
+
+void ReturningRows::initialize_projection(List* returning, Relation relation, EState* executor,
+                                          TupleTableSlot* result_slot, Tuplestorestate* output) {
+  projection_ = ExecBuildProjectionInfo(returning, GetPerTupleExprContext(executor), result_slot,
+                                        nullptr, RelationGetDescr(relation));
+  null_row_ = create_row_slot(relation, executor);
+  stored_result_ =
+      ExecInitExtraTupleSlot(executor, result_slot->tts_tupleDescriptor, &TTSOpsMinimalTuple);
+  results_ = tuplestore_begin_heap(false, false, work_mem);
+  output_ = output;
+}
+
+void ReturningRows::add_row(RowNumber row_number, TupleTableSlot* old_row,
+                            TupleTableSlot* new_row) {
+  if (projection_ == nullptr) return;
+  ExprContext* context = projection_->pi_exprContext;
+  context->ecxt_scantuple = new_row != nullptr ? new_row : old_row;
+  context->ecxt_oldtuple = old_row != nullptr ? old_row : null_row_;
+  context->ecxt_newtuple = new_row != nullptr ? new_row : null_row_;
+  uint8& flags = projection_->pi_state.flags;
+  flags &= ~(EEO_FLAG_OLD_IS_NULL | EEO_FLAG_NEW_IS_NULL);
+  if (old_row == nullptr) flags |= EEO_FLAG_OLD_IS_NULL;
+  if (new_row == nullptr) flags |= EEO_FLAG_NEW_IS_NULL;
+  tuplestore_puttupleslot(results_, ExecProject(projection_));
+  row_numbers_.push_back(row_number);
+}
+
+void ReturningRows::output_applied_rows(const StatementWrites& writes) {
+  if (projection_ == nullptr) return;
+  for (const RowNumber row_number : row_numbers_) {
+    tuplestore_gettupleslot(results_, true, false, stored_result_);
+    if (writes.is_row_applied(row_number)) tuplestore_puttupleslot(output_, stored_result_);
+  }
+  ExecClearTuple(stored_result_);
+  tuplestore_clear(results_);
+  row_numbers_.clear();
+}
+
+}  // namespace nyala

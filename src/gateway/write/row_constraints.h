@@ -1,0 +1,35 @@
+// Evaluates NOT NULL and CHECK constraints. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Returns the attributes of the CHECK constraints that `assignments` (TargetEntry) can violate.
+Bitmapset* find_checked_attributes(Relation relation, List* assignments);
+
+/// Trivially destructible. It allocates in the executor's memory.
+class RowConstraints {
+ public:
+  /// The constraints on a new row.
+  static RowConstraints create_for_insert(Relation relation, EState* executor);
+  /// The constraints that `assignments` (TargetEntry) can violate.
+  static RowConstraints create_for_update(Relation relation, EState* executor, List* assignments);
+
+  bool has_checks() const { return check_states_ != NIL; }
+  /// `row` is a virtual tuple of the relation, with at least the attributes that are checked.
+  bool is_satisfied(TupleTableSlot* row) const { return check_row(row, false); }
+  void enforce_constraints(TupleTableSlot* row) const { check_row(row, true); }
+
+ private:
+  RowConstraints(Relation relation, EState* executor, const Bitmapset* attributes);
+  bool check_row(TupleTableSlot* row, bool should_raise) const;
+
+  Relation relation_;
+  ExprContext* context_;
+  List* not_null_attributes_ = NIL;
+  List* check_names_ = NIL;
+  List* check_states_ = NIL;
+};
+
+}  // namespace nyala

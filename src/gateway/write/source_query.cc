@@ -1,0 +1,248 @@
+#include "gateway/write/source_query.h"
+
+#include "gateway/write/comparison.h"
+#include "gateway/write/key_conditions.h"
+
+extern "C" {
+#include <optimizer/optimizer.h>
+}
+
+namespace nyala {
+namespace {
+
+[[noreturn]] void raise_unsupported_subquery(const char* clause) {
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("a subquery in %s cannot refer to the written row of a Nyala table", clause));
+}
+
+bool collect_sublinks(Node* node, void* sublinks) {
+  if (node == nullptr) return false;
+  if (!IsA(node, SubLink)) return expression_tree_walker(node, collect_sublinks, sublinks);
+  *static_cast<List**>(sublinks) = lappend(*static_cast<List**>(sublinks), node);
+  return false;
+}
+
+class StatementSplitter {
+ public:
+  StatementSplitter(Query* query, Relation relation, List* key_attributes)
+      : query_(query),
+        relation_(relation),
+        key_attributes_(key_attributes),
+        target_index_(query->resultRelation),
+        excluded_index_(query->onConflict != nullptr ? query->onConflict->exclRelIndex : 0) {
+    foreach_int(attribute, key_attributes) key_set_ = bms_add_member(key_set_, attribute);
+  }
+
+  WritePlan split_statement() {
+    plan_.relation_id = RelationGetRelid(relation_);
+    if (query_->commandType == CMD_INSERT) {
+      split_insert();
+    } else {
+      split_update_or_delete();
+    }
+    if (find_subquery_attributes(query_->returningList) != nullptr) {
+      raise_unsupported_subquery("RETURNING");
+    }
+    plan_.returning = translate_list(query_->returningList);
+
+    query_->commandType = CMD_SELECT;
+    query_->resultRelation = 0;
+    query_->targetList = source_columns_;
+    query_->returningList = NIL;
+    query_->onConflict = nullptr;
+    return plan_;
+  }
+
+ private:
+  Bitmapset* find_target_attributes(void* node) const {
+    return bms_union(find_used_attributes(static_cast<Node*>(node), target_index_, relation_),
+                     find_used_attributes(static_cast<Node*>(node), excluded_index_, relation_));
+  }
+
+  /// Returns the attributes of the target that subqueries use. Only the source query can run those.
+  Bitmapset* find_subquery_attributes(void* node) const {
+    List* sublinks = NIL;
+    if (query_->hasSubLinks) collect_sublinks(static_cast<Node*>(node), &sublinks);
+    return find_target_attributes(sublinks);
+  }
+
+  Var* add_source_column(void* expression) {
+    TargetEntry* entry = makeTargetEntry(static_cast<Expr*>(expression),
+                                         list_length(source_columns_) + 1, nullptr, false);
+    source_columns_ = lappend(source_columns_, entry);
+    return makeVarFromTargetEntry(OUTER_VAR, entry);
+  }
+
+  Var* make_target_variable(AttrNumber number) const {
+    const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation_), number - 1);
+    return makeVar(target_index_, number, attribute->atttypid, attribute->atttypmod,
+                   attribute->attcollation, 0);
+  }
+
+  /// Moves to the source query what the write node cannot evaluate: other tables and subqueries.
+  static Node* translate_node(Node* node, void* argument) {
+    auto& splitter = *static_cast<StatementSplitter*>(argument);
+    if (node == nullptr) return nullptr;
+    if (IsA(node, Var)) {
+      Var* variable = copyObject(castNode(Var, node));
+      if (variable->varno == splitter.target_index_) {
+        variable->varno = kTargetVarno;
+      } else if (variable->varno == splitter.excluded_index_) {
+        variable->varno = INNER_VAR;
+      } else {
+        variable = splitter.add_source_column(variable);
+      }
+      return reinterpret_cast<Node*>(variable);
+    }
+    if (IsA(node, SubLink) ||
+        (IsA(node, Param) && castNode(Param, node)->paramkind == PARAM_MULTIEXPR)) {
+      return reinterpret_cast<Node*>(splitter.add_source_column(copyObject(node)));
+    }
+    return expression_tree_mutator(node, translate_node, argument);
+  }
+
+  List* translate_list(List* list) {
+    find_target_attributes(list);  // Refuses system columns.
+    return castNode(List, translate_node(reinterpret_cast<Node*>(list), this));
+  }
+
+  void add_assignments(List* entries) {
+    foreach_node(TargetEntry, entry, translate_list(entries)) {
+      // A junk entry is the subquery of SET (a, b) = (SELECT ...), now a source column.
+      const bool is_unchanged_key =
+          bms_is_member(entry->resno, key_set_) &&
+          get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) == entry->resno;
+      if (!entry->resjunk && !is_unchanged_key)
+        plan_.assignments = lappend(plan_.assignments, entry);
+    }
+  }
+
+  void check_conflict_target(const OnConflictExpr* clause) const {
+    Bitmapset* attributes = nullptr;
+    foreach_node(InferenceElem, element, clause->arbiterElems) {
+      attributes = bms_add_member(attributes, get_column_attribute(element->expr, target_index_));
+    }
+    if ((attributes != nullptr && !bms_equal(attributes, key_set_)) ||
+        (OidIsValid(clause->constraint) && !OidIsValid(get_constraint_index(clause->constraint)))) {
+      ereport(ERROR, errcode(ERRCODE_INVALID_COLUMN_REFERENCE),
+              errmsg("there is no unique or exclusion constraint matching the ON CONFLICT "
+                     "specification"));
+    }
+  }
+
+  void split_insert() {
+    foreach_node(TargetEntry, entry, query_->targetList) {
+      add_source_column(entry->expr);
+      plan_.source_attributes = lappend_int(plan_.source_attributes, entry->resno);
+    }
+    const OnConflictExpr* clause = query_->onConflict;
+    if (clause == nullptr) return;
+    check_conflict_target(clause);
+    plan_.command =
+        clause->action == ONCONFLICT_NOTHING ? WriteCommand::kInsertOrSkip : WriteCommand::kUpsert;
+    if (find_subquery_attributes(clause->onConflictSet) != nullptr ||
+        find_subquery_attributes(clause->onConflictWhere) != nullptr) {
+      raise_unsupported_subquery("ON CONFLICT");
+    }
+    add_assignments(clause->onConflictSet);
+    plan_.conditions = translate_list(flatten_boolean(clause->onConflictWhere, AND_EXPR));
+  }
+
+  /// True if the write node can evaluate `conjunct`, and gets the result that a scan would.
+  bool is_repeatable(Node* conjunct) const {
+    return find_subquery_attributes(conjunct) == nullptr && !contain_volatile_functions(conjunct);
+  }
+
+  /// Removes the target from the source query if the statement lists its keys.
+  bool split_by_key(List* conjuncts) {
+    const std::optional<KeyConditions> keys =
+        match_key_conditions(query_, relation_, key_attributes_, conjuncts);
+    if (!keys || find_subquery_attributes(query_->targetList) != nullptr) return false;
+    List* source_conjuncts = NIL;
+    List* target_conjuncts = NIL;
+    foreach_ptr(Node, conjunct, keys->remaining_conjuncts) {
+      if (find_target_attributes(conjunct) == nullptr) {
+        if (contain_volatile_functions(conjunct)) return false;
+        source_conjuncts = lappend(source_conjuncts, conjunct);
+      } else {
+        if (find_subquery_attributes(conjunct) != nullptr) return false;
+        target_conjuncts = lappend(target_conjuncts, conjunct);
+      }
+    }
+    foreach_ptr(Node, value, keys->key_values) add_source_column(value);
+    plan_.conditions = translate_list(target_conjuncts);
+    query_->hasTargetSRFs = keys->has_set_values;
+
+    FromExpr* tree = query_->jointree;
+    tree->quals = source_conjuncts == NIL
+                      ? nullptr
+                      : reinterpret_cast<Node*>(make_ands_explicit(source_conjuncts));
+    foreach_ptr(Node, item, tree->fromlist) {
+      if (IsA(item, RangeTblRef) && castNode(RangeTblRef, item)->rtindex == target_index_) {
+        tree->fromlist = foreach_delete_current(tree->fromlist, item);
+      }
+    }
+    foreach_node(RangeTblEntry, entry, keys->new_entries) {
+      query_->rtable = lappend(query_->rtable, entry);
+      RangeTblRef* reference = makeNode(RangeTblRef);
+      reference->rtindex = list_length(query_->rtable);
+      tree->fromlist = lappend(tree->fromlist, reference);
+    }
+    return true;
+  }
+
+  /// The source query finds the rows. The write node reads each again and repeats the conjuncts
+  /// that a concurrent write could have changed, as PostgreSQL does under READ COMMITTED.
+  void split_by_scan(List* conjuncts) {
+    foreach_int(attribute, key_attributes_) add_source_column(make_target_variable(attribute));
+    Bitmapset* assumed_attributes = find_subquery_attributes(query_->targetList);
+    List* repeated_conjuncts = NIL;
+    foreach_ptr(Node, conjunct, conjuncts) {
+      Bitmapset* attributes = find_target_attributes(conjunct);
+      if (bms_is_subset(attributes, key_set_)) continue;
+      if (is_repeatable(conjunct)) {
+        repeated_conjuncts = lappend(repeated_conjuncts, conjunct);
+      } else {
+        assumed_attributes = bms_union(assumed_attributes, attributes);
+      }
+    }
+    plan_.conditions = translate_list(repeated_conjuncts);
+    assumed_attributes = bms_difference(assumed_attributes, key_set_);
+    for (int attribute = -1; (attribute = bms_next_member(assumed_attributes, attribute)) >= 0;) {
+      auto* value = reinterpret_cast<Expr*>(add_source_column(make_target_variable(attribute)));
+      plan_.assumed_values =
+          lappend(plan_.assumed_values, makeTargetEntry(value, attribute, nullptr, false));
+    }
+  }
+
+  void split_update_or_delete() {
+    plan_.command =
+        query_->commandType == CMD_UPDATE ? WriteCommand::kUpdate : WriteCommand::kDelete;
+    plan_.source_attributes = key_attributes_;
+    List* conjuncts = flatten_boolean(query_->jointree->quals, AND_EXPR);
+    foreach_ptr(Node, conjunct, conjuncts) {
+      if (!IsA(conjunct, CurrentOfExpr)) continue;
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("WHERE CURRENT OF is not supported on Nyala tables"));
+    }
+    if (!split_by_key(conjuncts)) split_by_scan(conjuncts);
+    add_assignments(query_->targetList);
+  }
+
+  Query* query_;
+  Relation relation_;
+  List* key_attributes_;
+  Bitmapset* key_set_ = nullptr;
+  const int target_index_;
+  const int excluded_index_;
+  List* source_columns_ = NIL;
+  WritePlan plan_;
+};
+
+}  // namespace
+
+WritePlan split_statement(Query* query, Relation relation, List* key_attributes) {
+  return StatementSplitter(query, relation, key_attributes).split_statement();
+}
+
+}  // namespace nyala

@@ -1,0 +1,42 @@
+// Executes a WritePlan on a stream of source rows. Requires C++ mode.
+#pragma once
+
+#include <optional>
+
+#include "gateway/write/blind_writer.h"
+#include "gateway/write/evaluated_writer.h"
+
+namespace nyala {
+
+/// Use it in the executor's per-query memory context.
+class WriteExecutor {
+ public:
+  /// See StatementWrites for `is_immediate`. The arguments must outlive the executor.
+  WriteExecutor(const WritePlan& plan, Relation relation, EState* executor, bool is_immediate);
+
+  /// See ReturningRows::initialize_projection.
+  void set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output);
+
+  /// Resets the executor's per-tuple memory afterwards.
+  void write_row(TupleTableSlot* source_slot);
+  /// Returns the row count of the command tag.
+  uint64_t finish_statement();
+
+ private:
+  void append_blind_row(RowNumber row_number);
+  void flush_rows(bool is_last);
+  void send_and_retry_rows();
+
+  const WritePlan& plan_;
+  EState* executor_;
+  StatementWrites writes_;
+  SourceRow source_;
+  ReturningRows returning_;
+  KeyIndex written_keys_;
+  RowNumber row_count_ = 0;
+  std::optional<BlindWriter> blind_writer_;
+  /// Created for the first row that needs it.
+  std::optional<EvaluatedWriter> evaluated_writer_;
+};
+
+}  // namespace nyala

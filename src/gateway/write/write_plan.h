@@ -1,0 +1,75 @@
+// The plan of INSERT, UPDATE, DELETE or COPY FROM on a Nyala table.
+//
+// An ordinary query produces source rows, each of which names one row of the table. A source row
+// becomes a blind write if the statement has that form. Otherwise the gateway reads the row,
+// evaluates the statement on it and writes the result with compare-and-set.
+//
+// In the expressions below, a Var with OUTER_VAR is a column of the source row, one with INNER_VAR
+// a column of the row that INSERT proposes, and one with kTargetVarno a column of the table's row.
+#pragma once
+
+#include <vector>
+
+#include "common/row_operation.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+inline constexpr int kTargetVarno = 1;
+
+enum class WriteCommand {
+  kInsert,
+  kInsertOrSkip,  ///< ON CONFLICT DO NOTHING.
+  kUpsert,        ///< ON CONFLICT DO UPDATE.
+  kUpdate,
+  kDelete,
+};
+
+constexpr bool is_insertion(WriteCommand command) { return command <= WriteCommand::kUpsert; }
+
+/// A value that a blind write carries for an existing row. It does not depend on that row.
+struct BlindValue {
+  AttrNumber attribute = InvalidAttrNumber;
+  UpdateAction action = UpdateAction::kKeep;
+  VersionGuard guard = VersionGuard::kNone;
+  /// The statement subtracts the value.
+  bool is_negated = false;
+  Expr* expression = nullptr;
+};
+
+/// Trivially destructible. The lists hold nodes, so that a cached plan can be copied.
+struct WritePlan {
+  Oid relation_id = InvalidOid;
+  WriteCommand command = WriteCommand::kInsert;
+  /// Integers: the attribute that each leading column of a source row is a value of. For UPDATE and
+  /// DELETE these are the key, in key order; a value may have a wider type than its column.
+  List* source_attributes = NIL;
+  /// TargetEntry: the new value of attribute `resno` of an existing row.
+  List* assignments = NIL;
+  /// The conjuncts that an existing row must satisfy.
+  List* conditions = NIL;
+  /// TargetEntry with a source Var: the source query has used this value of attribute `resno` in a
+  /// way that cannot be evaluated again, so the row must still have it.
+  List* assumed_values = NIL;
+  /// TargetEntry.
+  List* returning = NIL;
+  bool is_blind = false;
+  /// Read it with list_blind_values.
+  List* blind_values = NIL;
+  /// The statement calls a function that could itself write.
+  bool has_side_effects = false;
+};
+
+/// These require PostgreSQL mode.
+List* encode_write_plan(const WritePlan& plan);
+WritePlan decode_write_plan(const List* encoded);
+void append_blind_value(WritePlan& plan, const BlindValue& value);
+
+std::vector<BlindValue> list_blind_values(const WritePlan& plan);
+
+/// Returns the attributes of range table entry `varno` that `node` uses, subqueries included. A
+/// whole-row reference gives all attributes, and a system column an error. Requires PostgreSQL
+/// mode.
+Bitmapset* find_used_attributes(Node* node, int varno, Relation relation);
+
+}  // namespace nyala
