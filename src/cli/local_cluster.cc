@@ -71,7 +71,7 @@ Result<void> wait_for_servers(const ClusterLayout& layout, std::span<StartingSer
   Result<void> result;
   const auto is_ready = [](const StartingServer& server) {
     return server.process->is_paused() ||
-           fetch_health_status(server.node.get_http_address(), kHealthTimeout) == 200;
+           fetch_page(server.node.get_http_address(), "/health", kHealthTimeout).status == 200;
   };
   size_t ready_count = 0;
   const bool is_done = poll_until(kStartTimeout, [&] {

@@ -169,12 +169,12 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
                                             is_loopback, environment, server);
 }
 
-int fetch_health_status(const Address& address, Duration timeout) {
+HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout) {
   httplib::Client client(get_host(address), parse_port(address).value_or(0));
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
-  const httplib::Result response = client.Get("/health");
-  return response ? response->status : 0;
+  const httplib::Result response = client.Get(path);
+  return response ? HttpResponse{response->status, response->body} : HttpResponse{};
 }
 
 }  // namespace nyala

@@ -30,8 +30,13 @@ class HttpEndpoint {
   virtual ~HttpEndpoint() = default;
 };
 
-/// Returns the status code of a GET request for /health on a loopback address, or 0 if there is no
-/// response within `timeout`. 200 means that the server is ready.
-int fetch_health_status(const Address& address, Duration timeout);
+struct HttpResponse {
+  /// 0 if there was no response in time. For /health, 200 means that the server is ready.
+  int status = 0;
+  std::string body;
+};
+
+/// Sends a GET request to a server on a loopback address.
+HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout);
 
 }  // namespace nyala

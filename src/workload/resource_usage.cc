@@ -2,9 +2,10 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <httplib.h>
 
 #include <fstream>
+
+#include "server/http_endpoint.h"
 
 namespace nyala::workload {
 namespace {
@@ -28,12 +29,8 @@ double read_cpu_seconds(int pid) {
 
 void add_metrics(const std::string& http_address, std::map<std::string, double>& metrics) {
   constexpr auto kTimeout = std::chrono::milliseconds(500);
-  httplib::Client client("http://" + http_address);
-  client.set_connection_timeout(kTimeout);
-  client.set_read_timeout(kTimeout);
-  const auto response = client.Get("/metrics");
-  if (!response) return;
-  for (const std::string_view line : absl::StrSplit(response->body, '\n')) {
+  const HttpResponse response = fetch_page(http_address, "/metrics", kTimeout);
+  for (const std::string_view line : absl::StrSplit(response.body, '\n')) {
     const std::pair<std::string, std::string_view> fields = absl::StrSplit(line, ' ');
     double value = 0;
     if (!fields.first.contains('{') && absl::SimpleAtod(fields.second, &value))
