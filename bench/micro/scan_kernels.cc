@@ -3,6 +3,7 @@
 // scan/NAME reports the time per scanned row of a large table. request/NAME is one request over
 // many tiny tablets, from decoding the plan to the partial result. merge/NAME merges 60 of those.
 // NYALA_SIMD_TARGET=AVX2 limits the instruction set.
+#include <absl/container/flat_hash_map.h>
 #include <benchmark/benchmark.h>
 #include <hwy/targets.h>
 
@@ -121,12 +122,12 @@ class Tablet {
   /// Replaces the integers with codes.
   Dictionary encode_text(std::vector<int64_t>& integers) {
     static uint64_t last_dictionary_id = 0;
-    std::map<int64_t, int64_t> codes;
+    absl::flat_hash_map<int64_t, int64_t> codes;
     for (int64_t& integer : integers)
       integer = codes.try_emplace(integer, codes.size()).first->second;
     auto* entries = allocate_array<std::string_view>(codes.size());
     char* next = allocate_array<char>(codes.size() * 16);
-    for (const auto [integer, code] : codes) {
+    for (const auto& [integer, code] : codes) {
       char* begin = std::exchange(next, fmt::format_to(next, "value_{}", integer));
       entries[code] = {begin, next};
     }
