@@ -1,4 +1,4 @@
-nyala_add_component(cli DEPENDS nyala_server nyala_protocol)
+nyala_add_component(cli DEPENDS nyala_client nyala_server nyala_protocol)
 nyala_add_executable(nyala nyala_main.cc nyala_cli nyala_workload)
 add_dependencies(nyala nyala-master nyala-tserver)
 target_link_libraries(nyala_cli PRIVATE absl::strings OpenSSL::Crypto)

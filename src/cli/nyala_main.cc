@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   nyala::add_cluster_command(app);
   nyala::add_bench_command(app);
   nyala::add_demo_command(app);
+  nyala::add_check_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -72,12 +72,13 @@ class Simulator {
   Simulation& get_simulation() { return simulation_; }
 
   SimulationReport run_phases() {
+    const MonotonicTime start_time = simulation_.get_time();
     const Result<void> result = run_checked_phases();
     if (!result) workload_.report_violation(result.error().message);
     for (const auto& [site, count] : simulation_.get_fault_counts()) {
       workload_.statistics["site." + site] = count;
     }
-    workload_.statistics["virtual_ms"] = simulation_.get_time().time_since_epoch() / 1ms;
+    workload_.statistics["virtual_ms"] = (simulation_.get_time() - start_time) / 1ms;
     return {workload_.violation, simulation_.get_trace_hash(), std::move(workload_.statistics)};
   }
 

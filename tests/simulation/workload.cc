@@ -27,6 +27,8 @@ void Workload::check_error(std::string_view operation, const Error& error) {
       case ErrorCode::kInvalidArgument:
         // Cluster time can pass the retry window, or differ so much that a server refuses it.
         return scenario.has_fault(FaultKind::kClockJump);
+      case ErrorCode::kDiskFull:
+        return scenario.has_fault(FaultKind::kFullDisk);
       case ErrorCode::kConflict:
         return scenario.has_fault(FaultKind::kClientCrash);
       default:
