@@ -174,7 +174,8 @@ HttpResponse fetch_page(const Address& address, const std::string& path, Duratio
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   const httplib::Result response = client.Get(path);
-  return response ? HttpResponse{response->status, response->body} : HttpResponse{};
+  return response ? HttpResponse{.status = response->status, .body = response->body}
+                  : HttpResponse{.status = 0};
 }
 
 }  // namespace nyala

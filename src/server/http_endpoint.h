@@ -30,13 +30,8 @@ class HttpEndpoint {
   virtual ~HttpEndpoint() = default;
 };
 
-struct HttpResponse {
-  /// 0 if there was no response in time. For /health, 200 means that the server is ready.
-  int status = 0;
-  std::string body;
-};
-
-/// Sends a GET request to a server on a loopback address.
+/// Sends a GET request to a server on a loopback address. The status is 0 if there is no
+/// response within `timeout`. For /health, 200 means that the server is ready.
 HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout);
 
 }  // namespace nyala
