@@ -28,18 +28,21 @@ void ClusterClock::observe_clock(Timestamp server_clock) {
     anchor_time_ = now;
   }
   greatest_clock_ = std::max(greatest_clock_, server_clock);
-  last_observation_time_ = now;
+}
+
+void ClusterClock::reset_clock(Timestamp server_clock) {
+  anchor_clock_ = {};
+  observe_clock(server_clock);
 }
 
 std::optional<Timestamp> ClusterClock::find_recent_clock() const {
-  const Duration age = loop_.get_monotonic_time() - last_observation_time_;
-  if (!greatest_clock_ || age > kMaxObservationAge) return std::nullopt;
-  return greatest_clock_;
+  const Duration age = loop_.get_monotonic_time() - anchor_time_;
+  if (!anchor_clock_ || age > kMaxObservationAge) return std::nullopt;
+  return anchor_clock_;
 }
 
 Timestamp ClusterClock::estimate_time() const {
-  return std::max(greatest_clock_,
-                  add_duration(anchor_clock_, loop_.get_monotonic_time() - anchor_time_));
+  return add_duration(anchor_clock_, loop_.get_monotonic_time() - anchor_time_);
 }
 
 std::optional<Timestamp> ClusterClock::propose_timestamp() const {

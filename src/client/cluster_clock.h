@@ -13,7 +13,10 @@ class ClusterClock {
 
   void observe_clock(Timestamp server_clock);
 
-  /// Returns the greatest server clock seen, if one was seen recently enough to leave a write most
+  /// Forgets the earlier observations, because a server has refused a timestamp based on them.
+  void reset_clock(Timestamp server_clock);
+
+  /// Returns a server's clock, if one was seen recently enough to leave a write most
   /// of its retry window.
   std::optional<Timestamp> find_recent_clock() const;
   Timestamp get_greatest_clock() const { return greatest_clock_; }
@@ -26,8 +29,7 @@ class ClusterClock {
  private:
   const EventLoop& loop_;
   Timestamp greatest_clock_;
-  MonotonicTime last_observation_time_;
-  /// The observation from which estimate_time extrapolates.
+  /// The most advanced of the recent observations. One wrong clock therefore has no lasting effect.
   Timestamp anchor_clock_;
   MonotonicTime anchor_time_;
 };

@@ -1,5 +1,7 @@
 #include "client/row_stream.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
 
@@ -13,22 +15,29 @@ constexpr size_t kMaxGroupSize = 64;
 
 }  // namespace
 
-void RowStream::start_reading(const ReadSettings& settings,
-                              const std::vector<RemoteTablet*>& tablets) {
-  settings_ = settings;
-  is_paused_ = false;
+RowStream::RowStream(Context& context, ReadSettings settings,
+                     const std::vector<RemoteTablet*>& tablets,
+                     std::function<void(Result<void>)> on_progress)
+    : context_(context), on_progress_(std::move(on_progress)), settings_(std::move(settings)) {
   CursorGroup cursors;
   absl::flat_hash_set<const RemoteServer*> leaders;
   for (RemoteTablet* tablet : tablets) {
-    if (known_tablets_.insert(tablet->id).second) cursors.emplace_back(tablet->shared_from_this());
+    cursors.emplace_back(tablet->shared_from_this());
     leaders.insert(tablet->leader);
   }
-  if (settings.snapshot_mode == SnapshotMode::kAtTimestamp) {
+  if (settings_.snapshot_mode == SnapshotMode::kAtTimestamp) {
     add_groups(std::move(cursors));
-    return fill_pipeline();
+    fill_pipeline();
+    return;
   }
   const size_t share_bytes = context_.options.max_prefetch_bytes / leaders.size();
   start_read(std::move(cursors), std::min(share_bytes, context_.options.scan_chunk_bytes));
+}
+
+void RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {
+  settings_.plan = std::move(plan);
+  is_paused_ = false;
+  fill_pipeline();
 }
 
 size_t RowStream::get_max_read_count() const {

@@ -1,8 +1,6 @@
 // Reads the rows of a streaming plan chunk by chunk, ahead of the consumer and in bounded memory.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <deque>
 #include <functional>
 #include <list>
@@ -18,15 +16,14 @@ namespace nyala::client_internal {
 /// be repeated on any replica without duplicate or missing rows.
 class RowStream {
  public:
-  /// `on_progress` runs after each read, and may destroy the stream. After an error the stream
-  /// pauses until start_reading.
-  RowStream(Context& context, std::function<void(Result<void>)> on_progress)
-      : context_(context), on_progress_(std::move(on_progress)) {}
+  /// Unless the mode is kAtTimestamp, the first read covers every tablet, and so confirms the
+  /// snapshot before any row is buffered. `on_progress` runs after each read, and may destroy the
+  /// stream. After an error the stream pauses.
+  RowStream(Context& context, ReadSettings settings, const std::vector<RemoteTablet*>& tablets,
+            std::function<void(Result<void>)> on_progress);
 
-  /// Adds those of `tablets` that the stream does not have yet, and uses `settings` from now on.
-  /// Unless the mode is kAtTimestamp, the first read covers every tablet and so confirms the
-  /// snapshot before any row is buffered.
-  void start_reading(const ReadSettings& settings, const std::vector<RemoteTablet*>& tablets);
+  /// Continues a paused stream with the plan bound to a later version of the table.
+  void resume_reading(std::shared_ptr<const BoundPlan> plan);
   /// Returns the next buffered batch, if any.
   Result<std::optional<ColumnBatch>> take_batch();
 
@@ -47,7 +44,6 @@ class RowStream {
   Context& context_;
   std::function<void(Result<void>)> on_progress_;
   ReadSettings settings_;
-  absl::flat_hash_set<TabletId> known_tablets_;
   /// The tablets of a group have one presumed leader, and are read in one request.
   std::deque<CursorGroup> idle_groups_;
   std::list<ChunkRead> reads_;

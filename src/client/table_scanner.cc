@@ -144,16 +144,15 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
                               get_retry_timeout()};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
-  if (is_snapshot_fixed && !lease_) {
+  if (is_snapshot_fixed) {
     lease_timer_.start_timer(describe_lease(context_, {table_}, timestamp).delay,
                              [this] { schedule_lease(); });
   }
   if (uses_stream_ && !tablets_.empty()) {
-    if (!stream_) {
-      stream_ = std::make_unique<RowStream>(
-          context_, [this](const Result<void>& result) { handle_stream_progress(result); });
-    }
-    return stream_->start_reading(settings, tablets_);
+    stream_ = std::make_unique<RowStream>(
+        context_, settings, tablets_,
+        [this](const Result<void>& result) { handle_stream_progress(result); });
+    return;
   }
   merged_read_ = std::make_unique<MergedRead>(context_, tablets_, settings, plan_);
   merged_read_->start_calls([this](const Result<void>& result) { handle_merged_read(result); });
@@ -186,11 +185,12 @@ void TableScanner::handle_read_failure(const Error& error) {
   if (error.code != ErrorCode::kSchemaMismatch) return fail_scan(error);
   if (delivered_row_count_ == 0) return start_scan();
 
-  // The stream continues at its snapshot under the new version, which may have more tablets.
+  // The stream continues under the new version. It needs no tablet of a new range: those start
+  // after the old tablets have changed their version, and one of these served the snapshot before.
   Result<void> result = bind_plan();
-  if (result) result = check_snapshot(options_.snapshot.value_or(Snapshot{timestamp_}));
+  if (result) result = check_snapshot({timestamp_});
   if (!result) return fail_scan(std::move(result).error());
-  start_reading(SnapshotMode::kAtTimestamp, timestamp_);
+  stream_->resume_reading(bound_plan_);
 }
 
 void TableScanner::schedule_lease() {

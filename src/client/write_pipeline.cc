@@ -254,6 +254,9 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
     if (!is_in_call(write, call_id)) continue;
     if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
     if (response) {
+      if (response->results[index].status == WriteStatus::kExpired) {
+        context_.clock.reset_clock(response->server_clock);
+      }
       handle_result(write, *call.server, response->results[index]);
     } else {
       handle_failure(write, *call.server, {.error = response.error()});

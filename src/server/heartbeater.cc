@@ -157,6 +157,11 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   if (Replica* replica = core_.get_host().find_replica(status.tablet_id)) {
     report.set_schema_version(service_.get_tablet_summary(*replica).schema_version);
   }
+  spdlog::debug(
+      "replica: tablet_id={} state={} term={} is_leader={} last_index={} applied_index={} "
+      "membership_index={}",
+      status.tablet_id, std::string_view(pb::ReplicaState_Name(report.state())), status.term,
+      status.is_leader, status.last_index, status.applied_index, status.configuration.index);
   if (status.is_leader) {
     led_tablets_.insert(status.tablet_id);
   } else {
