@@ -16,7 +16,6 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
-constexpr uint64_t kLogRetentionTicks = 10 * kTicksPerFailureTimeout;
 
 RaftOptions choose_raft_options(Environment& environment) {
   if (!environment.should_inject_fault("replication.small_appends")) return {};
@@ -40,6 +39,8 @@ HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
              choose_raft_options(context.environment)),
       election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }) {
   group_.set_may_campaign(false);
+  // A copy may have been in progress before a restart.
+  if (group_.has_data()) retain_log({});
 }
 
 ReplicaState HostedReplica::get_state() const {
@@ -136,9 +137,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
       if (message.term == get_term()) handle_copy_offer(sender, message);
       return;
     case MessageKind::kRetainLog:
-      retained_index_ = message.index;
-      retention_end_tick_ = context_.tick_count + kLogRetentionTicks;
-      return;
+      return retain_log(message.index);
     case MessageKind::kCloseRequest:
     case MessageKind::kCloseGrant:
     case MessageKind::kCloseRefusal:
@@ -326,6 +325,7 @@ void HostedReplica::schedule_election(ElectionTrigger trigger) {
 }
 
 void HostedReplica::handle_leadership_loss() {
+  retain_log(get_anchored_index());
   if (applier_) applier_->abandon_proposals(group_.get_commit_index());
 }
 

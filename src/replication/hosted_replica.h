@@ -98,7 +98,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_leader_tick();
   void evict_entries();
   void report_status_change();
+  /// Returns the index after which other replicas need this one's entries.
   LogIndex get_anchored_index() const;
+  /// Anchors the entries after `index` for some seconds, until a leader says what it needs.
+  void retain_log(LogIndex index);
 
   /// Queues `operation`, which must lead to one call of finish_operation.
   void enqueue_operation(Task operation);
@@ -148,7 +151,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   LogIndex membership_index_;
 
   uint64_t next_flush_request_tick_ = 0;
-  /// From kRetainLog.
+
   LogIndex retained_index_;
   uint64_t retention_end_tick_ = 0;
   /// Each pending checkpoint holds a copy, and keeps the log's base where it is.

@@ -10,7 +10,14 @@ namespace {
 /// A leader keeps its log for a member that is down for this long, so that a restart needs no copy.
 constexpr size_t kMaxAnchoredDownTicks = 30 * kTicksPerFailureTimeout;
 
+constexpr uint64_t kLogRetentionTicks = 10 * kTicksPerFailureTimeout;
+
 }  // namespace
+
+void HostedReplica::retain_log(LogIndex index) {
+  retained_index_ = index;
+  retention_end_tick_ = context_.tick_count + kLogRetentionTicks;
+}
 
 LogIndex HostedReplica::get_anchored_index() const {
   LogIndex index = group_.get_log().get_last_index();

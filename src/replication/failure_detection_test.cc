@@ -1,0 +1,213 @@
+// Elections, transfers and disk failures. All durations are virtual time.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/testing/simulated_hosts.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kHostCount = 3;
+constexpr size_t kGroupCount = 30;
+constexpr TabletId kFirstTabletId{100};
+
+/// Three hosts, each of which leads a third of the groups. Host 0 leads kFirstTabletId.
+class BalancedHosts : public SimulatedHosts {
+ public:
+  explicit BalancedHosts(const SimulationOptions& options = {},
+                         const ReplicaHostOptions& host_options = {})
+      : SimulatedHosts(kHostCount, options, host_options) {
+    for (size_t index = 0; index < kGroupCount; ++index) {
+      create_group(kFirstTabletId + index,
+                   {index % kHostCount, (index + 1) % kHostCount, (index + 2) % kHostCount});
+    }
+    NYALA_CHECK(wait_until([&] { return is_balanced(); }, 10min));
+    write_all_groups();
+    get_simulation().run_for(2s);
+  }
+
+  size_t count_leaderships(size_t host_index) {
+    size_t count = 0;
+    for (size_t index = 0; index < kGroupCount; ++index) {
+      count += find_leader(kFirstTabletId + index) == &get_host(host_index);
+    }
+    return count;
+  }
+
+  bool is_balanced() {
+    for (size_t index = 0; index < kGroupCount; ++index) {
+      if (find_leader(kFirstTabletId + index) != &get_host(index % kHostCount)) return false;
+    }
+    return true;
+  }
+
+  /// Returns how long it takes until hosts 1 and 2 lead every group.
+  Duration measure_failover() {
+    const MonotonicTime start_time = get_simulation().get_time();
+    EXPECT_TRUE(
+        wait_until([&] { return count_leaderships(1) + count_leaderships(2) == kGroupCount; }));
+    return get_simulation().get_time() - start_time;
+  }
+
+  void write_all_groups() {
+    for (size_t index = 0; index < kGroupCount; ++index) {
+      ASSERT_TRUE(write_value(kFirstTabletId + index));
+    }
+  }
+
+  double sum_counter(const std::string& name) {
+    double sum = 0;
+    for (const SimulatedHost& host : get_hosts())
+      sum += host.host ? host.get_counter_value(name) : 0;
+    return sum;
+  }
+};
+
+TEST(FailureDetection, reset_connection_elects_successors_at_once_and_in_batches) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    BalancedHosts cluster({.seed = seed});
+    const Term term = cluster.get_host(0).find_replica(kFirstTabletId)->get_term();
+    const double written_bytes =
+        cluster.get_host(1).get_counter_value("nyala_wal_written_bytes_total");
+    cluster.get_host(0).machine->kill_process();
+    EXPECT_LT(cluster.measure_failover(), 100ms) << "seed=" << seed;
+    EXPECT_EQ(cluster.get_host(1).find_replica(kFirstTabletId)->get_term(), term + 1);
+    EXPECT_LE(cluster.get_host(1).get_counter_value("nyala_wal_written_bytes_total"),
+              written_bytes + 8 * kDiskBlockBytes);
+    EXPECT_GT(std::min(cluster.count_leaderships(1), cluster.count_leaderships(2)),
+              kGroupCount / 3);
+  }
+}
+
+TEST(FailureDetection, silence_elects_successors_after_the_failure_timeout) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    BalancedHosts cluster({.seed = seed});
+    cluster.get_host(0).machine->set_paused(true);
+    EXPECT_LT(cluster.measure_failover(), 1300ms) << "seed=" << seed;
+  }
+}
+
+TEST(FailureDetection, leadership_returns_gradually_after_a_restart) {
+  BalancedHosts cluster;
+  cluster.get_host(0).machine->cut_power();
+  cluster.write_all_groups();
+  check_ok(cluster.start_host(cluster.get_host(0)));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.count_leaderships(0) > 0; }));
+  cluster.get_simulation().run_for(100ms);
+  EXPECT_LE(cluster.count_leaderships(0), 2);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
+}
+
+TEST(FailureDetection, idle_hosts_send_only_pings_and_write_nothing) {
+  BalancedHosts cluster;
+  const double frame_count = cluster.sum_counter("nyala_raft_sent_frames_total");
+  const double written_bytes = cluster.sum_counter("nyala_wal_written_bytes_total");
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.sum_counter("nyala_raft_sent_frames_total") - frame_count, 10 * 4 * 6);
+  EXPECT_EQ(cluster.sum_counter("nyala_wal_written_bytes_total"), written_bytes);
+}
+
+// KUDU-2947.
+TEST(FailureDetection, slow_disks_cause_no_election) {
+  BalancedHosts cluster({.max_disk_delay = 2s});
+  const double election_count = cluster.sum_counter("nyala_raft_elections_won_total");
+  cluster.write_all_groups();
+  EXPECT_EQ(cluster.sum_counter("nyala_raft_elections_won_total"), election_count);
+
+  const Term term = cluster.get_host(0).find_replica(kFirstTabletId)->get_term();
+  cluster.get_host(0).machine->kill_process();
+  cluster.measure_failover();
+  EXPECT_LE(cluster.get_host(1).find_replica(kFirstTabletId)->get_term(), term + 2);
+}
+
+TEST(FailureDetection, a_stall_of_every_host_causes_no_election) {
+  BalancedHosts cluster;
+  const double election_count = cluster.sum_counter("nyala_raft_elections_won_total");
+  for (size_t round = 0; round < 20; ++round) {
+    for (const bool is_paused : {true, false}) {
+      for (SimulatedHost& host : cluster.get_hosts()) host.machine->set_paused(is_paused);
+      cluster.get_simulation().run_for(is_paused ? 5000ms : 50ms);
+    }
+  }
+  EXPECT_EQ(cluster.sum_counter("nyala_raft_elections_won_total"), election_count);
+}
+
+TEST(FailureDetection, a_follower_that_cannot_hear_the_leader_does_not_depose_it) {
+  BalancedHosts cluster;
+  const Term term = cluster.get_host(0).find_replica(kFirstTabletId)->get_term();
+  cluster.get_simulation().set_link_blocked("host0", "host1", true);
+  cluster.get_simulation().run_for(20s);
+  cluster.write_all_groups();
+  EXPECT_EQ(cluster.get_host(0).find_replica(kFirstTabletId)->get_term(), term);
+}
+
+TEST(FailureDetection, a_leader_without_a_majority_fails_its_writes_and_refuses_more) {
+  BalancedHosts cluster;
+  cluster.isolate_host(cluster.get_host(0));
+  std::optional<Result<void>> outcome;
+  check_ok(cluster.start_write(cluster.get_host(0), kFirstTabletId, 8,
+                               [&](Result<void> result) { outcome = result; }));
+  ASSERT_TRUE(cluster.wait_until([&] { return outcome.has_value(); }, 2s));
+  EXPECT_EQ(outcome->error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster.start_write(cluster.get_host(0), kFirstTabletId).error().code,
+            ErrorCode::kNotLeader);
+}
+
+TEST(FailureDetection, a_hung_disk_costs_a_host_its_leaderships) {
+  BalancedHosts cluster;
+  cluster.get_host(0).machine->set_disk_hung(true);
+  check_ok(cluster.start_write(cluster.get_host(0), kFirstTabletId));
+  EXPECT_LT(cluster.measure_failover(), 6s);
+  cluster.write_all_groups();
+  cluster.get_host(0).machine->set_disk_hung(false);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
+}
+
+TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
+  BalancedHosts cluster;
+  for (SimulatedHost& host : cluster.get_hosts()) host.machine->set_disk_full(true);
+  Result<void> proposed;
+  for (size_t step = 0; step < 10'000 && proposed; ++step) {
+    proposed = cluster.start_write(cluster.get_host(0), kFirstTabletId, 1000);
+    cluster.get_simulation().run_for(5ms);
+  }
+  ASSERT_FALSE(proposed);
+  EXPECT_EQ(proposed.error().code, ErrorCode::kDiskFull);
+  cluster.get_host(1).machine->set_disk_full(false);
+  cluster.get_host(2).machine->set_disk_full(false);
+  cluster.write_all_groups();
+  cluster.get_host(0).machine->set_disk_full(false);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
+}
+
+TEST(FailureDetection, resignation_hands_over_every_leadership_without_failing_a_write) {
+  BalancedHosts cluster;
+  std::optional<Result<void>> outcome;
+  check_ok(cluster.start_write(cluster.get_host(0), kFirstTabletId, 8,
+                               [&](Result<void> result) { outcome = result; }));
+  bool has_resigned = false;
+  cluster.get_host(0).host->resign_leaderships(10s, [&] { has_resigned = true; });
+  ASSERT_TRUE(cluster.wait_until([&] { return has_resigned; }, 50ms));
+  EXPECT_TRUE(outcome.value());
+  EXPECT_LT(cluster.measure_failover(), 20ms);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+}
+
+TEST(FailureDetection, a_leader_limits_its_unapplied_bytes) {
+  BalancedHosts cluster({}, {.max_unapplied_bytes = 400'000});
+  size_t accepted_count = 0;
+  while (cluster.start_write(cluster.get_host(0), kFirstTabletId, 10'000)) ++accepted_count;
+  EXPECT_EQ(accepted_count, 10);
+  EXPECT_EQ(cluster.start_write(cluster.get_host(0), kFirstTabletId).error().code,
+            ErrorCode::kResourceExhausted);
+  EXPECT_TRUE(cluster.start_write(cluster.get_host(0), kFirstTabletId + kHostCount));
+  EXPECT_TRUE(cluster.write_value(kFirstTabletId));
+}
+
+}  // namespace
+}  // namespace nyala

@@ -1,0 +1,273 @@
+// Trimming, copies, membership and deletion.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/rpc_methods.h"
+#include "replication/testing/simulated_hosts.h"
+#include "replication/wal_records.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+using enum ConfigurationChange::Kind;
+
+constexpr TabletId kTabletId{2};
+constexpr TabletId kOtherTabletId{3};
+constexpr uint64_t kWalTargetBytes = 256 << 10;
+
+/// Two groups on hosts 0 to 2, both led by host 0. Host 3 is spare.
+class SmallLogHosts : public SimulatedHosts {
+ public:
+  explicit SmallLogHosts(uint64_t seed = 1, uint64_t copy_bytes_per_second = 1 << 20)
+      : SimulatedHosts(4, {.seed = seed},
+                       {.max_segment_bytes = kWalTargetBytes / 4,
+                        .wal_target_bytes = kWalTargetBytes,
+                        .min_copy_bytes_per_second = copy_bytes_per_second,
+                        .max_copy_bytes_per_second = copy_bytes_per_second}) {
+    for (const TabletId tablet_id : {kTabletId, kOtherTabletId}) {
+      create_group(tablet_id, {0, 1, 2});
+      write_values(tablet_id, 1);
+    }
+  }
+
+  /// Each write takes a block of the WAL.
+  void write_values(TabletId tablet_id, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_TRUE(write_value(tablet_id));
+      get_simulation().run_for(20ms);
+    }
+  }
+
+  bool wait_for_convergence() {
+    return wait_until([&] { return has_converged(kTabletId) && has_converged(kOtherTabletId); },
+                      10min);
+  }
+
+  std::vector<std::string> list_files(size_t host_index, const std::string& directory) {
+    return check_ok(get_host(host_index).environment->get_file_system().list_directory(directory));
+  }
+
+  size_t count_wal_files(size_t host_index, std::string_view prefix) {
+    return std::ranges::count_if(list_files(host_index, "/data/wal"),
+                                 [&](const std::string& name) { return name.starts_with(prefix); });
+  }
+
+  void restart_host(size_t index) {
+    get_host(index).machine->cut_power();
+    check_ok(start_host(get_host(index)));
+  }
+
+  ReplicaState get_state(size_t host_index) {
+    return get_host(host_index).host->get_replica_status(kTabletId).value().state;
+  }
+
+  Result<void> wait_for_result(const std::function<void(CompletionCallback)>& start_operation) {
+    std::optional<Result<void>> result;
+    start_operation([&](Result<void> outcome) { result = std::move(outcome); });
+    NYALA_CHECK(wait_until([&] { return result.has_value(); }));
+    return *result;
+  }
+};
+
+TEST(LogTrimming, one_stuck_replica_does_not_pin_the_log) {
+  SmallLogHosts cluster;
+  // The other group loses its majority, with an entry that cannot commit.
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kRemoveMember, cluster.get_host(2)));
+  ASSERT_TRUE(cluster.change_configuration(kOtherTabletId, kRemoveMember, cluster.get_host(1)));
+  cluster.isolate_host(cluster.get_host(2));
+  check_ok(cluster.start_write(cluster.get_host(0), kOtherTabletId));
+  cluster.write_values(kTabletId, 1000);
+  EXPECT_LE(cluster.count_wal_files(0, "segment-"), 12);
+  EXPECT_EQ(cluster.count_wal_files(0, "spill-"), 1);
+
+  cluster.restart_host(0);
+  cluster.get_simulation().unblock_links();
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.get_history(kOtherTabletId).get_entries().size(), 5);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_wal_files(0, "spill-") == 0; }));
+}
+
+TEST(LogTrimming, a_follower_that_was_briefly_down_catches_up_from_the_log) {
+  SmallLogHosts cluster;
+  cluster.get_host(1).machine->kill_process();
+  cluster.write_values(kTabletId, 500);
+  check_ok(cluster.start_host(cluster.get_host(1)));
+  EXPECT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.get_host(1).factory->installed_checkpoint_count, 0);
+}
+
+TEST(LogTrimming, a_follower_behind_the_trimmed_log_copies) {
+  SmallLogHosts cluster;
+  cluster.get_host(1).machine->kill_process();
+  cluster.write_values(kTabletId, 2000);
+  EXPECT_EQ(cluster.count_wal_files(0, "spill-"), 0);
+  check_ok(cluster.start_host(cluster.get_host(1)));
+  EXPECT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.get_host(1).factory->installed_checkpoint_count, 1);
+}
+
+TEST(ReplicaCopy, a_slow_copy_ends_despite_writes_resets_and_a_new_leader) {
+  SmallLogHosts cluster(1, /*copy_bytes_per_second=*/2000);
+  cluster.write_values(kTabletId, 3000);
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, cluster.get_host(3)));
+  for (size_t round = 0; round < 20; ++round) {
+    cluster.write_values(kTabletId, 100);
+    cluster.get_simulation().reset_connections("host3");
+    if (round == 5) cluster.restart_host(0);
+  }
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kPromoteLearner, cluster.get_host(3)));
+  EXPECT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.get_host(3).factory->installed_checkpoint_count, 1);
+}
+
+// KUDU-1605.
+TEST(ReplicaCopy, power_loss_at_any_step_leaves_other_replicas_intact_and_no_files_behind) {
+  for (size_t operation_count = 1; operation_count <= 25; ++operation_count) {
+    SmallLogHosts cluster(operation_count);
+    cluster.write_values(kTabletId, 100);
+    SimulatedHost& host = cluster.get_host(1);
+    host.find_replica(kTabletId)->report_failure({ErrorCode::kCorruption, "injected"});
+    host.machine->cut_power_after(operation_count);
+    cluster.wait_until([&] { return !host.machine->is_running(); }, 5s);
+    cluster.restart_host(1);
+    cluster.write_values(kTabletId, 1);
+    ASSERT_TRUE(cluster.wait_for_convergence()) << "operation_count=" << operation_count;
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return cluster.list_files(1, "/data/replicas").size() == 2; }));
+  }
+}
+
+TEST(ReplicaCopy, a_replica_that_cannot_be_opened_is_rebuilt) {
+  SmallLogHosts cluster;
+  ASSERT_TRUE(cluster.get_host(0).machine->corrupt_file("/replicas/2-"));
+  cluster.restart_host(0);
+  EXPECT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.get_host(0).factory->installed_checkpoint_count, 1);
+}
+
+// KUDU-1613.
+TEST(Membership, a_wiped_host_accepts_nothing_that_is_sent_to_its_old_identity) {
+  SmallLogHosts cluster;
+  cluster.wipe_host(cluster.get_host(1));
+  cluster.write_values(kTabletId, 1);
+  cluster.get_host(2).machine->kill_process();
+  cluster.get_simulation().run_for(20s);
+  EXPECT_EQ(cluster.find_leader(kTabletId), nullptr);
+  EXPECT_TRUE(cluster.get_host(1).host->get_replica_statuses().empty());
+
+  check_ok(cluster.start_host(cluster.get_host(2)));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, cluster.get_host(1)));
+  EXPECT_TRUE(cluster.change_configuration(kTabletId, kPromoteLearner, cluster.get_host(1)));
+}
+
+TEST(Membership, a_removed_replica_leaves_a_tombstone_and_can_be_added_again) {
+  SmallLogHosts cluster;
+  SimulatedHost& host = cluster.get_host(2);
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kRemoveMember, host));
+  const ReplicaStatus status = cluster.get_host(0).find_replica(kTabletId)->get_status();
+  const auto remove_replica = [&](CompletionCallback on_done) {
+    host.host->remove_replica(kTabletId, status.configuration.index, std::move(on_done));
+  };
+  check_ok(cluster.wait_for_result(remove_replica));
+  cluster.restart_host(2);
+  EXPECT_EQ(cluster.get_state(2), ReplicaState::kTombstone);
+  EXPECT_EQ(host.host->get_replica_status(kTabletId)->term, status.term);
+
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, host));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kPromoteLearner, host));
+  EXPECT_EQ(cluster.wait_for_result(remove_replica).error().code, ErrorCode::kConflict);
+}
+
+TEST(Membership, a_dropped_replica_is_never_created_or_copied_again) {
+  SmallLogHosts cluster;
+  SimulatedHost& host = cluster.get_host(2);
+  check_ok(cluster.wait_for_result(
+      [&](CompletionCallback on_done) { host.host->drop_replica(kTabletId, std::move(on_done)); }));
+  cluster.write_values(kOtherTabletId, 200);
+  cluster.restart_host(2);
+  cluster.create_group(kTabletId, {2});
+  cluster.write_values(kTabletId, 200);
+  EXPECT_EQ(cluster.get_state(2), ReplicaState::kDropped);
+  EXPECT_EQ(cluster.list_files(2, "/data/replicas").size(), 1);
+}
+
+TEST(Membership, a_group_of_one_grows_and_moves) {
+  SimulatedHosts cluster(2, {});
+  cluster.create_group(kTabletId, {0});
+  ASSERT_TRUE(cluster.write_value(kTabletId));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, cluster.get_host(1)));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kPromoteLearner, cluster.get_host(1)));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kRemoveMember, cluster.get_host(0)));
+  cluster.get_host(0).machine->kill_process();
+  EXPECT_TRUE(cluster.write_value(kTabletId));
+  EXPECT_TRUE(cluster.has_converged(kTabletId));
+}
+
+TEST(Recovery, a_missing_wal_is_reported_as_corruption) {
+  SmallLogHosts cluster;
+  SimulatedHost& host = cluster.get_host(1);
+  check_ok(host.environment->get_file_system().remove_path("/data/wal"));
+  host.machine->kill_process();
+  EXPECT_EQ(cluster.start_host(host).error().code, ErrorCode::kCorruption);
+}
+
+TEST(Recovery, peers_know_a_wal_position_that_an_old_disk_lacks) {
+  SmallLogHosts cluster;
+  SimulatedHost& host = cluster.get_host(1);
+  const auto old_disk = host.machine->save_disk();
+  cluster.write_values(kTabletId, 5);
+  const WalPosition reported_position = cluster.get_host(0).host->get_peers().front().wal_position;
+  cluster.restart_host(1);
+  EXPECT_GE(host.host->get_wal_position(), reported_position);
+  host.machine->kill_process();
+  host.machine->restore_disk(old_disk);
+  check_ok(cluster.start_host(host));
+  EXPECT_LT(host.host->get_wal_position(), reported_position);
+}
+
+TEST(Recovery, arbitrary_records_give_errors_or_valid_logs) {
+  Random random(1);
+  size_t valid_count = 0;
+  for (size_t round = 0; round < 20'000; ++round) {
+    std::vector<std::string> records = {
+        encode_ceiling_record({5}), encode_replica_record({.tablet_id = kTabletId,
+                                                           .state = StoredState::kPresent,
+                                                           .configuration = {.members = {{{1}}}}})};
+    for (uint64_t index = 1; index <= 3; ++index) {
+      encode_entry_prefix(kTabletId, {{1}, {index}, {index}}, records.emplace_back());
+    }
+    std::string& damaged = records[random.draw_below(records.size())];
+    damaged[random.draw_below(damaged.size())] = static_cast<char>(random());
+    WalReplay replay;
+    const auto replay_record = [&](const std::string& record) {
+      return replay.replay_record({}, record).has_value();
+    };
+    if (!std::ranges::all_of(records, replay_record)) continue;
+    for (const RecoveredReplica& replica : replay.finish_replay().value_or({})) {
+      ASSERT_EQ(replica.log.get_last_index() - replica.record.base.index,
+                replica.entry_positions.get_size());
+      ++valid_count;
+    }
+  }
+  EXPECT_GT(valid_count, 0);
+}
+
+TEST(Recovery, arbitrary_requests_do_not_disturb_a_host) {
+  SmallLogHosts cluster;
+  RpcClient client(*cluster.get_host(3).environment);
+  Random random(1);
+  for (size_t round = 0; round < 5000; ++round) {
+    std::string bytes(random.draw_below(100), '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random.draw_below(round % 2 ? 256 : 20));
+    const RpcMethod method{static_cast<uint16_t>(kPeerFrameMethod.value + random.draw_below(4))};
+    client.send_message("host0:1", method, bytes);
+  }
+  cluster.write_values(kTabletId, 5);
+  EXPECT_TRUE(cluster.wait_for_convergence());
+}
+
+}  // namespace
+}  // namespace nyala
