@@ -35,24 +35,6 @@ Node* make_cast(Oid function, Node* argument) {
   return make_call(function, lappend(NIL, argument), COERCE_EXPLICIT_CAST);
 }
 
-/// Returns a call of a one-argument aggregate that is not polymorphic in its state or result.
-Node* make_aggregate_call(Oid function, Node* argument, Expr* filter = nullptr) {
-  Aggref* call = makeNode(Aggref);
-  call->aggfnoid = function;
-  call->aggtype = get_func_rettype(function);
-  call->inputcollid = exprCollation(argument);
-  call->aggcollid = type_is_collatable(call->aggtype) ? call->inputcollid : InvalidOid;
-  call->aggtranstype =
-      GetSysCacheOid1(AGGFNOID, Anum_pg_aggregate_aggtranstype, ObjectIdGetDatum(function));
-  call->aggargtypes = lappend_oid(NIL, exprType(argument));
-  call->args = lappend(NIL, makeTargetEntry(reinterpret_cast<Expr*>(argument), 1, nullptr, false));
-  call->aggfilter = filter;
-  call->aggkind = AGGKIND_NORMAL;
-  call->aggsplit = AGGSPLIT_SIMPLE;
-  call->location = -1;
-  return reinterpret_cast<Node*>(call);
-}
-
 Oid get_sum_function(const Node* argument) {
   return std::ranges::find(kSumFunctions, exprType(argument), &SumFunction::argument_type)
       ->function;
@@ -112,6 +94,23 @@ Node* keep_call(Node* node, AggregateRewrite& rewrite) {
 }
 
 }  // namespace
+
+Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
+  Aggref* call = makeNode(Aggref);
+  call->aggfnoid = function;
+  call->aggtype = get_func_rettype(function);
+  call->inputcollid = exprCollation(argument);
+  call->aggcollid = type_is_collatable(call->aggtype) ? call->inputcollid : InvalidOid;
+  call->aggtranstype =
+      GetSysCacheOid1(AGGFNOID, Anum_pg_aggregate_aggtranstype, ObjectIdGetDatum(function));
+  call->aggargtypes = lappend_oid(NIL, exprType(argument));
+  call->args = lappend(NIL, makeTargetEntry(reinterpret_cast<Expr*>(argument), 1, nullptr, false));
+  call->aggfilter = filter;
+  call->aggkind = AGGKIND_NORMAL;
+  call->aggsplit = AGGSPLIT_SIMPLE;
+  call->location = -1;
+  return reinterpret_cast<Node*>(call);
+}
 
 Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite) {
   if (expression == nullptr) return nullptr;

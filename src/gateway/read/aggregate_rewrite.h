@@ -15,6 +15,9 @@ struct AggregateRewrite {
   bool has_failed = false;
 };
 
+/// Returns a call of a one-argument aggregate whose state and result are not polymorphic.
+Node* make_aggregate_call(Oid function, Node* argument, Expr* filter = nullptr);
+
 /// Returns `expression` with each Aggref replaced by its computation from pushed calls.
 Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite);
 

@@ -129,12 +129,9 @@ Operand ExpressionTranslator::translate_cast(const FuncExpr& call) {
 Expression ExpressionTranslator::translate_rounding(std::string_view name, const FuncExpr& call) {
   const auto* argument = static_cast<const Node*>(linitial(call.args));
   const bool has_scale = list_length(call.args) == 2;
-  if (name == "round") {
-    const int scale =
-        has_scale ? DatumGetInt32(require_constant(lsecond(call.args)).datum.value) : 0;
-    return round_decimal(translate_value(argument), scale);
-  }
-  require_support(!has_scale);
+  const int scale = has_scale ? DatumGetInt32(require_constant(lsecond(call.args)).datum.value) : 0;
+  if (name == "round") return round_decimal(translate_value(argument), scale);
+  require_support(scale == 0);
   const Rounding rounding = *find_rounding(name);
   const auto* division = reinterpret_cast<const OpExpr*>(argument);
   if (IsA(argument, OpExpr) && division->opfuncid == F_NUMERIC_DIV) {

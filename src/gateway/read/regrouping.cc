@@ -2,6 +2,7 @@
 
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/aggregate_rewrite.h"
+#include "gateway/read/calendar_buckets.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -16,6 +17,8 @@ namespace {
 struct KeySearch {
   const PushdownScope* scope = nullptr;
   List* keys = NIL;
+  /// Timestamp Vars whose least value in a group stands for all, as calendar_buckets.h explains.
+  List* bucketed_columns = NIL;
 };
 
 /// Whether an unknown function may be evaluated once per group of `node`. Equal floating-point
@@ -38,6 +41,11 @@ bool find_argument_keys(Node* node, KeySearch* search) {
   if (!IsA(node, List) && !IsA(node, CaseWhen)) {
     if (is_runtime_value(node, search->scope->relations)) return false;
     if (is_suitable_argument(node) && add_pushable_key(node, search)) return false;
+  }
+  if (const CalendarBucket bucket = find_calendar_bucket(node);
+      bucket.key != nullptr && add_pushable_key(bucket.key, search)) {
+    search->bucketed_columns = list_append_unique(search->bucketed_columns, bucket.column);
+    return false;
   }
   if (IsA(node, FuncExpr) && castNode(FuncExpr, node)->funcid == F_TO_TIMESTAMP_FLOAT8) {
     auto* seconds = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
@@ -71,7 +79,7 @@ const CustomPathMethods kGroupPathMethods = {.CustomName = "NyalaGroups",
 
 /// Returns the path that reads the groups of the first level.
 Path* make_group_path(const Grouping& grouping, const AggregateRewrite& rewrite,
-                      List* local_conditions, const ScanPath& scan) {
+                      List* local_conditions, List* scan_expressions, RelOptInfo* parent) {
   PathTarget* target = create_empty_pathtarget();
   foreach_node(SortGroupClause, clause, grouping.clauses) {
     add_column_to_pathtarget(
@@ -81,9 +89,9 @@ Path* make_group_path(const Grouping& grouping, const AggregateRewrite& rewrite,
   add_new_columns_to_pathtarget(target, grouping.other_columns);
   add_new_columns_to_pathtarget(target, rewrite.local_arguments);
   add_new_columns_to_pathtarget(target, rewrite.pushed_calls);
-  ScanPath* groups = make_scan_path(kGroupPathMethods, scan.base.path.parent, target);
+  ScanPath* groups = make_scan_path(kGroupPathMethods, parent, target);
   groups->base.path.rows = grouping.fallback->rows;
-  groups->scan_expressions = list_concat_copy(scan.description.group_keys, rewrite.pushed_calls);
+  groups->scan_expressions = scan_expressions;
   groups->local_conditions = local_conditions;
   return &groups->base.path;
 }
@@ -139,9 +147,17 @@ bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const Pushdown
     return false;
   }
   scan.description.group_keys = search.keys;
-  scan.description.aggregates = rewrite.pushed_calls;
+  scan.description.aggregates = list_copy(rewrite.pushed_calls);
+  List* group_expressions = list_concat_copy(search.keys, rewrite.pushed_calls);
+  foreach_ptr(Node, column, list_difference(search.bucketed_columns, search.keys)) {
+    const Oid minimum = exprType(column) == TIMESTAMPOID ? F_MIN_TIMESTAMP : F_MIN_TIMESTAMPTZ;
+    scan.description.aggregates =
+        lappend(scan.description.aggregates, make_aggregate_call(minimum, column));
+    group_expressions = lappend(group_expressions, column);
+  }
   scan.description.is_grouped = scan.description.is_regrouped = true;
-  Path* groups = make_group_path(grouping, rewrite, local_conditions, scan);
+  Path* groups = make_group_path(grouping, rewrite, local_conditions, group_expressions,
+                                 scan.base.path.parent);
   scan.base.custom_paths = lappend(
       scan.base.custom_paths, make_second_level(root, grouping, groups, target, having_conditions));
   return true;

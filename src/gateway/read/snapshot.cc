@@ -118,8 +118,9 @@ bool is_opening_cursor() {
 
 void start_executor(QueryDesc* query, int flags) {
   (previous_start_hook != nullptr ? previous_start_hook : standard_ExecutorStart)(query, flags);
-  if (StatementState* statement = find_statement(query->estate); statement && is_opening_cursor()) {
-    cpp_call([&] { take_statement_snapshot(*statement); });
+  if (!is_opening_cursor()) return;
+  if (find_statement(query->estate) != nullptr || can_run_nested_statements(query->estate)) {
+    cpp_call([&] { take_statement_snapshot(get_statement(query->estate)); });
   }
 }
 

@@ -21,8 +21,18 @@ constexpr int64_t kUnbounded = std::numeric_limits<int64_t>::max();
 constexpr pg_time_t kBeforeAllTimestamps = -(pg_time_t{1} << 38);
 constexpr pg_time_t kEarliestTransition = -5'364'662'400;
 constexpr pg_time_t kLatestTransition = 4'102'444'800;
-/// PostgreSQL's conversion from local time examines one transition within this many seconds.
-constexpr pg_time_t kMinTransitionGap = 2 * SECS_PER_DAY;
+
+/// PostgreSQL converts a local time by the first transition after that time minus a day. A skipped
+/// local time takes the offset before that transition, and a repeated one the offset after it.
+void add_local_ranges(std::vector<OffsetRange>& ranges, pg_time_t transition, long offset_before,
+                      long offset_after) {
+  const int64_t change = (transition + offset_after) * USECS_PER_SEC;
+  if (ranges.empty() || change > ranges.back().end) {
+    append_offset_range(ranges, {change, offset_before * USECS_PER_SEC});
+  }
+  append_offset_range(ranges,
+                      {(transition + SECS_PER_DAY) * USECS_PER_SEC, offset_after * USECS_PER_SEC});
+}
 
 std::optional<TimeZoneRules> read_zone_rules(const pg_tz* zone) {
   TimeZoneRules rules;
@@ -41,12 +51,9 @@ std::optional<TimeZoneRules> read_zone_rules(const pg_tz* zone) {
       append_offset_range(rules.by_local_time, {kUnbounded, offset});
       return rules;
     }
-    if (transition < kEarliestTransition || transition - time < kMinTransitionGap) {
-      return std::nullopt;
-    }
+    if (transition < kEarliestTransition || offset_after >= SECS_PER_DAY) return std::nullopt;
     append_offset_range(rules.by_utc_time, {transition * USECS_PER_SEC, offset});
-    // A skipped local time takes the earlier offset and a repeated one the later offset.
-    append_offset_range(rules.by_local_time, {(transition + offset_after) * USECS_PER_SEC, offset});
+    add_local_ranges(rules.by_local_time, transition, offset_before, offset_after);
     if (transition >= kLatestTransition) return rules;
     time = transition;
   }
