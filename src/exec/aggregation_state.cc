@@ -27,6 +27,32 @@ std::unique_ptr<Accumulator> make_accumulator(AggregateKind kind, Type argument_
   }
 }
 
+/// Returns the groups with which `input` adds only its own rows, and may compact it.
+const uint32_t* restrict_groups(const uint32_t* row_groups, AggregateInput& input,
+                                ScratchArena& arena) {
+  const Operand groups = make_array_operand(row_groups);
+  const size_t row_count = input.rows.count_rows();
+  if (!is_worth_compacting(row_count, input.rows.get_batch_size())) {
+    auto* masked_groups = arena.allocate_array<uint32_t>(input.rows.get_batch_size());
+    scale_integers(groups, {}, input.rows, masked_groups);
+    return masked_groups;
+  }
+  input.values.null_bitmap = nullptr;
+  input.values = compress_rows(input.values, input.rows, row_count, arena);
+  const void* compacted_groups = compress_rows(groups, input.rows, row_count, arena).data;
+  input.rows = RowSet::make_full(row_count);
+  return static_cast<const uint32_t*>(compacted_groups);
+}
+
+/// Returns the index of a count of all rows, if `aggregate` counts the values of an expression.
+std::optional<size_t> find_total_count(const ScanPlan& plan, const Aggregate& aggregate) {
+  if (aggregate.kind != AggregateKind::kCount || !aggregate.argument || aggregate.filter) return {};
+  const auto total = std::ranges::find_if(
+      plan.aggregates, [](const Aggregate& other) { return !other.argument && !other.filter; });
+  if (total == plan.aggregates.end()) return {};
+  return total - plan.aggregates.begin();
+}
+
 }  // namespace
 
 void AggregationState::AggregateState::flag_groups(std::span<const uint32_t> groups,
@@ -55,8 +81,8 @@ AggregationState::AggregationState(const ScanPlan& plan, size_t memory_limit_byt
   }
   aggregates_.reserve(plan.aggregates.size());
   for (const Aggregate& aggregate : plan.aggregates) {
-    aggregates_.emplace_back(aggregate.kind,
-                             aggregate.argument ? aggregate.argument->type : Type{});
+    aggregates_.emplace_back(aggregate.kind, aggregate.argument ? aggregate.argument->type : Type{},
+                             find_total_count(plan, aggregate));
   }
   reset_groups();
 }
@@ -65,7 +91,7 @@ void AggregationState::reset_groups() {
   if (!keys_.empty()) index_.emplace(keys_.size(), get_memory_limit_bytes());
   for (AggregateState& aggregate : aggregates_) {
     aggregate = {
-        aggregate.kind, aggregate.argument_type,
+        aggregate.kind, aggregate.argument_type, aggregate.total_count_index,
         make_accumulator(aggregate.kind, aggregate.argument_type, get_memory_limit_bytes())};
     aggregate.resize_groups(get_group_count());
   }
@@ -154,9 +180,8 @@ Result<void> AggregationState::reduce_partitions(AggregateState& aggregate,
   return {};
 }
 
-Result<void> AggregationState::add_batch(std::span<Operand> keys,
-                                         std::span<const AggregateInput> inputs, const RowSet& rows,
-                                         ScratchArena& arena) {
+Result<void> AggregationState::add_batch(std::span<Operand> keys, std::span<AggregateInput> inputs,
+                                         const RowSet& rows, ScratchArena& arena) {
   const size_t batch_size = rows.get_batch_size();
   const size_t first_new_group = get_group_count() + 1;
   const bool is_partitioned =
@@ -167,21 +192,19 @@ Result<void> AggregationState::add_batch(std::span<Operand> keys,
 
   for (size_t index = 0; index < inputs.size(); ++index) {
     AggregateState& aggregate = aggregates_[index];
-    const AggregateInput& input = inputs[index];
+    AggregateInput& input = inputs[index];
+    if (aggregate.total_count_index) input = {{}, subtract_rows(rows, input.rows), true};
     if (input.is_restricted && input.rows.is_empty()) continue;
     if (is_partitioned && aggregate.accumulator->get_reduction_cost(input.values)) {
       RETURN_IF_ERROR(reduce_partitions(aggregate, input, partition_groups, arena));
-      continue;
+    } else {
+      if (row_groups == nullptr) row_groups = find_row_groups(keys, rows, arena);
+      const uint32_t* groups =
+          input.is_restricted ? restrict_groups(row_groups, input, arena) : row_groups;
+      RETURN_IF_ERROR(aggregate.accumulator->add_rows(groups, input.values, input.rows, arena));
+      aggregate.flag_groups({groups, input.rows.get_batch_size()}, first_new_group,
+                            !input.is_restricted);
     }
-    if (row_groups == nullptr) row_groups = find_row_groups(keys, rows, arena);
-    const uint32_t* groups = row_groups;
-    if (input.is_restricted) {
-      auto* restricted_groups = arena.allocate_array<uint32_t>(batch_size);
-      scale_integers(make_array_operand(row_groups), {}, input.rows, restricted_groups);
-      groups = restricted_groups;
-    }
-    RETURN_IF_ERROR(aggregate.accumulator->add_rows(groups, input.values, input.rows, arena));
-    aggregate.flag_groups({groups, batch_size}, first_new_group, !input.is_restricted);
   }
   return check_memory_limit();
 }
@@ -280,6 +303,17 @@ Result<void> AggregationState::append_output(size_t output_index, std::span<cons
     return {};
   }
   const AggregateState& aggregate = aggregates_[output_index - keys_.size()];
+  if (aggregate.total_count_index) {
+    Column counts(column.get_type());
+    RETURN_IF_ERROR(append_output(keys_.size() + *aggregate.total_count_index, groups, counts));
+    RETURN_IF_ERROR(aggregate.accumulator->append_results(groups, counts));
+    for (size_t row = 0; row < groups.size(); ++row) {
+      // Unsigned, because the counts of a malformed partial result could overflow.
+      column.append_int64(static_cast<int64_t>(static_cast<uint64_t>(counts.get_int64(row)) -
+                                               counts.get_int64(groups.size() + row)));
+    }
+    return {};
+  }
   if (!aggregate.is_nullable()) return aggregate.accumulator->append_results(groups, column);
   std::vector<uint32_t> valued_groups(groups.begin(), groups.end());
   for (uint32_t& group : valued_groups) group = aggregate.value_flags[group] != 0 ? group : 0;

@@ -23,14 +23,20 @@ struct AggregateInput {
   bool is_restricted = false;
 };
 
+/// Rows that are ignored rather than removed all update group 0, so each waits for the one before.
+constexpr bool is_worth_compacting(size_t row_count, size_t batch_size) {
+  return 8 * row_count < 7 * batch_size;
+}
+
 /// A batch with few key combinations is split into one row set each, which the accumulators reduce
 /// with SIMD. Otherwise every row is mapped to its group, and added to it by a scalar loop.
 class AggregationState final : public ResultState {
  public:
   AggregationState(const ScanPlan& plan, size_t memory_limit_bytes);
 
-  /// Adds at least one row. A key that is_binned_key holds bin indexes. It may modify `keys`.
-  Result<void> add_batch(std::span<Operand> keys, std::span<const AggregateInput> inputs,
+  /// Adds at least one row. A key that is_binned_key holds bin indexes. It modifies `keys` and
+  /// `inputs`.
+  Result<void> add_batch(std::span<Operand> keys, std::span<AggregateInput> inputs,
                          const RowSet& rows, ScratchArena& arena);
 
   Result<ColumnBatch> take_result() override;
@@ -46,6 +52,8 @@ class AggregationState final : public ResultState {
   struct AggregateState {
     AggregateKind kind;
     Type argument_type;
+    /// If set, this count accumulates its NULLs, usually none, and subtracts them from that count.
+    std::optional<size_t> total_count_index;
     std::unique_ptr<Accumulator> accumulator;
     /// By group: 1 once it has a value. Empty for a count, which is never NULL.
     std::vector<uint8_t> value_flags;

@@ -265,6 +265,11 @@ Result<void> BatchEvaluator::evaluate_test(NodeIndex predicate, const RowSet& ro
     node.lookup_table->keep_members(left, cache, truth.true_rows, arena_);
     if (node.lookup_table->has_null_key()) truth.false_rows.clear_rows();
   } else if (kind == kLike) {
+    const std::string_view literal = node.like_pattern->find_inner_literal();
+    if (left.layout == Layout::kStrings && !literal.empty()) {
+      keep_substring_candidates(static_cast<const std::string_view*>(left.data), literal,
+                                truth.true_rows);
+    }
     const auto is_match = [&](std::string_view text) { return node.like_pattern->is_match(text); };
     keep_matching_strings(left, is_match, cache, truth.true_rows);
   } else {

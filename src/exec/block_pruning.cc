@@ -72,6 +72,8 @@ BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node, Bloc
   BlockStatistics statistics = derive_statistics(plan, plan.nodes[node].arguments[0], cursor);
   statistics.min = map_bound(expression, statistics.min);
   statistics.max = map_bound(expression, statistics.max);
+  // An end that raises an error must not be pruned away.
+  if (is_null(statistics.min) || is_null(statistics.max)) return {};
   return statistics;
 }
 

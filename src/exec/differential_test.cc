@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <map>
@@ -106,14 +107,22 @@ void expect_same_rows(const ScanPlan& plan, const std::vector<Row>& actual,
   }
 }
 
+bool needs_every_operand(const Expression& filter) {
+  const auto is_null_constant = [](const Expression& operand) {
+    return operand.kind == ExpressionKind::kConstant && is_null(operand.values[0]);
+  };
+  return (filter.kind < ExpressionKind::kAnd || filter.kind > ExpressionKind::kNot) &&
+         std::ranges::none_of(filter.arguments, is_null_constant);
+}
+
 /// Returns true if the plan has a result, which was compared.
 bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   const ReferenceResult expected = execute_reference(plan, table.rows);
   const bool has_error = expected.has_filter_error || expected.has_output_error;
-  // Pruning, a limit and the order of conjuncts may each skip the row that has the error.
+  // A limit may skip the row that has the error, and a constant may decide a filter without it.
   const bool is_error_certain =
       !plan.limit && (expected.has_output_error ||
-                      (expected.has_filter_error && plan.filter->kind != ExpressionKind::kAnd));
+                      (expected.has_filter_error && needs_every_operand(*plan.filter)));
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);

@@ -8,27 +8,61 @@ namespace {
 /// The stored value of a NULL key. It is unlikely as a value, which would share its hash.
 constexpr int64_t kNullPlaceholder = 0x5bd1'e995'7f4a'7c15;
 
-uint64_t mix_hash(uint64_t hash, int64_t value) {
-  const UInt128 product =
-      UInt128{hash ^ static_cast<uint64_t>(value) ^ 0x2d35'8dcc'aa6c'78a5} * 0x9e37'79b9'7f4a'7c15;
-  return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
-}
-
-/// The hash table uses the low bits, which one round of mixing leaves correlated for keys that
-/// differ only in their high bits.
-uint32_t finish_hash(uint64_t hash) { return (hash * 0xd6e8'feb8'6659'fd93) >> 32; }
-
 /// One key of a batch and of the stored groups, in the same representation.
 struct ProbeColumn {
   const int64_t* batch_values;
   const int64_t* group_values;
   const uint8_t* batch_null_flags;  ///< Null if neither side has a NULL.
   const uint8_t* group_null_flags;
+};
 
-  bool is_equal(size_t row, size_t other_row, bool is_stored) const {
-    if (batch_values[row] != (is_stored ? group_values : batch_values)[other_row]) return false;
-    return batch_null_flags == nullptr ||
-           batch_null_flags[row] == (is_stored ? group_null_flags : batch_null_flags)[other_row];
+/// The `Keys` of HashTable::probe_rows. The keys of a group that is new in this batch are still in
+/// the row that added it.
+template <size_t kColumnCount>
+struct BatchKeys {
+  HashTable& table;
+  std::span<const ProbeColumn, kColumnCount> columns;
+  uint32_t first_new_group;
+  uint16_t* new_rows;
+  uint32_t new_count = 0;
+
+  uint32_t compute_hash(size_t row) const {
+    uint64_t hash = 0;
+    for (const ProbeColumn& column : columns) hash = mix_hash(hash, column.batch_values[row]);
+    return finish_hash(hash);
+  }
+  uint32_t get_stored_group(uint32_t group) const { return group * (group < first_new_group); }
+  void prefetch_key(uint32_t group) const {
+    for (const ProbeColumn& column : columns) {
+      __builtin_prefetch(column.group_values + get_stored_group(group));
+    }
+  }
+  bool is_match(size_t row, uint32_t group) const {
+    bool is_equal = group < first_new_group;
+    group = get_stored_group(group);
+    for (const ProbeColumn& column : columns) {
+      is_equal &= column.batch_values[row] == column.group_values[group];
+      if (column.batch_null_flags != nullptr) {
+        is_equal &= column.batch_null_flags[row] == column.group_null_flags[group];
+      }
+    }
+    return is_equal;
+  }
+  bool is_same_key(size_t row, size_t other_row) const {
+    return std::ranges::all_of(columns, [&](const ProbeColumn& column) {
+      return column.batch_values[row] == column.batch_values[other_row] &&
+             (column.batch_null_flags == nullptr ||
+              column.batch_null_flags[row] == column.batch_null_flags[other_row]);
+    });
+  }
+  uint32_t find_or_add(size_t row, uint32_t hash) {
+    const uint32_t next_group = first_new_group + new_count;
+    const uint32_t group = table.find_or_insert(hash, next_group, [&](uint32_t candidate) {
+      return candidate < first_new_group ? is_match(row, candidate)
+                                         : is_same_key(row, new_rows[candidate - first_new_group]);
+    });
+    if (group == next_group) new_rows[new_count++] = row;
+    return group;
   }
 };
 
@@ -161,7 +195,7 @@ void GroupIndex::find_by_slot(std::span<const Operand> keys, const RowSet& rows,
     new_rows[new_count] = row;
     new_count += is_new ? 1 : 0;
   });
-  append_keys(keys, {new_rows, new_count});
+  append_keys(keys, {new_rows, new_count}, arena);
 }
 
 void GroupIndex::find_by_hash(std::span<const Operand> keys, const RowSet& rows, uint32_t* groups,
@@ -171,57 +205,37 @@ void GroupIndex::find_by_hash(std::span<const Operand> keys, const RowSet& rows,
   for (size_t index = 0; index < keys.size(); ++index) {
     probes[index] = make_probe_column(keys[index], columns_[index], batch_size, arena);
   }
-  auto* hashes = arena.allocate_array<uint32_t>(batch_size + HashTable::kPrefetchDistance);
-  std::fill_n(hashes + batch_size, HashTable::kPrefetchDistance, 0);
-  for (size_t row = 0; row < batch_size; ++row) {
-    uint64_t hash = 0;
-    for (const ProbeColumn& probe : probes) hash = mix_hash(hash, probe.batch_values[row]);
-    hashes[row] = finish_hash(hash);
-  }
-
-  // The keys of a group that is new in this batch are still in the row that added it.
   auto* new_rows = arena.allocate_array<uint16_t>(batch_size);
-  const auto first_new_group = static_cast<uint32_t>(group_count_ + 1);
-  uint32_t next_group = first_new_group;
-  rows.for_each_row([&](size_t row) {
-    hash_table_.prefetch_entry(hashes[row + HashTable::kPrefetchDistance]);
-    groups[row] = hash_table_.find_or_insert(hashes[row], next_group, [&](uint32_t group) {
-      const bool is_stored = group < first_new_group;
-      const size_t other_row = is_stored ? group : new_rows[group - first_new_group];
-      for (const ProbeColumn& probe : probes) {
-        if (!probe.is_equal(row, other_row, is_stored)) return false;
-      }
-      return true;
-    });
-    if (groups[row] == next_group) new_rows[next_group++ - first_new_group] = row;
-  });
-  append_keys(keys, {new_rows, next_group - first_new_group});
+  const auto probe_columns = [&]<size_t kCount>(std::span<ProbeColumn, kCount> columns) {
+    BatchKeys<kCount> batch_keys{hash_table_, columns, static_cast<uint32_t>(group_count_ + 1),
+                                 new_rows};
+    hash_table_.probe_rows(rows, batch_keys, groups);
+    return batch_keys.new_count;
+  };
+  // A constant count unrolls the loops over the columns.
+  const size_t new_count = probes.size() == 1   ? probe_columns(probes.first<1>())
+                           : probes.size() == 2 ? probe_columns(probes.first<2>())
+                                                : probe_columns(probes);
+  append_keys(keys, {new_rows, new_count}, arena);
 }
 
-void GroupIndex::append_keys(std::span<const Operand> keys, std::span<const uint16_t> new_rows) {
+void GroupIndex::append_keys(std::span<const Operand> keys, std::span<const uint16_t> new_rows,
+                             ScratchArena& arena) {
   if (new_rows.empty()) return;
-  const size_t first_group = group_count_ + 1;
-  group_count_ += new_rows.size();
+  const RowSet all_rows = RowSet::make_full(new_rows.size());
   for (size_t index = 0; index < keys.size(); ++index) {
-    const Operand& key = keys[index];
+    const Operand key = gather_rows(keys[index], new_rows, arena);
     KeyColumn& column = columns_[index];
-    column.values.resize(group_count_ + 1, kNullPlaceholder);
-    column.null_flags.resize(group_count_ + 1);
-    visit_packed(key, [&](auto get_value) {
-      Bounds bounds = column.bounds;
-      int64_t* values = &column.values[first_group];
-      for (size_t offset = 0; offset < new_rows.size(); ++offset) {
-        if (key.is_null(new_rows[offset])) [[unlikely]] {
-          column.null_flags[first_group + offset] = 1;
-          column.has_nulls = true;
-          continue;
-        }
-        values[offset] = get_value(new_rows[offset]);
-        bounds.include_bounds({values[offset], values[offset]});
-      }
-      column.bounds = bounds;
-    });
+    const ProbeColumn added = make_probe_column(key, column, new_rows.size(), arena);
+    const RowSet valid_rows = find_valid_rows(key, all_rows);
+    column.bounds.include_bounds(find_bounds(key, valid_rows));
+    column.has_nulls |= valid_rows.count_rows() < new_rows.size();
+    column.values.append_range(std::span(added.batch_values, new_rows.size()));
+    if (column.has_nulls)
+      column.null_flags.append_range(std::span(added.batch_null_flags, new_rows.size()));
+    column.null_flags.resize(column.values.size());
   }
+  group_count_ += new_rows.size();
 }
 
 size_t GroupIndex::get_size_bytes() const {

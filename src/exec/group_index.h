@@ -60,7 +60,8 @@ class GroupIndex {
                     ScratchArena& arena);
   void find_by_hash(std::span<const Operand> keys, const RowSet& rows, uint32_t* groups,
                     ScratchArena& arena);
-  void append_keys(std::span<const Operand> keys, std::span<const uint16_t> new_rows);
+  void append_keys(std::span<const Operand> keys, std::span<const uint16_t> new_rows,
+                   ScratchArena& arena);
 
   std::vector<KeyColumn> columns_;
   size_t group_count_ = 0;

@@ -33,6 +33,11 @@ void compress_elements(const Operand& values, const RowSet& rows, void* output);
 /// The same for bits. It may write the word after the last.
 void compress_bits(const uint64_t* bits, const RowSet& rows, uint64_t* output);
 
+/// Keeps at least the rows whose string contains `literal`, which is not empty. It reads nothing
+/// past the end of a string.
+void keep_substring_candidates(const std::string_view* strings, std::string_view literal,
+                               RowSet& rows);
+
 // arithmetic_kernels.cc
 
 /// The destination of a kernel: element i receives result i - base, truncated to `width` above 0.

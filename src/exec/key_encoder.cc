@@ -4,55 +4,37 @@
 
 namespace nyala::exec {
 
-uint32_t KeyEncoder::intern_string(std::string_view string, uint32_t hash) {
-  const auto new_code = static_cast<uint32_t>(end_offsets_.size());
-  table_.reserve_entries(new_code);
-  const uint32_t code = table_.find_or_insert(
-      hash, new_code, [&](uint32_t id) { return get_interned(id) == string; });
-  if (code == new_code) {
-    bytes_.append(string);
-    end_offsets_.push_back(bytes_.size());
+namespace {
+
+/// Returns the bytes of the strings or Int128 values of `valid_rows`.
+const std::string_view* view_rows(const Operand& values, const RowSet& valid_rows,
+                                  ScratchArena& arena) {
+  if (values.layout == Layout::kStrings) return static_cast<const std::string_view*>(values.data);
+  auto* views = arena.allocate_array<std::string_view>(valid_rows.get_batch_size());
+  if (values.has_strings()) {
+    valid_rows.for_each_row([&](size_t row) { views[row] = values.get_string(row); });
+  } else {
+    auto* wide = arena.allocate_array<Int128>(valid_rows.get_batch_size());
+    valid_rows.for_each_row(
+        [&](size_t row) { views[row] = view_bytes(wide[row] = values.get_wide_integer(row)); });
   }
-  return code;
+  return views;
 }
 
-template <class GetString>
-void KeyEncoder::intern_rows(const RowSet& rows, GetString get_string, uint32_t* codes) {
-  // One word of rows at a time, so that the prefetches of a large table complete meanwhile.
-  table_.reserve_entries(1);
-  for (size_t index = 0; index < rows.get_word_count(); ++index) {
-    const size_t first_row = index * kWordBits;
-    for_each_set_bit(rows.get_words() + index, 1, [&](size_t bit) {
-      codes[first_row + bit] = hash_bytes(get_string(first_row + bit));
-      table_.prefetch_entry(codes[first_row + bit]);
-    });
-    for_each_set_bit(rows.get_words() + index, 1, [&](size_t bit) {
-      codes[first_row + bit] = intern_string(get_string(first_row + bit), codes[first_row + bit]);
-    });
-  }
-}
+}  // namespace
 
 Operand KeyEncoder::encode_values(const Operand& values, const RowSet& rows, ScratchArena& arena) {
   if (!is_interning()) return make_comparable(values, true, rows.get_batch_size(), arena);
   const RowSet valid_rows = find_valid_rows(values, rows);
-  const auto intern = [&](std::string_view string) {
-    return intern_string(string, hash_bytes(string));
-  };
+  const auto intern = [&](std::string_view string) { return pool_.intern_string(string); };
   uint32_t* codes = map_dictionary_codes(values, intern, cache_, valid_rows, arena);
   if (codes == nullptr) {
     codes = arena.allocate_array<uint32_t>(rows.get_batch_size());
-    if (values.has_strings()) {
-      intern_rows(valid_rows, [&](size_t row) { return values.get_string(row); }, codes);
-    } else {
-      Int128 wide = 0;
-      intern_rows(
-          valid_rows, [&](size_t row) { return view_bytes(wide = values.get_wide_integer(row)); },
-          codes);
-    }
+    pool_.intern_rows(view_rows(values, valid_rows, arena), valid_rows, codes);
   }
   Operand encoded = make_array_operand(codes);
   encoded.null_bitmap = values.null_bitmap;
-  encoded.known_bounds = {1, static_cast<int64_t>(get_interned_count())};
+  encoded.known_bounds = {1, static_cast<int64_t>(pool_.get_string_count())};
   return encoded;
 }
 
@@ -63,17 +45,18 @@ void KeyEncoder::append_decoded(int64_t code, Column& column) const {
     case PhysicalType::kDouble:
       return column.append_double(restore_double(code));
     case PhysicalType::kInt128:
-      return column.append_int128(load_unaligned<Int128>(get_interned(code).data()));
+      return column.append_int128(load_unaligned<Int128>(pool_.get_string(code).data()));
     case PhysicalType::kBytes:
-      return column.append_bytes(get_interned(code));
+      return column.append_bytes(pool_.get_string(code));
   }
 }
 
 void KeyEncoder::write_interned(ByteWriter& writer) const {
   if (!is_interning()) return;
-  writer.write_varint(get_interned_count());
-  for (size_t code = 1; code <= get_interned_count(); ++code)
-    writer.write_string(get_interned(code));
+  writer.write_varint(pool_.get_string_count());
+  for (size_t code = 1; code <= pool_.get_string_count(); ++code) {
+    writer.write_string(pool_.get_string(code));
+  }
 }
 
 KeyEncoder::Translation KeyEncoder::read_interned(ByteReader& reader) {
@@ -89,8 +72,7 @@ KeyEncoder::Translation KeyEncoder::read_interned(ByteReader& reader) {
       }
     }
     if (reader.has_failed()) break;
-    intern_rows(
-        RowSet::make_full(count), [&](size_t row) { return strings[row]; }, &translation[first]);
+    pool_.intern_rows(strings, RowSet::make_full(count), &translation[first]);
   }
   return translation;
 }
@@ -109,11 +91,6 @@ Operand KeyEncoder::translate_codes(const Operand& codes, const Translation& tra
   look_up_indexes(translated, translation, valid_rows.get_batch_size(), local_codes);
   translated.null_bitmap = codes.null_bitmap;
   return translated;
-}
-
-size_t KeyEncoder::get_size_bytes() const {
-  return bytes_.capacity() + end_offsets_.capacity() * sizeof(size_t) + table_.get_size_bytes() +
-         cache_.get_size_bytes();
 }
 
 }  // namespace nyala::exec

@@ -1,14 +1,13 @@
 // Turns values of any type into integers, so that grouping deals with integers only.
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "common/column_batch.h"
 #include "exec/dictionary_cache.h"
-#include "exec/hash_table.h"
 #include "exec/operand.h"
 #include "exec/scratch_arena.h"
+#include "exec/string_pool.h"
 
 namespace nyala::exec {
 
@@ -31,23 +30,13 @@ class KeyEncoder {
   static Operand translate_codes(const Operand& codes, const Translation& translation,
                                  const RowSet& valid_rows, ByteReader& reader, ScratchArena& arena);
 
-  size_t get_size_bytes() const;
+  size_t get_size_bytes() const { return pool_.get_size_bytes() + cache_.get_size_bytes(); }
 
  private:
   bool is_interning() const { return physical_type_ >= PhysicalType::kInt128; }
-  size_t get_interned_count() const { return end_offsets_.size() - 1; }
-  std::string_view get_interned(size_t code) const {
-    return {bytes_.data() + end_offsets_[code - 1], end_offsets_[code] - end_offsets_[code - 1]};
-  }
-  uint32_t intern_string(std::string_view string, uint32_t hash);
-  /// Interns `std::string_view get_string(size_t row)` for each row of `rows`.
-  template <class GetString>
-  void intern_rows(const RowSet& rows, GetString get_string, uint32_t* codes);
 
   PhysicalType physical_type_;
-  std::string bytes_;
-  std::vector<size_t> end_offsets_{0};  ///< Indexed by code.
-  HashTable table_;
+  StringPool pool_;
   DictionaryCache<uint32_t> cache_;
 };
 

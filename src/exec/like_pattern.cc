@@ -71,6 +71,16 @@ LikePattern::LikePattern(std::string_view pattern) : segments_{Segment(1)} {
   }
 }
 
+std::string_view LikePattern::find_inner_literal() const {
+  std::string_view longest;
+  for (size_t index = 1; index + 1 < segments_.size(); ++index) {
+    for (const std::string& literal : segments_[index]) {
+      if (literal.size() > longest.size()) longest = literal;
+    }
+  }
+  return longest;
+}
+
 bool LikePattern::is_match(std::string_view text) const {
   if (!remove_matching_prefix(segments_.front(), text)) return false;
   if (segments_.size() == 1) return text.empty();

@@ -17,6 +17,9 @@ class LikePattern {
   /// Every match starts with it.
   std::string_view get_literal_prefix() const { return segments_.front().front(); }
 
+  /// Returns the longest literal between two `%`, which every match contains. It may be empty.
+  std::string_view find_inner_literal() const;
+
  private:
   /// The part between two `%`: literals, possibly empty, with one `_` between neighbors.
   using Segment = std::vector<std::string>;

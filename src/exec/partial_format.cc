@@ -2,38 +2,37 @@
 
 #include <cstring>
 
+#include "exec/kernels.h"
+
 namespace nyala::exec {
 namespace {
 
-template <class T>
-void write_narrowed(ByteWriter& writer, std::span<const T> values) {
-  Bounds bounds = values.empty() ? Bounds{0, 0} : Bounds{};
-  for (const int64_t value : values) bounds.include_bounds({value, value});
+void write_narrowed(ByteWriter& writer, const Operand& values, size_t count) {
+  Bounds bounds = count == 0 ? Bounds{0, 0} : Bounds{};
+  for_each_slice(count, [&](const Slice& slice) {
+    bounds.include_bounds(find_bounds(slice.copy_integers(values), slice.rows));
+  });
   const uint8_t width = bounds.min == bounds.max ? 0 : choose_width(bounds);
   writer.write_fixed(width);
   writer.write_varint(encode_zigzag(bounds.min));
   if (width == 0) return;
-  writer.write_in_place(values.size() * width, [&](char* output) {
-    return visit_width(width, [&]<class Element>(Element) {
-      const auto base = static_cast<uint64_t>(bounds.min);
-      for (const T value : values) {
-        const auto element = static_cast<Element>(static_cast<uint64_t>(value) - base);
-        std::memcpy(output, &element, sizeof element);
-        output += sizeof element;
-      }
-      return output;
+  writer.write_in_place(count * width + kVectorPaddingBytes, [&](char* output) {
+    for_each_slice(count, [&](const Slice& slice) {
+      convert_integers(slice.copy_integers(values), slice.rows.get_batch_size(),
+                       {output + slice.first_index * width, width, bounds.min});
     });
+    return output + count * width;
   });
 }
 
 }  // namespace
 
 void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
-  write_narrowed(writer, values);
+  write_narrowed(writer, make_array_operand(values.data()), values.size());
 }
 
 void write_integers(ByteWriter& writer, std::span<const uint8_t> values) {
-  write_narrowed(writer, values);
+  write_narrowed(writer, make_array_operand(values.data()), values.size());
 }
 
 Operand read_integers(ByteReader& reader, size_t count) {

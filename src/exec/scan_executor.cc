@@ -127,7 +127,8 @@ class ScanExecutor::Implementation {
   Result<void> aggregate_rows() {
     // Without groups each column is read once, so copying its selected rows would not pay.
     const RowSet& rows = evaluator_.get_selected_rows();
-    if (!outputs_.empty() && 4 * evaluator_.get_selected_count() < 3 * rows.get_batch_size()) {
+    if (!outputs_.empty() &&
+        is_worth_compacting(evaluator_.get_selected_count(), rows.get_batch_size())) {
       evaluator_.compact_batch();
     }
     RETURN_IF_ERROR(evaluate_outputs());

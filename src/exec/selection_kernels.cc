@@ -139,6 +139,30 @@ void compress_bits(const uint64_t* bits, const RowSet& rows, uint64_t* output) {
   output[bit_count / kWordBits] = pending;
 }
 
+void keep_substring_candidates(const std::string_view* strings, std::string_view literal,
+                               RowSet& rows) {
+  // The test needs masked byte loads, which only AVX-512 has.
+  if (HWY_MAX_BYTES < 64) return;
+  const hn::CappedTag<uint8_t, 32> tag;
+  const size_t last_offset = literal.size() - 1;
+  const auto first = hn::Set(tag, literal.front());
+  const auto last = hn::Set(tag, literal.back());
+  rows.keep_rows_if([&](size_t row) HWY_ATTR {
+    const auto* bytes = reinterpret_cast<const uint8_t*>(strings[row].data());
+    const size_t size = strings[row].size();
+    auto candidates = hn::MaskFalse(tag);
+    for (size_t offset = 0; offset + last_offset < size; offset += hn::Lanes(tag)) {
+      const auto starts = hn::FirstN(tag, std::min(hn::Lanes(tag), size - last_offset - offset));
+      const auto has_first =
+          hn::MaskedEq(starts, hn::MaskedLoad(starts, tag, bytes + offset), first);
+      candidates = hn::Or(
+          candidates,
+          hn::MaskedEq(has_first, hn::MaskedLoad(starts, tag, bytes + offset + last_offset), last));
+    }
+    return !hn::AllFalse(tag, candidates);
+  });
+}
+
 }  // namespace nyala::exec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -171,6 +195,11 @@ void compress_elements(const Operand& values, const RowSet& rows, void* output) 
 
 void compress_bits(const uint64_t* bits, const RowSet& rows, uint64_t* output) {
   NYALA_DISPATCH(compress_bits, bits, rows, output);
+}
+
+void keep_substring_candidates(const std::string_view* strings, std::string_view literal,
+                               RowSet& rows) {
+  NYALA_DISPATCH(keep_substring_candidates, strings, literal, rows);
 }
 
 }  // namespace nyala::exec
