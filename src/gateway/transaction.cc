@@ -3,13 +3,14 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/error_bridge.h"
 #include "gateway/write/commit.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/write/commit_check.h"
 
 namespace nyala {
 namespace {
 
 void commit_transaction() {
   WriteBuffer& buffer = get_write_buffer();
+  check_for_conflicts(buffer);
   const bool has_committed_ddl = commit_ddl();
   try {
     commit_writes(buffer);

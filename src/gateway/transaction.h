@@ -3,7 +3,7 @@
 
 namespace nyala {
 
-/// A commit first appends the transaction's DDL to the masters' log and then sends its writes.
+/// A commit checks for conflicts, appends the DDL to the masters' log and then sends the writes.
 void install_transaction_callbacks();
 
 }  // namespace nyala

@@ -1,7 +1,55 @@
 """Fixtures of the SQL tests."""
 
+import uuid
+
+import psycopg
 import pytest
 from sql.reference_tables import ReferenceTables
+from sql.write_comparison import WriteComparison
+
+
+@pytest.fixture(scope="session")
+def cluster_dsn(cluster):
+    return cluster.get_dsn()
+
+
+@pytest.fixture
+def schema_name(cluster_dsn):
+    name = f"test_{uuid.uuid4().hex}"
+    with psycopg.connect(cluster_dsn, autocommit=True) as connection:
+        connection.execute(f"CREATE SCHEMA {name}")
+        yield name
+        connection.execute(f"DROP SCHEMA IF EXISTS {name} CASCADE")
+
+
+@pytest.fixture
+def schema_dsn(cluster_dsn, schema_name):
+    """A connection string whose search path is the test's schema."""
+    return psycopg.conninfo.make_conninfo(cluster_dsn, options=f"-c search_path={schema_name}")
+
+
+@pytest.fixture
+def open_session(schema_dsn):
+    """A function that connects to the test's schema, by default in autocommit mode."""
+    connections = []
+
+    def open_connection(**options):
+        connections.append(psycopg.connect(schema_dsn, **{"autocommit": True, **options}))
+        return connections[-1]
+
+    yield open_connection
+    for connection in connections:
+        connection.close()
+
+
+@pytest.fixture
+def session(open_session):
+    return open_session()
+
+
+@pytest.fixture
+def comparison(open_session):
+    return WriteComparison(open_session(), open_session())
 
 
 @pytest.fixture(scope="session")

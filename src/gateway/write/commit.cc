@@ -28,13 +28,10 @@ const char* show_last_commit_timestamp() {
   return text;
 }
 
-WriteSession& get_write_session() {
-  static WriteSession* const session = get_backend_client().create_session().release();
-  return *session;
-}
-
 /// Returns the outcome as the transaction sees it.
 RowOutcome interpret_outcome(const WriteChunk& chunk, RowOutcome outcome) {
+  // An update that assigns only key columns their own values has nothing to store.
+  if (outcome == RowOutcome::kSkipped && chunk.spec.assignments.empty()) return RowOutcome::kUpdated;
   const bool is_conflict = (outcome == RowOutcome::kNotFound && chunk.spec.unchanged_since) ||
                            (outcome == RowOutcome::kDuplicateKey && !chunk.options.is_plain_insert);
   return is_conflict ? RowOutcome::kConflict : outcome;
@@ -44,14 +41,13 @@ class WriteSender {
  public:
   WriteSender(WriteBuffer& buffer, ConflictPolicy policy)
       : buffer_(buffer),
-        policy_(policy),
+        policy_(policy), is_live_(buffer.find_live_operations()),
         outcomes_(buffer.get_operation_count(), RowOutcome::kNotApplied) {}
 
   /// The callbacks refer to this object, so none may be pending when an exception unwinds it.
   ~WriteSender() { get_backend_client().flush_session(get_write_session()); }
 
   void send_chunks() {
-    skip_replaced_operations();
     for (const WriteChunk& chunk : buffer_.get_chunks()) {
       if (!batches_.empty() && (chunk.relation_id != relation_id_ ||
                                 size_bytes_ + chunk.size_bytes > kMaxSubmissionBytes)) {
@@ -68,7 +64,7 @@ class WriteSender {
     for (OperationIndex operation = 0; operation < outcomes_.size(); ++operation) {
       const RowOutcome outcome = outcomes_[operation];
       summary.applied_count += is_applied(outcome);
-      if (!is_failure(outcome)) continue;
+      if (!is_live_[operation] || !is_failure(outcome)) continue;
       ++(outcome == RowOutcome::kUnknown ? summary.unknown_count : summary.rejected_count);
       if (!summary.failure && outcome < RowOutcome::kNotApplied) {
         summary.failure = describe_row_failure(operation);
@@ -85,33 +81,9 @@ class WriteSender {
            outcome != RowOutcome::kNotFound;
   }
 
-  void skip_replaced_operations() {
-    std::string key;
-    for (const WriteChunk& chunk : buffer_.get_chunks()) {
-      if (chunk.discarded_by || chunk.options.is_local) {
-        std::fill_n(&outcomes_[chunk.first_operation], chunk.row_count, RowOutcome::kSkipped);
-      }
-      if (chunk.discarded_by || !chunk.options.replaces_earlier) continue;
-      const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
-      for (size_t row = 0; row < chunk.row_count; ++row) {
-        key.clear();
-        append_row_key(key, batch->rows, chunk.key_column_count, row);
-        for (const OperationIndex replaced :
-             buffer_.list_operations(chunk.relation_id, key, chunk.first_operation)) {
-          outcomes_[replaced] = RowOutcome::kSkipped;
-        }
-      }
-    }
-  }
-
   void add_chunk(const WriteChunk& chunk) {
-    std::vector<uint32_t> rows;
-    rows.reserve(chunk.row_count);
-    for (uint32_t row = 0; row < chunk.row_count; ++row) {
-      if (outcomes_[chunk.first_operation + row] == RowOutcome::kSkipped) continue;
-      rows.push_back(row);
-      operations_.push_back(chunk.first_operation + row);
-    }
+    const std::vector<uint32_t> rows = list_live_rows(chunk, is_live_);
+    for (const uint32_t row : rows) operations_.push_back(chunk.first_operation + row);
     if (rows.empty()) return;
     batches_.push_back({chunk.spec, select_rows(buffer_.load_batch(chunk)->rows, rows)});
     relation_id_ = chunk.relation_id;
@@ -168,6 +140,7 @@ class WriteSender {
 
   WriteBuffer& buffer_;
   const ConflictPolicy policy_;
+  const std::vector<bool> is_live_;
   std::vector<RowOutcome> outcomes_;
   std::optional<Error> error_;
   bool has_failed_ = false;
@@ -189,6 +162,11 @@ void define_commit_settings() {
       "nyala.last_commit_timestamp", "The greatest commit timestamp of this session's writes.",
       nullptr, &last_commit_timestamp_setting, "0", PGC_INTERNAL,
       GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, show_last_commit_timestamp);
+}
+
+WriteSession& get_write_session() {
+  static WriteSession* const session = get_backend_client().create_session().release();
+  return *session;
 }
 
 Duration get_commit_timeout() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/write.h"
 #include "gateway/error_bridge.h"
 #include "gateway/write/write_buffer.h"
 
@@ -12,6 +13,8 @@ namespace nyala {
 
 /// Defines nyala.commit_timeout and nyala.last_commit_timestamp. Requires PostgreSQL mode.
 void define_commit_settings();
+
+WriteSession& get_write_session();
 
 /// Returns how long a write may take: nyala.commit_timeout, or statement_timeout if that is less.
 /// PostgreSQL itself does not apply statement_timeout to a commit.

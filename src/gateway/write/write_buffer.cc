@@ -112,6 +112,24 @@ std::vector<OperationIndex> WriteBuffer::list_operations(Oid relation_id, std::s
   return operations;
 }
 
+std::vector<bool> WriteBuffer::find_live_operations() {
+  std::vector<bool> is_live;
+  std::string key;
+  for (const WriteChunk& chunk : chunks_) {
+    is_live.insert(is_live.end(), chunk.row_count, !chunk.discarded_by && !chunk.options.is_local);
+    if (chunk.discarded_by || !chunk.options.replaces_earlier) continue;
+    const std::shared_ptr<const WriteBatch> batch = load_batch(chunk);
+    for (size_t row = 0; row < chunk.row_count; ++row) {
+      key.clear();
+      append_row_key(key, batch->rows, chunk.key_column_count, row);
+      for (const OperationIndex replaced : list_operations(chunk.relation_id, key, chunk.first_operation)) {
+        is_live[replaced] = false;
+      }
+    }
+  }
+  return is_live;
+}
+
 void WriteBuffer::discard_relation(Oid relation_id) {
   for (WriteChunk& chunk : chunks_) {
     if (chunk.relation_id == relation_id && !chunk.discarded_by) {
@@ -148,6 +166,15 @@ void WriteBuffer::clear_writes() {
 WriteBuffer& get_write_buffer() {
   static WriteBuffer buffer;
   return buffer;
+}
+
+std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live) {
+  std::vector<uint32_t> rows;
+  rows.reserve(chunk.row_count);
+  for (uint32_t row = 0; row < chunk.row_count; ++row) {
+    if (is_live[chunk.first_operation + row]) rows.push_back(row);
+  }
+  return rows;
 }
 
 }  // namespace nyala

@@ -70,6 +70,9 @@ class WriteBuffer {
   std::vector<OperationIndex> list_operations(Oid relation_id, std::string_view key,
                                               OperationIndex operation_limit);
 
+  /// Returns for each operation whether the commit sends it.
+  std::vector<bool> find_live_operations();
+
   void discard_relation(Oid relation_id);
   /// Undoes what a subtransaction and all later ones did.
   void discard_subtransaction(SubTransactionId subtransaction_id);
@@ -93,5 +96,8 @@ class WriteBuffer {
 };
 
 WriteBuffer& get_write_buffer();
+
+/// Returns the rows of `chunk` that are set in a result of find_live_operations.
+std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live);
 
 }  // namespace nyala

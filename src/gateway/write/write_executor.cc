@@ -119,7 +119,7 @@ void WriteExecutor::send_and_retry_rows() {
         std::exchange(previous_conflict_count, conflicting_rows.size())) {
       deadline = Clock::now() + get_commit_timeout();
     }
-    if (IsolationUsesXactSnapshot() || Clock::now() > deadline) {
+    if (Clock::now() > deadline) {
       writes_.fail_rows(make_conflict_error(), conflicting_rows.size());
     }
     pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));

@@ -64,8 +64,8 @@ void begin_node(CustomScanState* node, EState* executor, int flags) {
 void run_statement(WriteState& state) {
   PlanState& node = state.node.ss.ps;
   const OpenRelation relation(state.plan.relation_id, NoLock);
-  const bool is_immediate =
-      !state.plan.has_side_effects && pg_call([&] { return is_whole_transaction(node.state); });
+  // An immediate statement evaluates conflicting rows again, which only READ COMMITTED allows.
+  const bool is_immediate = !state.plan.has_side_effects && !IsolationUsesXactSnapshot() && pg_call([&] { return is_whole_transaction(node.state); });
   WriteExecutor executor(state.plan, relation.get_relation(), node.state, is_immediate);
   if (state.results != nullptr)
     executor.set_returning_output(node.ps_ResultTupleSlot, state.results);

@@ -1,0 +1,129 @@
+"""Seeded random transactions give the same results as on a PostgreSQL heap table."""
+
+import random
+
+import pytest
+from sql.write_comparison import WriteComparison
+
+COLUMNS = """
+    depot text, id bigint, version integer NOT NULL DEFAULT 0, amount numeric(20, 2) DEFAULT 1,
+    note text CHECK (note <> 'n0'), PRIMARY KEY (depot, id)
+"""
+
+
+class StatementGenerator:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+
+    def make_keys(self):
+        numbers = self.random.sample(range(24), self.random.choice([1, 1, 2, 6]))
+        return [f"'d{number % 3}', {number // 3}" for number in numbers]
+
+    def make_note(self, can_be_invalid=True):
+        number = self.random.randrange(0 if can_be_invalid else 1, 30)
+        return self.random.choice(["NULL", f"'n{number}'"])
+
+    def make_rows(self, can_be_invalid):
+        return ", ".join(
+            f"({key}, {self.random.randrange(20)}, {self.make_note(can_be_invalid)})" for key in self.make_keys()
+        )
+
+    def make_condition(self):
+        number = self.random.randrange(20)
+        by_key = f"(depot, id) IN ({', '.join(f'({key})' for key in self.make_keys())})"
+        return self.random.choice(
+            [
+                by_key,
+                by_key,
+                f"{by_key} AND version < {number}",
+                f"{by_key} AND note IS NULL",
+                f"depot = 'd1' AND id < {number % 8}",
+                f"version % 7 = {number % 7}",
+                f"version IN (SELECT id FROM t WHERE depot = 'd{number % 3}')",
+            ]
+        )
+
+    def make_assignment(self):
+        return self.random.choice(
+            [
+                f"note = {self.make_note()}",
+                f"version = {self.random.randrange(20)}, amount = NULL",
+                f"version = t.version + 1, amount = t.amount - {self.random.randrange(999) / 200}",
+                "amount = coalesce(t.amount, 1) * 0.5 + t.version",
+            ]
+        )
+
+    def make_insert(self):
+        guard = self.random.choice(
+            ["", "WHERE t.version < excluded.version", "WHERE t.note > excluded.note"]
+        )
+        conflict = "ON CONFLICT (depot, id) DO UPDATE SET"
+        clause = self.random.choice(
+            [
+                "",
+                "ON CONFLICT DO NOTHING",
+                f"{conflict} version = excluded.version, note = excluded.note {guard}",
+                f"{conflict} {self.make_assignment()} {guard}",
+            ]
+        )
+        # Which of a duplicate key and an invalid value is reported first is unspecified.
+        rows = self.make_rows(can_be_invalid=clause != "")
+        return f"INSERT INTO t (depot, id, version, note) VALUES {rows} {clause}"
+
+    def make_statement(self):
+        returning = self.random.choice(["", "", "", " RETURNING *"])
+        return self.random.choice(
+            [
+                self.make_insert() + returning,
+                self.make_insert() + returning,
+                f"UPDATE t SET {self.make_assignment()} WHERE {self.make_condition()}{returning}",
+                f"DELETE FROM t WHERE {self.make_condition()}{returning}",
+                f"SELECT * FROM t WHERE {self.make_condition()}",
+                "SELECT depot, count(*), sum(amount), max(note) FROM t GROUP BY depot",
+                "SELECT * FROM t ORDER BY version DESC, depot, id LIMIT 3",
+            ]
+        )
+
+
+def compare_transaction(comparison, generator):
+    level = generator.random.choice(["READ COMMITTED", "READ COMMITTED", "REPEATABLE READ"])
+    comparison.compare_statement(f"BEGIN ISOLATION LEVEL {level}")
+    comparison.compare_statement("SAVEPOINT step")
+    for _ in range(generator.random.randrange(16)):
+        has_failed = isinstance(comparison.compare_statement(generator.make_statement()), str)
+        choice = generator.random.random()
+        if has_failed or choice < 0.1:
+            comparison.compare_statement("ROLLBACK TO step")
+        elif choice < 0.6:
+            comparison.compare_statement("SAVEPOINT step")
+    comparison.compare_statement(generator.random.choice(["COMMIT"] * 4 + ["ROLLBACK"]))
+
+
+def compare_random_writes(comparison, seed, transaction_count):
+    generator = StatementGenerator(seed)
+    for _ in range(transaction_count):
+        for _ in range(3):
+            comparison.compare_statement(generator.make_statement())
+        compare_transaction(comparison, generator)
+        comparison.compare_tables()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_writes_match_postgresql(comparison, seed):
+    comparison.create_table("t", COLUMNS)
+    compare_random_writes(comparison, seed, transaction_count=80)
+
+
+def test_random_writes_survive_a_crash_of_every_process(cluster, create_cluster):
+    crashing_cluster = create_cluster()
+    with cluster.open_connection() as reference_connection:
+        comparison = WriteComparison(crashing_cluster.open_connection(), reference_connection)
+        comparison.create_table("t", COLUMNS)
+        for seed in (100, 101):
+            compare_random_writes(comparison, seed, transaction_count=20)
+            crashing_cluster.kill_nodes(*crashing_cluster.list_node_names())
+            crashing_cluster.start_cluster()
+            comparison.connection.close()
+            comparison.connection = crashing_cluster.open_connection()
+            comparison.compare_tables()
+        comparison.connection.close()
