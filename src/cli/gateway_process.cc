@@ -19,8 +19,8 @@
 #include <chrono>
 #include <csignal>
 #include <sstream>
-#include <thread>
 
+#include "cli/polling.h"
 #include "cli/postgres_runtime.h"
 #include "common/bytes.h"
 #include "gateway/data_directory.h"
@@ -135,16 +135,6 @@ GatewayProcesses find_gateway_processes(const fs::path& directory) {
   return processes;
 }
 
-template <class Predicate>
-bool wait_until(std::chrono::seconds timeout, Predicate is_done) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!is_done()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(20ms);
-  }
-  return true;
-}
-
 /// Removes the data directory and the System V segment that a killed postmaster leaves behind.
 void remove_data_directory(const fs::path& data_directory) {
   constexpr size_t kSharedMemoryLine = 6;
@@ -238,11 +228,10 @@ std::string make_settings(const GatewayOptions& options) {
 }
 
 std::string make_host_rules(const GatewayOptions& options) {
-  return fmt::format(
-      "host all all 127.0.0.0/8 scram-sha-256\n"
-      "host all all ::1/128 scram-sha-256\n"
-      "{} all all all scram-sha-256\n",
-      options.is_insecure ? "host" : "hostssl");
+  std::string rules =
+      "host all all 127.0.0.0/8 scram-sha-256\nhost all all ::1/128 scram-sha-256\n";
+  if (is_loopback_host(options.listen_host)) return rules;
+  return rules + (options.is_insecure ? "host" : "hostssl") + " all all all scram-sha-256\n";
 }
 
 Result<void> create_data_directory(const GatewayOptions& options, const PostgresRuntime& runtime,
@@ -308,7 +297,7 @@ Result<pid_t> wait_until_ready(const fs::path& directory) {
   const auto exec_deadline = std::chrono::steady_clock::now() + 5s;
   std::optional<pid_t> pid;
   bool is_ready = false;
-  wait_until(kStartTimeout, [&] {
+  poll_until(kStartTimeout, [&] {
     is_ready = fs::exists(directory / kDataDirectoryName / gateway_files::kReadyMarker);
     pid = find_gateway_pid(directory);
     return pid ? is_ready : std::chrono::steady_clock::now() > exec_deadline;
@@ -365,9 +354,9 @@ Result<void> stop_gateway(const fs::path& directory) {
     if (const std::optional<pid_t> postmaster = find_gateway_pid(directory)) {
       kill(*postmaster, SIGINT);
       kill(*postmaster, SIGCONT);
-      wait_until(kStopTimeout, [&] { return !find_gateway_pid(directory); });
+      poll_until(kStopTimeout, [&] { return !find_gateway_pid(directory); });
     }
-    const bool has_stopped = wait_until(kStopTimeout, [&] {
+    const bool has_stopped = poll_until(kStopTimeout, [&] {
       const std::vector<pid_t> pids = find_gateway_processes(directory).all;
       for (const pid_t pid : pids) kill(pid, SIGKILL);
       return pids.empty();

@@ -129,15 +129,17 @@ class CopyReader {
 uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation,
                     EState* executor) {
   WriteExecutor writer(plan, relation, executor, false);
-  ErrorContextCallback line_context{error_context_stack, CopyFromErrorCallback, reader.get_state()};
-  error_context_stack = &line_context;
-  try {
-    while (TupleTableSlot* row = pg_call([&] { return reader.read_row(); })) writer.write_row(row);
-  } catch (...) {
+  // An exception becomes an error while the callback is installed, so that it names the line.
+  pg_call([&] {
+    ErrorContextCallback line_context{error_context_stack, CopyFromErrorCallback,
+                                      reader.get_state()};
+    error_context_stack = &line_context;
+    cpp_call([&] {
+      while (TupleTableSlot* row = pg_call([&] { return reader.read_row(); }))
+        writer.write_row(row);
+    });
     error_context_stack = line_context.previous;
-    throw;
-  }
-  error_context_stack = line_context.previous;
+  });
   return writer.finish_statement();
 }
 
