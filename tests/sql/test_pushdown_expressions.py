@@ -315,7 +315,8 @@ def test_agrees_on_extreme_values(extreme_tables, value, time_zone):
         for row in EXTREME_ROWS:
             table = f"(SELECT * FROM extremes WHERE id = {row[0]}) AS one_row"
             extreme_tables.assert_same_outcome(select_pushed_value(value, table))
-            extreme_tables.assert_same_outcome(f"SELECT id FROM {table} WHERE ({value}) IS NULL")
+            predicate = f"nullif({value}, {value}) IS NULL"
+            extreme_tables.assert_same_outcome(f"SELECT id FROM {table} WHERE {predicate}")
 
 
 @pytest.mark.parametrize(
