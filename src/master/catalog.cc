@@ -269,8 +269,7 @@ void Catalog::remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp) {
   tablets_.erase(tablet);
   if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
   if (const auto table = tables_.find(table_id); table != tables_.end()) {
-    pb::TableDefinition& definition = *table->second.mutable_definition();
-    definition.set_earliest_snapshot(std::max(definition.earliest_snapshot(), timestamp));
+    refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
   }
 }
 

@@ -19,12 +19,8 @@ const ReplicaView* TabletView::find_replica(ServerId server_id) const {
   return replica == replicas.end() ? nullptr : &*replica;
 }
 
-void ClusterView::advance_time(MonotonicTime now) {
-  if (now - now_ > options_.liveness_timeout) start_time_ = now;
-  now_ = now;
-}
-
 void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
+  if (now_ - std::exchange(heartbeat_time_, now_) > options_.liveness_timeout) start_time_ = now_;
   const ServerId server_id{request.server_id()};
   ServerView& server = servers_[server_id];
   const bool is_same_incarnation = request.incarnation() == server.incarnation;

@@ -50,11 +50,10 @@ struct ServerView {
 class ClusterView {
  public:
   ClusterView(const MasterOptions& options, MonotonicTime now)
-      : options_(options), now_(now), start_time_(now), arrival_time_(now) {}
+      : options_(options), now_(now), start_time_(now), arrival_time_(now), heartbeat_time_(now) {}
 
-  /// Sets the time for all other methods. Call it more often than liveness_timeout: a longer gap
-  /// means that this master was paused, so the silence of the servers is counted from `now`.
-  void advance_time(MonotonicTime now);
+  /// Sets the time for all other methods.
+  void advance_time(MonotonicTime now) { now_ = now; }
   MonotonicTime get_time() const { return now_; }
 
   /// Requires that the request's incarnation is the registered one.
@@ -71,7 +70,8 @@ class ClusterView {
 
   /// True if the server has sent a full report and a recent heartbeat.
   bool is_server_live(ServerId server_id) const;
-  /// The time since the server's last heartbeat, or since this view could have received one.
+  /// The time since the server's last heartbeat. It starts again after a time in which no server
+  /// was heard, because then this master was paused or cut off, or the whole cluster was down.
   Duration get_silence_duration(ServerId server_id) const;
   /// The time since a server last became live.
   Duration get_stable_duration() const { return now_ - arrival_time_; }
@@ -92,6 +92,7 @@ class ClusterView {
   MonotonicTime now_;
   MonotonicTime start_time_;
   MonotonicTime arrival_time_;
+  MonotonicTime heartbeat_time_;
   Timestamp timestamp_;
   std::map<ServerId, ServerView> servers_;
   std::map<TabletId, TabletView> tablets_;

@@ -28,9 +28,10 @@ class RequestBuilder {
     }
   }
 
-  std::string encode_request(ServerId server_id, uint64_t catalog_version) {
+  std::string encode_request(ServerId server_id, uint64_t catalog_version, Timestamp timestamp) {
     request_.set_server_id(server_id.value);
     request_.set_catalog_version(catalog_version);
+    request_.set_timestamp(timestamp.value);
     return request_.SerializeAsString();
   }
 
@@ -47,7 +48,7 @@ CommandDispatcher::CommandDispatcher(Environment& environment)
       command_counter_(get_counter(environment.get_metrics(), "nyala_master_commands_total",
                                    "Commands sent to tablet servers, including repetitions")) {}
 
-void CommandDispatcher::dispatch_commands(const Catalog& catalog,
+void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp timestamp,
                                           std::span<const PlannedCommand> commands) {
   const MonotonicTime now = loop_.get_monotonic_time();
   const auto previous_deliveries = std::exchange(deliveries_, {});
@@ -72,7 +73,7 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog,
     const Address& address = catalog.get_servers().at(server_id).address();
     if (rpc_client_.get_queued_bytes(address) > kMaxQueuedBytes) continue;
     rpc_client_.send_message(address, kExecuteCommandsMethod,
-                             request.encode_request(server_id, catalog.get_version()));
+                             request.encode_request(server_id, catalog.get_version(), timestamp));
   }
 }
 

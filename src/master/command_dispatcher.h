@@ -17,7 +17,8 @@ class CommandDispatcher {
 
   /// `commands` are all that are still needed. Sends the new ones at once, and repeats the others
   /// with a growing delay.
-  void dispatch_commands(const Catalog& catalog, std::span<const PlannedCommand> commands);
+  void dispatch_commands(const Catalog& catalog, Timestamp timestamp,
+                         std::span<const PlannedCommand> commands);
 
  private:
   struct Delivery {

@@ -97,7 +97,7 @@ void Coordinator::run_pass() {
   last_pass_time_ = view.get_time();
   ReconciliationPlan plan =
       reconcile_cluster(get_catalog(), view, options_, term_->reconciler_state);
-  dispatcher_.dispatch_commands(get_catalog(), plan.commands);
+  dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
   update_health();
   const bool is_busy = !plan.commands.empty() || !is_view_complete(get_catalog(), view);
   start_pass_timer(plan.needs_next_pass ? Duration{}

@@ -4,29 +4,41 @@ namespace nyala {
 namespace {
 
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+constexpr Duration kVerificationTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
 void LeaderGate::admit_request(Admission admission, CompletionCallback on_done) {
-  if (!replica_.is_leader() || admission == Admission::kBootstrapping) {
-    return on_done(check_leadership());
+  const Result<void> admitted = check_admission(admission);
+  if (!admitted || admission != Admission::kConfirmedLeader) return on_done(admitted);
+  confirm_leadership(std::move(on_done));
+}
+
+Result<void> LeaderGate::check_admission(Admission admission) {
+  if (!replica_.is_leader()) {
+    return make_error(ErrorCode::kNotLeader, "this master is not the leader");
   }
-  if (!replica_.get_catalog().is_bootstrapped()) {
-    return on_done(make_error(ErrorCode::kUnavailable,
-                              "the new cluster is waiting for all of its masters to start"));
+  const Catalog& catalog = replica_.get_catalog();
+  if (admission > Admission::kBootstrapping && !catalog.is_bootstrapped()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the new cluster is waiting for all of its masters to start");
   }
-  if (admission == Admission::kLeader) return on_done({});
+  const MonotonicTime now = core_.get_environment().get_loop().get_monotonic_time();
+  if (!verification_deadline_) verification_deadline_ = now + kVerificationTimeout;
+  if (admission > Admission::kUnverified && !is_catalog_verified_ &&
+      !catalog.get_servers().empty() && now < *verification_deadline_) {
+    return make_error(ErrorCode::kUnavailable, "this master is waiting for a first heartbeat");
+  }
+  return {};
+}
+
+void LeaderGate::confirm_leadership(CompletionCallback on_done) {
   core_.get_host().confirm_leadership(
       {&kCatalogTabletId, 1}, kConfirmationTimeout,
       [this, on_done = std::move(on_done)](const Result<ReadGrant>& grant) mutable {
-        if (grant && grant->refusals.empty()) return on_done(check_leadership());
+        if (grant && grant->refusals.empty() && replica_.is_leader()) return on_done({});
         on_done(make_error(ErrorCode::kNotLeader, "no majority of the masters is reachable"));
       });
-}
-
-Result<void> LeaderGate::check_leadership() const {
-  if (replica_.is_leader()) return {};
-  return make_error(ErrorCode::kNotLeader, "this master is not the leader");
 }
 
 }  // namespace nyala

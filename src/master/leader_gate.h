@@ -11,11 +11,13 @@ namespace nyala {
 template <class Response>
 using Reply = std::function<void(const Result<Response>&)>;
 
-/// What a handler may assume when it is called.
+/// What a handler may assume when it is called. Each level includes the ones before it.
 enum class Admission : uint8_t {
   /// This master believes that it leads. The other masters may not have joined yet.
   kBootstrapping,
-  /// This master believes that it leads. Enough for a handler that proposes an entry.
+  /// They have, but no tablet server may have confirmed yet that the catalog is not outdated.
+  kUnverified,
+  /// Enough for a handler that proposes an entry.
   kLeader,
   /// A majority has confirmed that after the request arrived, so the catalog is current.
   kConfirmedLeader,
@@ -47,14 +49,21 @@ class LeaderGate {
         });
   }
 
-  /// Runs `on_done`, possibly inside this call. Errors: kNotLeader, kUnavailable.
-  void admit_request(Admission admission, CompletionCallback on_done);
+  /// Has a majority confirm that this master leads. Errors: kNotLeader.
+  void confirm_leadership(CompletionCallback on_done);
+  /// Records that a tablet server has seen no later catalog version than this master.
+  void mark_catalog_verified() { is_catalog_verified_ = true; }
 
  private:
-  Result<void> check_leadership() const;
+  /// Runs `on_done`, possibly inside this call. Errors: kNotLeader, kUnavailable.
+  void admit_request(Admission admission, CompletionCallback on_done);
+  Result<void> check_admission(Admission admission);
 
   ServerCore& core_;
   CatalogReplica& replica_;
+  bool is_catalog_verified_ = false;
+  /// After this time, requests no longer wait for a tablet server.
+  std::optional<MonotonicTime> verification_deadline_;
 };
 
 }  // namespace nyala

@@ -11,8 +11,8 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
                              Coordinator& coordinator)
     : core_(core), gate_(gate), replica_(replica), coordinator_(coordinator) {
   using enum Admission;
-  gate.register_handler(kRegisterServerMethod, kLeader, *this, &ServerService::register_server);
-  gate.register_handler(kHeartbeatMethod, kLeader, *this, &ServerService::process_heartbeat);
+  gate.register_handler(kRegisterServerMethod, kUnverified, *this, &ServerService::register_server);
+  gate.register_handler(kHeartbeatMethod, kUnverified, *this, &ServerService::process_heartbeat);
   gate.register_handler(kGetClusterStatusMethod, kConfirmedLeader, *this,
                         &ServerService::get_cluster_status);
   gate.register_handler(kSetServerModeMethod, kLeader, *this, &ServerService::set_server_mode);
@@ -37,7 +37,7 @@ Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t 
 
 void ServerService::stop_if_catalog_is_outdated(uint64_t catalog_version) {
   // A deposed leader is behind too, but cannot confirm its leadership.
-  gate_.admit_request(Admission::kConfirmedLeader, [=, this](const Result<void>& confirmed) {
+  gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
     if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
     core_.get_environment().abort_process(
         {ErrorCode::kCorruption,
@@ -100,12 +100,14 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   ClusterView& view = coordinator_.get_view();
   const bool was_live = view.is_server_live(server_id);
+  gate_.mark_catalog_verified();
   view.apply_heartbeat(request);
   if (!was_live || request.is_full_report() || !request.tablets().empty()) {
     coordinator_.schedule_pass();
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
+  response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
                                        view.get_stable_duration() >

@@ -239,9 +239,13 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
   ++schema.version;
   definition.set_schema(encode_schema(schema));
   if (change.has_truncate_table() || change.has_drop_range()) {
-    definition.set_earliest_snapshot(std::max(definition.earliest_snapshot(), timestamp));
+    refuse_snapshots_through(definition, timestamp);
   }
   return {};
+}
+
+void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
+  table.set_earliest_snapshot(std::max(table.earliest_snapshot(), timestamp + 1));
 }
 
 uint32_t get_schema_version(const pb::TableDefinition& table) {

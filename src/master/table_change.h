@@ -11,10 +11,13 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
                                           uint64_t& next_id);
 
 /// Applies any change but create_table and drop_table. Takes new tablet IDs from `next_id`. A
-/// change that removes rows raises earliest_snapshot to `timestamp`. After an error, `table` is
+/// change that removes rows raises earliest_snapshot above `timestamp`. After an error, `table` is
 /// unspecified.
 Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
                                 uint64_t timestamp, uint64_t& next_id);
+
+/// Raises earliest_snapshot above `timestamp`.
+void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
 
 uint32_t get_schema_version(const pb::TableDefinition& table);
 

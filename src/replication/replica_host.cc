@@ -57,14 +57,18 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return {};
   }
 
-  void start_replication() override {
+  void start_replication(Task on_joined) override {
     for (const std::string& path : std::exchange(unused_directories_, {})) {
       context_->remove_directory(path);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
     first_record_position_ = context_->clock->rewrite_ceiling();
-    context_->run_when_durable(first_record_position_, [this] {
-      context_->loop.start_timer(context_->clock->get_restart_delay(), [this] { join_groups(); });
+    Task join = [this, on_joined = std::move(on_joined)]() mutable {
+      join_groups();
+      if (on_joined) on_joined();
+    };
+    context_->run_when_durable(first_record_position_, [this, join = std::move(join)]() mutable {
+      context_->loop.start_timer(context_->clock->get_restart_delay(), std::move(join));
     });
     for (const auto& replica : get_replicas()) replica->open_replica();
     handle_tick();
@@ -141,6 +145,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
+  Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
 
   void observe_server_timestamp(Timestamp timestamp) override {
     if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);

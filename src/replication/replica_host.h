@@ -180,7 +180,8 @@ class ReplicaHost {
   virtual ~ReplicaHost() = default;
 
   /// Registers the RPC handlers, opens the state machines and joins the groups.
-  virtual void start_replication() = 0;
+  /// `on_joined`, which may be null, runs after the wait for the clock ceiling.
+  virtual void start_replication(Task on_joined = nullptr) = 0;
   /// Stops campaigning and transfers every leadership, for a graceful shutdown. `on_done` runs when
   /// no leadership that could be transferred is left, or after `timeout`.
   virtual void resign_leaderships(Duration timeout, Task on_done) = 0;
@@ -222,6 +223,9 @@ class ReplicaHost {
   /// Returns the hybrid clock without advancing it. It is not confirmed, so it is no latest
   /// snapshot.
   virtual Timestamp read_clock() = 0;
+  /// Returns the highest timestamp that was issued or observed. Unlike read_clock, it does not
+  /// follow the wall clock of a server that has no peers to bound it.
+  virtual Timestamp get_last_timestamp() const = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
   /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.

@@ -41,7 +41,7 @@ class ClusterMemberImpl final : public ClusterMember {
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
 
   void prepare_shutdown(Task on_done) override {
-    if (!is_ready()) return on_done();
+    if (poll_) return on_done();
     core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
   }
 
@@ -77,13 +77,14 @@ class ClusterMemberImpl final : public ClusterMember {
     if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
     registration_ = Registration::kAccepted;
     cluster_id_ = {response->cluster_id()};
-    is_ready() ? heartbeater_->start_heartbeats() : evaluate_claim();
+    if (poll_) return evaluate_claim();
+    if (is_ready()) heartbeater_->start_heartbeats();
   }
 
   void handle_registration_error(const Error& error) {
     const bool is_refusal =
         error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
-    if (is_refusal && !is_ready()) return environment_.abort_process(error);
+    if (is_refusal && poll_) return environment_.abort_process(error);
     if (std::exchange(registration_, Registration::kTimedOut) != Registration::kTimedOut) {
       spdlog::warn("cannot register with the masters: {}", error);
     }
@@ -91,7 +92,7 @@ class ClusterMemberImpl final : public ClusterMember {
     environment_.get_loop().start_timer(200ms, [this, server_id = get_server_id()] {
       if (server_id == get_server_id()) send_registration();
     });
-    if (!is_ready()) evaluate_claim();
+    if (poll_) evaluate_claim();
   }
 
   void evaluate_claim() {
@@ -108,7 +109,7 @@ class ClusterMemberImpl final : public ClusterMember {
         "the disk is older than what this server has reported: incarnation={} "
         "wal_position={}: {}",
         claim_.claim().incarnation(), claim_.claim().wal_position(), verdict);
-    if (is_ready()) {
+    if (!poll_) {
       // The host is running, so only the next process can use the new identity.
       const Result<void> replaced = core_->get_directory().replace_identity();
       return environment_.abort_process(replaced.error_or(Error{ErrorCode::kCorruption, reason}));
@@ -125,7 +126,10 @@ class ClusterMemberImpl final : public ClusterMember {
       return environment_.abort_process(saved.error());
     }
     service_.start_service(core_->get_rpc_server(), core_->get_host());
-    core_->get_host().start_replication();
+    core_->get_host().start_replication([this] { finish_start(); });
+  }
+
+  void finish_start() {
     command_executor_.emplace(*core_, service_, *heartbeater_);
     if (registration_ == Registration::kAccepted) heartbeater_->start_heartbeats();
     spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
@@ -138,6 +142,7 @@ class ClusterMemberImpl final : public ClusterMember {
   std::unique_ptr<ServerCore> core_;
   /// Fixed before the host starts, so that the masters judge the disk as it was found.
   pb::CheckClaimRequest claim_;
+  /// Present until the claim is accepted and the host starts.
   std::optional<WitnessPoll> poll_;
   Registration registration_ = Registration::kPending;
   Duration registration_timeout_ = kRegistrationTimeout;

@@ -50,7 +50,8 @@ CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heart
 
 void CommandExecutor::execute_commands(const pb::ExecuteCommandsRequest& request) {
   core_.get_witness().observe_catalog_version(request.catalog_version());
-  // Tablets that replace truncated ones must stamp their writes above the old tablets' writes.
+  // New tablets must stamp their writes above those of the tablets that they replace or extend.
+  core_.get_host().observe_server_timestamp({request.timestamp()});
   for (const pb::TableDefinition& table : request.tables()) {
     core_.get_host().observe_server_timestamp({table.earliest_snapshot()});
   }

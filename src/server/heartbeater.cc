@@ -115,7 +115,7 @@ void Heartbeater::send_heartbeat() {
   request.set_incarnation(core_.get_directory().get_identity().incarnation());
   request.set_sequence(++sequence_);
   request.set_durable_wal_position(host.get_wal_position().value);
-  request.set_timestamp(host.read_clock().value);
+  request.set_timestamp(host.get_last_timestamp().value);
   request.set_catalog_version(core_.get_witness().get_catalog_version());
   request.set_is_full_report(std::exchange(needs_full_report_, false));
   if (request.is_full_report()) {
@@ -195,6 +195,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   if (!was_reachable) spdlog::info("heartbeats have resumed");
   if (response->needs_registration()) return on_needs_registration_();
 
+  core_.get_host().observe_server_timestamp({response->timestamp()});
   Witness& witness = core_.get_witness();
   witness.observe_catalog_version(response->catalog_version());
   witness.set_master_addresses(

@@ -1,0 +1,1 @@
+nyala_add_component(master_cluster DEPENDS nyala_harness nyala_client GTest::gtest)

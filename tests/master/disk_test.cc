@@ -1,0 +1,242 @@
+// Servers that return with an empty, old, damaged or foreign disk.
+#include <algorithm>
+
+#include "master_fixture.h"
+
+namespace nyala {
+namespace {
+
+class DiskTest : public MasterTest {
+ protected:
+  void start_with_rows(size_t master_count) {
+    // So that only the replacement of an identity can start a repair.
+    options_.master.repair_grace_period = 1h;
+    start_cluster(master_count, 3);
+    table_ = create_table("events", 4);
+    add_rows();
+  }
+
+  void add_rows() {
+    check_ok(insert_rows(table_, row_count_, 100));
+    row_count_ += 100;
+  }
+
+  void kill_masters() {
+    for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
+  }
+
+  uint64_t get_master_id(const SimulatedNode& node) {
+    for (const auto& master : get_status().masters()) {
+      if (master.member().address() == node.get_address()) return master.member().server_id();
+    }
+    return 0;
+  }
+
+  /// Checks that the server has a new identity and can stand in for another.
+  void expect_rebuilt(SimulatedNode& node, uint64_t old_id) {
+    ASSERT_TRUE(wait_until_healthy());
+    EXPECT_NE(get_server_status(node).server_id(), old_id);
+    EXPECT_EQ(get_status().servers_size(), 3);
+    get_tserver(&node == &get_tserver(0) ? 1 : 0).get_machine().kill_process();
+    add_rows();
+    EXPECT_EQ(count_rows(table_), row_count_);
+  }
+
+  TableHandle table_;
+  int64_t row_count_ = 0;
+};
+
+TEST_F(DiskTest, an_honest_restart_keeps_the_identity) {
+  start_with_rows(1);
+  const pb::ServerStatus before = get_server_status(get_tserver(0));
+  for (int count = 0; count < 20; ++count) {
+    get_tserver(0).get_machine().cut_power();
+    check_ok(get_tserver(0).start_server());
+    run_for(count * 3ms);
+    if (count % 5 == 0) add_rows();
+  }
+  ASSERT_TRUE(wait_until_healthy());
+  const pb::ServerStatus after = get_server_status(get_tserver(0));
+  EXPECT_EQ(after.server_id(), before.server_id());
+  EXPECT_GT(after.incarnation(), before.incarnation());
+}
+
+TEST_F(DiskTest, an_empty_disk_is_rebuilt_without_a_grace_period) {
+  start_with_rows(1);
+  const uint64_t old_id = get_server_status(get_tserver(2)).server_id();
+  restart_with_disk(get_tserver(2), nullptr);
+  expect_rebuilt(get_tserver(2), old_id);
+}
+
+TEST_F(DiskTest, an_image_from_an_earlier_incarnation_is_rebuilt) {
+  start_with_rows(1);
+  SimulatedNode& node = get_tserver(2);
+  const uint64_t old_id = get_server_status(node).server_id();
+  const auto image = node.get_machine().save_disk();
+  restart_with_disk(node, image);
+  ASSERT_TRUE(wait_until_healthy());
+  const uint64_t current_id = get_server_status(node).server_id();
+  restart_with_disk(node, image);
+  expect_rebuilt(node, current_id);
+  EXPECT_NE(get_server_status(node).server_id(), old_id);
+}
+
+TEST_F(DiskTest, the_masters_alone_detect_an_old_image) {
+  start_with_rows(3);
+  SimulatedNode& node = get_tserver(2);
+  const uint64_t old_id = get_server_status(node).server_id();
+  const auto image = node.get_machine().save_disk();
+  add_rows();
+  run_for(2s);
+  find_leading_master().get_machine().cut_power();
+  set_disconnected(node, cluster_->get_tservers(), true);
+  restart_with_disk(node, image);
+  run_for(10s);
+  EXPECT_NE(get_server_status(node).server_id(), old_id);
+  cluster_->get_simulation().unblock_links();
+  expect_rebuilt(node, old_id);
+}
+
+TEST_F(DiskTest, an_old_image_does_not_outvote_an_acknowledged_write) {
+  start_with_rows(1);
+  kill_masters();
+  get_tserver(1).get_machine().kill_process();
+  const auto image = get_tserver(2).get_machine().save_disk();
+  add_rows();
+  // Only server 0 has the write now, and only it knows that server 2 acknowledged it.
+  restart_with_disk(get_tserver(2), image);
+  run_for(3s);
+  get_tserver(0).get_machine().kill_process();
+  check_ok(get_tserver(1).start_server());
+  check_ok(get_master(0).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(DiskTest, a_majority_restarts_without_the_masters_and_the_minority) {
+  start_with_rows(1);
+  const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
+  kill_masters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  EXPECT_FALSE(get_tserver(0).get_server()->is_ready());
+  check_ok(get_tserver(1).start_server());
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+
+  check_ok(get_master(0).start_server());
+  check_ok(get_tserver(2).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(get_tserver(0)).server_id(), server_id);
+}
+
+TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
+  start_with_rows(1);
+  SimulatedNode& node = get_tserver(2);
+  const uint64_t old_id = get_server_status(node).server_id();
+  node.get_machine().kill_process();
+  ASSERT_TRUE(node.get_machine().corrupt_file("identity"));
+  check_ok(node.start_server());
+  expect_rebuilt(node, old_id);
+}
+
+TEST_F(DiskTest, a_damaged_wal_is_kept_until_the_rebuild_is_complete) {
+  start_with_rows(1);
+  SimulatedNode& node = get_tserver(2);
+  const uint64_t old_id = get_server_status(node).server_id();
+  const std::string old_directory = fmt::format("replicas-{:016x}", old_id);
+  node.get_machine().kill_process();
+  for (int count = 0; count < 5000; ++count) {
+    ASSERT_TRUE(node.get_machine().corrupt_file(old_directory + "/wal"));
+  }
+  set_disconnected(node, cluster_->get_tservers(), true);
+  check_ok(node.start_server());
+  run_for(60s);
+  EXPECT_TRUE(node.get_machine().corrupt_file(old_directory));
+  cluster_->get_simulation().unblock_links();
+  ASSERT_TRUE(wait_until_healthy());
+  run_for(10s);
+  EXPECT_FALSE(node.get_machine().corrupt_file(old_directory));
+  expect_rebuilt(node, old_id);
+}
+
+TEST_F(DiskTest, disks_that_were_unmounted_by_mistake_return_with_their_data) {
+  start_with_rows(1);
+  std::vector<std::shared_ptr<const DiskImage>> images;
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    images.push_back(node.get_machine().save_disk());
+    restart_with_disk(node, nullptr);
+  }
+  run_for(60s);
+  EXPECT_EQ(get_status().health().unavailable_count(), 4);
+  for (size_t index = 0; index < images.size(); ++index) {
+    restart_with_disk(get_tserver(index), images[index]);
+  }
+  EXPECT_EQ(count_rows(table_), row_count_);
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(DiskTest, each_master_is_replaced_after_an_empty_or_old_disk) {
+  start_with_rows(3);
+  for (const bool is_empty : {true, false}) {
+    for (SimulatedNode& master : cluster_->get_masters()) {
+      const uint64_t old_id = get_master_id(master);
+      const auto image = is_empty ? nullptr : master.get_machine().save_disk();
+      ASSERT_TRUE(change_table(make_create_table(fmt::format("table{}", last_request_id_), 1)));
+      restart_with_disk(master, image);
+      ASSERT_TRUE(cluster_->wait_until_ready());
+      EXPECT_NE(get_master_id(master), old_id);
+      EXPECT_EQ(get_status().masters_size(), 3);
+    }
+  }
+  EXPECT_EQ(check_ok(run_call(kListTablesMethod)).tables_size(), 7);
+  EXPECT_EQ(count_rows(open_table("events")), row_count_);
+}
+
+TEST_F(DiskTest, an_empty_first_master_creates_no_cluster_while_the_others_are_down) {
+  start_with_rows(3);
+  const uint64_t cluster_id = get_status().cluster_id();
+  kill_masters();
+  restart_with_disk(get_master(0), nullptr);
+  EXPECT_FALSE(run_call(kGetClusterStatusMethod, {}, 30s));
+  check_ok(get_master(1).start_server());
+  check_ok(get_master(2).start_server());
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  EXPECT_EQ(get_status().cluster_id(), cluster_id);
+}
+
+TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
+  start_with_rows(1);
+  const auto image = get_master(0).get_machine().save_disk();
+  const TableHandle newer_table = create_table("newer", 2);
+  ASSERT_TRUE(insert_rows(newer_table, 0, 5));
+  restart_with_disk(get_master(0), image);
+  EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
+  EXPECT_FALSE(get_master(0).get_machine().is_running());
+  EXPECT_EQ(count_rows(newer_table), 5);
+}
+
+TEST_F(DiskTest, a_server_refuses_the_masters_of_another_cluster) {
+  start_with_rows(1);
+  restart_with_disk(get_master(0), nullptr);
+  run_for(60s);
+  EXPECT_EQ(get_status().servers_size(), 0);
+  EXPECT_EQ(count_rows(table_), row_count_);
+  get_tserver(0).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  EXPECT_TRUE(wait_until([&] { return !get_tserver(0).get_machine().is_running(); }));
+}
+
+TEST_F(DiskTest, a_tablet_server_refuses_the_directory_of_a_master) {
+  start_with_rows(1);
+  get_tserver(0).get_machine().kill_process();
+  get_tserver(0).get_machine().restore_disk(get_master(0).get_machine().save_disk());
+  EXPECT_EQ(get_tserver(0).start_server().error_or(Error{}).code, ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace nyala
