@@ -1,0 +1,142 @@
+"""Real clients work with their default settings."""
+
+import datetime
+import decimal
+import signal
+import subprocess
+
+import pandas as pd
+import psycopg
+import pytest
+import sqlalchemy as sa
+from cluster_control import wait_until
+from sql.write_comparison import fetch_rows, fetch_value
+from sqlalchemy import orm
+
+
+@pytest.fixture
+def orders(session):
+    session.execute(
+        "CREATE TABLE orders (id bigint PRIMARY KEY, customer varchar(20) NOT NULL,"
+        " total numeric(10, 2) DEFAULT 0, placed_on date) WITH (tablets = 3)"
+    )
+    session.execute("INSERT INTO orders VALUES (1, 'Ada', 12.5, '2026-03-01')")
+    return session
+
+
+@pytest.fixture
+def engine(schema_dsn):
+    parameters = psycopg.conninfo.conninfo_to_dict(schema_dsn)
+    new_engine = sa.create_engine("postgresql+psycopg://", connect_args=parameters)
+    yield new_engine
+    new_engine.dispose()
+
+
+def run_program(*arguments):
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def test_psql_describes_and_copies(orders, schema_dsn, tmp_path):
+    (tmp_path / "in.csv").write_text('id,customer\n2,"Grace, H"\n3,Alan\n')
+    commands = [
+        r"\dt+",
+        r"\d+ orders",
+        rf"\copy orders (id, customer) FROM '{tmp_path}/in.csv' CSV HEADER",
+        rf"\copy orders TO '{tmp_path}/out.csv' CSV",
+    ]
+    output = run_program(
+        "psql", "-X", "-vON_ERROR_STOP=1", schema_dsn, *(f"-c{c}" for c in commands)
+    )
+    for expected in ("| orders | table", "numeric(10,2)", "PRIMARY KEY", "tablets=3", "COPY 2"):
+        assert expected in output
+    assert '2,"Grace, H",0.00,' in (tmp_path / "out.csv").read_text().splitlines()
+
+
+def test_psql_cancels_a_write(orders, schema_dsn):
+    statement = "INSERT INTO orders SELECT id, pg_sleep(id / 3 * 999) FROM generate_series(2, 3) id"
+    command = ["psql", "-X", schema_dsn, "-c", statement]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        is_sleeping = (
+            "SELECT count(*) FROM pg_stat_activity WHERE query = %s AND wait_event = 'PgSleep'"
+        )
+        wait_until(lambda: fetch_value(orders, is_sleeping, (statement,)))
+        process.send_signal(signal.SIGINT)
+        assert "canceling statement due to user request" in process.communicate()[1]
+    assert fetch_value(orders, "SELECT count(*) FROM orders") == 1
+
+
+@pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
+def test_pgbench_runs_a_script(orders, schema_dsn, tmp_path, protocol):
+    (tmp_path / "script.sql").write_text(
+        "\\set id random(1, 10)\n"
+        "INSERT INTO orders VALUES (:id, 'x', 1) ON CONFLICT (id) DO UPDATE SET total = orders.total + 1;\n"
+        "BEGIN;\nUPDATE orders SET total = total + 1 WHERE id = :id;\n"
+        "SELECT total FROM orders WHERE id = :id;\nEND;\n"
+    )
+    run_program(
+        "pgbench", "-n", "-c4", "-t25", f"-M{protocol}", f"-f{tmp_path}/script.sql", schema_dsn
+    )
+    assert fetch_value(orders, "SELECT sum(total) FROM orders") == 212.5
+
+
+def test_psycopg_reads_its_own_writes(orders, open_session):
+    connection = open_session(autocommit=False)
+    with connection.cursor() as cursor:
+        cursor.executemany(
+            "INSERT INTO orders VALUES (%s, %s)", [(key, "x") for key in range(2, 30)]
+        )
+        assert cursor.rowcount == 28
+        cursor.executemany("DELETE FROM orders WHERE id = %s", [(2,), (2,), (99,)])
+        assert cursor.rowcount == 1
+    with connection.cursor(name="server_side") as cursor:
+        assert len(cursor.execute("SELECT * FROM orders").fetchall()) == 28
+    connection.commit()
+    assert fetch_value(orders, "SELECT count(*) FROM orders") == 28
+
+
+def test_sqlalchemy_reflects_a_table(orders, engine):
+    table = sa.Table("orders", sa.MetaData(), autoload_with=engine)
+    assert [column.name for column in table.primary_key] == ["id"]
+    assert [str(column.type) for column in table.columns] == [
+        "BIGINT",
+        "VARCHAR(20)",
+        "NUMERIC(10, 2)",
+        "DATE",
+    ]
+    assert sa.inspect(engine).get_table_names() == ["orders"]
+
+
+def test_sqlalchemy_orm_flushes_and_queries(session, engine):
+    class Base(orm.DeclarativeBase):
+        pass
+
+    class Account(Base):
+        __tablename__ = "accounts"
+        name: orm.Mapped[str] = orm.mapped_column(primary_key=True)
+        balance: orm.Mapped[int]
+        opened_at: orm.Mapped[datetime.datetime] = orm.mapped_column(server_default=sa.func.now())
+        version: orm.Mapped[int] = orm.mapped_column()
+        __mapper_args__ = {"version_id_col": version}
+
+    Base.metadata.create_all(engine)
+    with orm.Session(engine) as unit:
+        unit.add_all(Account(name=name, balance=10) for name in "abc")
+        unit.get(Account, "a").balance += 5
+        unit.delete(unit.get(Account, "b"))
+        assert unit.scalar(sa.select(sa.func.sum(Account.balance))) == 25
+        unit.commit()
+        unit.merge(Account(name="c", balance=1))
+        unit.commit()
+    rows = fetch_rows(session, "SELECT name, balance, version FROM accounts ORDER BY name")
+    assert rows == [("a", 15, 2), ("c", 1, 2)]
+    Base.metadata.drop_all(engine)
+
+
+def test_pandas_appends_and_reads(orders, engine):
+    frame = pd.DataFrame({"id": [2, 3], "customer": ["Grace", "Alan"], "total": [1.25, None]})
+    frame.to_sql("orders", engine, if_exists="append", index=False)
+    result = pd.read_sql("SELECT count(*), sum(total) FROM orders", engine, coerce_float=False)
+    assert result.values.tolist() == [[3, decimal.Decimal("13.75")]]
+    assert sorted(pd.read_sql("orders", engine)["customer"]) == ["Ada", "Alan", "Grace"]
