@@ -19,6 +19,13 @@ size_t get_available_memory_bytes() {
   return available_bytes;
 }
 
+size_t read_resident_bytes() {
+  size_t virtual_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+}
+
 size_t get_available_cpu_count() {
   cpu_set_t cpus;
   size_t cpu_count = sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus)

@@ -1,4 +1,4 @@
-// The resources that this process may use, for choosing default limits at start-up.
+// The resources that this process may use and does use.
 #pragma once
 
 #include <cstddef>
@@ -10,5 +10,8 @@ size_t get_available_memory_bytes();
 
 /// Returns the number of CPUs in the affinity mask, or the container's quota if that is lower.
 size_t get_available_cpu_count();
+
+/// Returns the resident set size of this process, or 0 if it is unknown.
+size_t read_resident_bytes();
 
 }  // namespace nyala

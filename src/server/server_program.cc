@@ -123,6 +123,7 @@ int run_server_main(int argc, char** argv, const ServerProgram& program) {
   if (program.add_flags) program.add_flags(app);
   CLI11_PARSE(app, argc, argv);
   configure_process(options, program.name);
+  if (program.prepare_process) program.prepare_process(options.environment);
   if (const Result<void> result = run_server(options, program); !result) {
     spdlog::critical("cannot start: {}", result.error());
   }

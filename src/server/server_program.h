@@ -19,6 +19,8 @@ struct ServerProgram {
   std::string description;
   /// Adds the program's own flags to the shared ones. May be null.
   std::function<void(CLI::App&)> add_flags;
+  /// Runs after the flags are parsed, before any thread starts. May be null.
+  std::function<void(RealEnvironmentOptions&)> prepare_process;
   /// Runs after the flags are parsed, on the event loop's thread, before the loop runs.
   std::function<Result<std::unique_ptr<Server>>(Environment&, const ServerOptions&)> start_server;
 };

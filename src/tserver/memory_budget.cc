@@ -14,6 +14,19 @@ size_t MemoryUsage::get_total_bytes() const {
          retry_record_bytes + log_bytes + scan_bytes + throttled_write_bytes;
 }
 
+MemoryBudget::MemoryBudget(size_t limit_bytes)
+    : limit_bytes_(limit_bytes), usable_bytes_(limit_bytes / 4 * 3) {}
+
+void MemoryBudget::observe_resident_bytes(size_t resident_bytes) {
+  // The gains are low because the resident size follows with a delay of several observations.
+  const size_t target_bytes = limit_bytes_ / 10 * 9;
+  const size_t adjusted_bytes =
+      resident_bytes > target_bytes
+          ? subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 2)
+          : usable_bytes_ + (target_bytes - resident_bytes) / 16;
+  usable_bytes_ = std::clamp(adjusted_bytes, limit_bytes_ / 4, limit_bytes_ / 4 * 3);
+}
+
 size_t MemoryBudget::get_log_cache_bytes() const {
   return std::min(limit_bytes_ / 32, size_t{64} << 20);
 }
@@ -26,14 +39,13 @@ double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
                                         size_t retry_record_bytes) const {
   const size_t share_bytes = std::max(
       limit_bytes_ / 8,
-      subtract_saturating(limit_bytes_ * 2 / 5, storage.metadata_bytes + retry_record_bytes));
+      subtract_saturating(usable_bytes_ / 5 * 3, storage.metadata_bytes + retry_record_bytes));
   return static_cast<double>(storage.buffer_bytes) / static_cast<double>(share_bytes);
 }
 
 size_t MemoryBudget::get_block_cache_bytes(const MemoryUsage& usage) const {
-  // The remaining quarter is for code, stacks, sockets, flush buffers and allocator overhead.
   const size_t other_bytes = usage.get_total_bytes() - usage.storage.block_cache_bytes;
-  return std::max(limit_bytes_ / 16, subtract_saturating(limit_bytes_ / 4 * 3, other_bytes));
+  return std::max(limit_bytes_ / 16, subtract_saturating(usable_bytes_, other_bytes));
 }
 
 }  // namespace nyala

@@ -29,7 +29,12 @@ struct MemoryUsage {
 /// Each consumer has a maximum, and the block cache gets what the others do not use at present.
 class MemoryBudget {
  public:
-  explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  explicit MemoryBudget(size_t limit_bytes);
+
+  /// Corrects for the memory that no account covers, such as what the allocator retains. Above 90%
+  /// of the limit it shrinks the write buffers' and the cache's shares, and below that it slowly
+  /// restores them. Call it a few times a second.
+  void observe_resident_bytes(size_t resident_bytes);
 
   size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_log_cache_bytes() const;
@@ -44,6 +49,8 @@ class MemoryBudget {
 
  private:
   size_t limit_bytes_;
+  /// The target for MemoryUsage::get_total_bytes: from a quarter to three quarters of the limit.
+  size_t usable_bytes_;
 };
 
 }  // namespace nyala

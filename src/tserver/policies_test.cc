@@ -34,6 +34,17 @@ TEST(MemoryBudget, gives_unused_memory_to_the_block_cache) {
             1000);
 }
 
+TEST(MemoryBudget, settles_below_the_limit_despite_memory_that_is_not_accounted) {
+  constexpr size_t kLimitBytes = 1000 * kMebibyte;
+  MemoryBudget budget(kLimitBytes);
+  for (const size_t unaccounted_bytes : {500 * kMebibyte, 200 * kMebibyte}) {
+    for (int step = 0; step < 200; ++step) {
+      budget.observe_resident_bytes(budget.get_block_cache_bytes({}) + unaccounted_bytes);
+    }
+    EXPECT_NEAR(budget.get_block_cache_bytes({}) + unaccounted_bytes, 900 * kMebibyte, kMebibyte);
+  }
+}
+
 TEST(WriteThrottle, does_not_delay_below_the_throttle_pressure) {
   WriteThrottle throttle;
   for (int request = 0; request < 100; ++request) {

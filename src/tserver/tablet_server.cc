@@ -28,6 +28,7 @@ class TabletServer final : public Server, public TabletService {
   TabletServer(Environment& environment, const TabletServerOptions& options)
       : environment_(environment),
         poll_interval_(options.maintenance.poll_interval),
+        read_resident_bytes_(options.read_resident_bytes),
         budget_(options.memory_limit_bytes),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment, options.storage)),
@@ -98,12 +99,20 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void balance_memory() {
+    if (read_resident_bytes_) budget_.observe_resident_bytes(read_resident_bytes_());
     const MemoryUsage usage{.storage = storage_->get_memory_usage(),
                             .retry_record_bytes = registry_.get_retry_record_bytes(),
                             .log_bytes = host_->get_log_memory_bytes(),
                             .scan_bytes = read_service_->get_memory_bytes(),
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
-    storage_->set_block_cache_limit(budget_.get_block_cache_bytes(usage));
+    const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
+    Task resize_cache = [this, cache_bytes] { storage_->set_block_cache_limit(cache_bytes); };
+    // Evicting can take milliseconds.
+    if (usage.storage.block_cache_bytes > cache_bytes / 8 * 7) {
+      environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(resize_cache));
+    } else {
+      resize_cache();
+    }
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
     metrics_.retry_record_bytes.Set(static_cast<double>(usage.retry_record_bytes));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
@@ -135,7 +144,8 @@ class TabletServer final : public Server, public TabletService {
 
   Environment& environment_;
   const Duration poll_interval_;
-  const MemoryBudget budget_;
+  const std::function<size_t()> read_resident_bytes_;
+  MemoryBudget budget_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;
   TabletRegistry registry_;

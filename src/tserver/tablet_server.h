@@ -1,6 +1,7 @@
 // The tablet server. docs/tablet-server.md describes it.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "server/server.h"
@@ -15,6 +16,9 @@ struct TabletServerOptions {
   /// block_cache_bytes is ignored: the cache gets the memory that nothing else uses.
   StorageOptions storage;
   MaintenanceOptions maintenance;
+  /// Returns the resident size of the process. Null where that says nothing about this server, as
+  /// in simulation.
+  std::function<size_t()> read_resident_bytes;
 };
 
 /// Opens the data directory and starts listening; the rest of the start is asynchronous. It uses

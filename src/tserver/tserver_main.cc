@@ -1,17 +1,50 @@
 // The nyala-tserver executable.
+#include <sys/prctl.h>
+
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "common/machine_resources.h"
 #include "server/server_program.h"
 #include "tserver/tablet_server.h"
 
+#ifdef NYALA_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+namespace {
+
+/// A thread of each pool needs about this much for its buffers and its allocator heap.
+constexpr size_t kBytesPerThread = size_t{48} << 20;
+/// Below this limit, what the allocator holds back for speed is a large part of the whole.
+constexpr size_t kSmallLimitBytes = size_t{1} << 30;
+
+/// journal/memory-limit.md has what each setting saves.
+void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
+  size_t& thread_count = environment.executor_thread_count;
+  if (thread_count == 0) thread_count = nyala::get_available_cpu_count();
+  thread_count = std::min(thread_count, std::max<size_t>(2, limit_bytes / kBytesPerThread));
+  if (limit_bytes >= kSmallLimitBytes) return;
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+#ifdef NYALA_MIMALLOC
+  mi_option_set_default(mi_option_purge_delay, 0);
+  mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
+#endif
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
-  nyala::TabletServerOptions options{.memory_limit_bytes =
-                                         nyala::get_available_memory_bytes() / 4 * 3};
+  nyala::TabletServerOptions options{
+      .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
+      .read_resident_bytes = nyala::read_resident_bytes};
   const auto add_flags = [&](CLI::App& app) {
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+  };
+  const auto prepare_process = [&](nyala::RealEnvironmentOptions& environment) {
+    fit_process_to_limit(environment, options.memory_limit_bytes);
   };
   const auto start_server = [&](nyala::Environment& environment,
                                 const nyala::ServerOptions& server_options) {
@@ -21,5 +54,6 @@ int main(int argc, char** argv) {
                                 {.name = "nyala-tserver",
                                  .description = "Stores, replicates and scans tablets",
                                  .add_flags = add_flags,
+                                 .prepare_process = prepare_process,
                                  .start_server = start_server});
 }
