@@ -1,19 +1,12 @@
 """Runs `nyala bench` and `nyala demo` as a user does."""
 
 import json
-import os
 import subprocess
-from pathlib import Path
 
-import psycopg
 import pytest
+from cluster_control import run_nyala
 
-NYALA = Path(os.environ.get("NYALA_BUILD", "build/release")) / "bin" / "nyala"
 SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
-
-
-def run_nyala(*arguments):
-    return subprocess.run([NYALA, *arguments], capture_output=True, text=True, timeout=600)
 
 
 @pytest.mark.parametrize(
@@ -31,7 +24,6 @@ def run_nyala(*arguments):
 )
 def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     result = run_nyala(*SMOKE, "--work-dir", tmp_path, *flags)
-    assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
     assert report["passed"]
     assert report["checks"]["checked_answers"] > 20
@@ -40,18 +32,13 @@ def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_checks_detect_a_row_changed_behind_the_writers(tmp_path):
-    directory = tmp_path / "cluster"
-    try:
-        assert run_nyala("cluster", "start", "--dir", directory).returncode == 0
-        dsn = json.loads(run_nyala("cluster", "status", "--dir", directory, "--json").stdout)["dsn"]
-        for phase in ("create", "load"):
-            assert run_nyala(*SMOKE, "--dir", directory, "--phase", phase).returncode == 0
-        with psycopg.connect(dsn, autocommit=True) as connection:
-            connection.execute("UPDATE shipments SET weight_kg = 0 WHERE shipment_id > 299900")
-        result = run_nyala(*SMOKE, "--dir", directory, "--phase", "run")
-    finally:
-        run_nyala("cluster", "stop", "--dir", directory)
+def test_checks_detect_a_row_changed_behind_the_writers(create_cluster):
+    cluster = create_cluster()
+    for phase in ("create", "load"):
+        cluster.run_command(*SMOKE, "--phase", phase)
+    with cluster.open_connection() as connection:
+        connection.execute("UPDATE shipments SET weight_kg = 0 WHERE shipment_id > 299900")
+    result = cluster.run_command(*SMOKE, "--phase", "run", check=False)
     assert result.returncode == 1
     checks = json.loads(result.stdout)["checks"]
     assert checks["wrong_answers"] > 0
@@ -62,7 +49,6 @@ def test_demo_shows_a_dashboard_and_leaves_a_usable_cluster(tmp_path):
     directory = tmp_path / "demo"
     try:
         result = run_nyala("demo", "--dir", directory, "--duration", "2")
-        assert result.returncode == 0, result.stderr
         assert result.stdout.count("in_transit") >= 2
         command = next(line for line in result.stdout.splitlines() if line.startswith("SQL:"))
         output = subprocess.check_output(

@@ -4,10 +4,8 @@ import json
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-ROOT = Path(__file__).parents[2]
-BUILD = os.environ.get("NYALA_BUILD", ROOT / "build" / "release")
+from cluster_control import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 
 
 def run_program(*arguments, **options):
@@ -15,7 +13,9 @@ def run_program(*arguments, **options):
 
 
 def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
-    archive = run_program(ROOT / "scripts" / "package", BUILD, tmp_path / "dist")
+    archive = run_program(
+        REPOSITORY_DIRECTORY / "scripts" / "package", BUILD_DIRECTORY, tmp_path / "dist"
+    )
     run_program("tar", "--extract", "--zstd", "--file", archive, "--directory", tmp_path)
     package, cluster = tmp_path / "nyala", tmp_path / "cluster"
     environment = {"PATH": f"{package}/bin:/usr/bin:/bin", "PYTHONPATH": f"{package}/python"}
@@ -30,7 +30,7 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
         "-GNinja",
         f"-B{producer}",
         f"-DCMAKE_PREFIX_PATH={package}",
-        ROOT / "examples/cpp_producer",
+        REPOSITORY_DIRECTORY / "examples/cpp_producer",
     )
     run_program("cmake", "--build", producer)
 
@@ -56,7 +56,9 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
         )
         for _ in range(2):
             assert run_installed(producer / "producer", cluster) == "delivered 20 batches"
-        summary = run_installed(sys.executable, ROOT / "examples/analyze_trucks.py", cluster)
+        summary = run_installed(
+            sys.executable, REPOSITORY_DIRECTORY / "examples/analyze_trucks.py", cluster
+        )
         assert summary == "100 fast trucks average 94.5 km/h in 2000 reports"
     finally:
         run_installed("nyala", "cluster", "stop", "--dir", cluster)

@@ -1,0 +1,166 @@
+"""The Python package against a running cluster."""
+
+import datetime
+import decimal
+import signal
+import subprocess
+import sys
+import threading
+import uuid
+
+import duckdb
+import nyala
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+from cluster_control import BUILD_DIRECTORY
+from nyala import RowOutcome
+
+TRUCK_SCHEMA = pa.schema({"id": pa.int64(), "speed": pa.float64(), "version": pa.int32()})
+
+
+@pytest.fixture
+def client(cluster):
+    return nyala.connect(cluster.directory)
+
+
+@pytest.fixture
+def table_name(client):
+    name = f"python_{uuid.uuid4().hex}"
+    yield name
+    client.drop_table(name)
+
+
+@pytest.fixture
+def trucks(client, table_name):
+    return client.create_table(table_name, TRUCK_SCHEMA, "id", tablet_count=4)
+
+
+def read_rows(table, **options):
+    return table.scan(**options).read_all().sort_by(table.primary_key[0]).to_pylist()
+
+
+def test_every_type_round_trips_and_matches_sql(cluster, client, table_name):
+    moment = datetime.datetime(1969, 7, 20, 20, 17, 40, 123456)
+    cells = {
+        "flag": (pa.bool_(), True),
+        "small": (pa.int16(), -7),
+        "medium": (pa.int32(), 2**31 - 1),
+        "single": (pa.float32(), 0.5),
+        "double": (pa.float64(), -1e300),
+        "price": (pa.decimal128(12, 2), decimal.Decimal("-12.34")),
+        "huge": (pa.decimal128(38, 4), decimal.Decimal("9" * 34 + ".0001")),
+        "label": (pa.string(), "größe'; --"),
+        "blob": (pa.binary(), b"\0\xff"),
+        "token": (pa.uuid(), uuid.UUID(int=5)),
+        "day": (pa.date32(), moment.date()),
+        "local_time": (pa.timestamp("us"), moment),
+        "utc_time": (pa.timestamp("us", "UTC"), moment.replace(tzinfo=datetime.UTC)),
+    }
+    schema = pa.schema({"id": pa.int64()} | {name: cell[0] for name, cell in cells.items()})
+    expected = [
+        {"id": 1} | {name: cell[1] for name, cell in cells.items()},
+        {"id": 2} | dict.fromkeys(cells),
+    ]
+    table = client.create_table(table_name, schema, "id")
+    table.insert([expected[0] | {"token": str(uuid.UUID(int=5))}, expected[1]])
+    assert table_name in client.list_tables()
+    assert read_rows(table) == expected
+    with cluster.open_connection() as connection:
+        rows = connection.execute(f"SELECT * FROM {table_name} ORDER BY id").fetchall()
+    assert rows == [tuple(row.values()) for row in expected]
+
+
+def test_accepts_frames_and_matches_columns_by_name(trucks):
+    trucks.upsert(pd.DataFrame({"speed": [1.0, None, 3.0], "id": [1, 2, 3]}).iloc[[2, 0, 1]])
+    trucks.upsert(pd.DataFrame({"id": [1], "version": [8]}).set_index("id"))
+    trucks.upsert(pl.DataFrame({"id": [3], "version": [9]}))
+    assert read_rows(trucks) == [
+        {"id": 1, "speed": 1.0, "version": 8},
+        {"id": 2, "speed": None, "version": None},
+        {"id": 3, "speed": 3.0, "version": 9},
+    ]
+
+
+def test_reports_the_outcome_of_each_row(trucks):
+    trucks.insert({"id": [1, 2], "speed": [10, 20], "version": [5, 5]})
+    result = trucks.update(
+        {"id": [1, 2, 3], "speed": [1, 1, 1], "version": [6, 4, 1]},
+        guard="version",
+        increment="speed",
+    )
+    assert list(result.outcomes) == [RowOutcome.UPDATED, RowOutcome.SKIPPED, RowOutcome.NOT_FOUND]
+    with pytest.raises(nyala.WriteError, match="DUPLICATE_KEY: row 1") as raised:
+        trucks.insert({"id": [4, 2]})
+    assert raised.value.result.counts == {RowOutcome.INSERTED: 1, RowOutcome.DUPLICATE_KEY: 1}
+    assert trucks.delete([{"id": 4}]).counts == {RowOutcome.DELETED: 1}
+    rows = trucks.get_rows({"id": [4, 2, 1]}, ["id", "speed"]).sort_by("id")
+    assert rows.to_pydict() == {"id": [1, 2], "speed": [11.0, 20.0]}
+    assert trucks.get_rows([]).num_rows == 0
+    assert len(read_rows(trucks, timestamp=result.commit_timestamp)) == 2
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ({"id": range(50_000), "version": [1] * 49_999 + [2**40]}, 'row 49999, column "version"'),
+        ({"id": [1, None]}, 'row 1, column "id"'),
+        ({"id": [1.0, 2.5]}, 'row 1, column "id"'),
+        ({"speed": [1.0]}, 'column "id"'),
+        ({"id": [1], "sped": [1.0]}, 'no column "sped"'),
+    ],
+)
+def test_bad_input_writes_nothing(trucks, rows, message):
+    with pytest.raises(nyala.Error, match=message):
+        trucks.upsert(rows)
+    assert read_rows(trucks) == []
+
+
+def test_restarted_producer_applies_each_sequence_once(cluster, table_name, trucks):
+    for last_sequence in (3, 5):
+        writer = nyala.connect(cluster.directory).open_table(table_name).create_writer(77)
+        for sequence in range(1, last_sequence + 1):
+            writer.upsert(
+                {"id": range(20), "version": [1] * 20}, increment="version", sequence=sequence
+            )
+    assert [row["version"] for row in read_rows(trucks)] == [5] * 20
+
+
+def test_streams_one_snapshot_into_duckdb_and_polars(trucks):
+    trucks.insert({"id": range(200_000), "version": [1, None] * 100_000})
+    reader = trucks.scan(["id"], [("version", "!=", None), ("id", ">=", 10)])
+    trucks.delete({"id": range(100_000)})
+    assert duckdb.from_arrow(reader).aggregate("count(*), min(id)").fetchall() == [(99_995, 10)]
+    frame = pl.from_arrow(trucks.scan("id", [("id", "in", [5, 150_000])]).read_all())
+    assert frame["id"].to_list() == [150_000]
+
+
+def read_part_in_worker(directory, part):
+    program = (
+        "import sys, nyala; reader = nyala.connect(sys.argv[1]).scan_part(sys.stdin.buffer.read());"
+        "print(*reader.read_all()['id'].to_pylist())"
+    )
+    output = subprocess.check_output(
+        [sys.executable, "-c", program, directory], input=part, cwd=BUILD_DIRECTORY / "python"
+    )
+    return map(int, output.split())
+
+
+def test_parts_of_a_split_scan_cover_the_snapshot(cluster, trucks):
+    trucks.insert({"id": range(5000)})
+    with trucks.hold_snapshot() as snapshot:
+        trucks.delete({"id": range(1000)})
+        parts = snapshot.split_scan(3, "id")
+        ids = [id for part in parts for id in read_part_in_worker(cluster.directory, part)]
+    assert len(parts) == 3
+    assert sorted(ids) == list(range(5000))
+
+
+def test_waiting_call_releases_the_gil_and_is_interruptible(create_cluster):
+    stopped_cluster = create_cluster(tservers=1, masters=1, gateways=0)
+    client = nyala.connect(stopped_cluster.directory, timeout_seconds=600)
+    stopped_cluster.stop_cluster()
+    threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
+    with pytest.raises(KeyboardInterrupt):
+        client.list_tables()
