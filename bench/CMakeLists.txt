@@ -5,5 +5,5 @@ foreach(source IN LISTS benchmark_sources)
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE nyala_allocator nyala_client nyala_sim nyala_tablet
-                                        benchmark::benchmark_main)
+                                        benchmark::benchmark_main nyala_workload)
 endforeach()

@@ -184,7 +184,7 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
 
 }  // namespace
 
-Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
+std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
   std::string encoded;
   ByteWriter output(encoded);
   output.write_string(encode_schema(manifest.schema));
@@ -196,10 +196,10 @@ Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
   for (const Timestamp timestamp : manifest.servable.earlier_timestamps) {
     output.write_varint(timestamp.value);
   }
-  NYALA_CHECK(manifest.files.contains(writer.get_file()->number));
+  NYALA_CHECK(manifest.files.contains(file_number));
   output.write_varint(manifest.files.size() - 1);
   for (const auto& [number, file] : manifest.files) {
-    if (file == writer.get_file()) continue;
+    if (number == file_number) continue;
     output.write_varint(number);
     output.write_fixed(file->kind);
     output.write_varint(file->size_bytes);
@@ -212,7 +212,12 @@ Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
     output.write_fixed(rowset.is_tail);
     write_extent(output, rowset.directory);
   }
-  ASSIGN_OR_RETURN(const Extent extent, writer.append_extent(encoded));
+  return encoded;
+}
+
+Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const Extent extent,
+                   writer.append_extent(encode_manifest(manifest, writer.get_file()->number)));
   return write_footer(writer, extent);
 }
 
@@ -225,13 +230,18 @@ Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& dir
   ASSIGN_OR_RETURN(file->size_bytes, file->read_size());
   ASSIGN_OR_RETURN(const Extent extent, read_footer(file));
   ASSIGN_OR_RETURN(const std::string encoded, extent.read_contents());
+  return decode_manifest(encoded, open_files, directory, file);
+}
 
+Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_files,
+                                 const std::string& directory,
+                                 const std::shared_ptr<const DataFile>& file) {
   ByteReader reader(encoded);
   Result<Schema> schema = decode_schema(reader.read_string());
-  Manifest manifest{.files = {{file_number, file}}};
+  Manifest manifest{.files = {{file->number, file}}};
   read_manifest_body(reader, open_files, directory, manifest);
   if (!schema || reader.has_failed() || !reader.is_at_end()) {
-    return make_error(ErrorCode::kCorruption, "read_manifest: malformed manifest: path={}",
+    return make_error(ErrorCode::kCorruption, "decode_manifest: malformed manifest: path={}",
                       file->path);
   }
   manifest.schema = *std::move(schema);

@@ -45,6 +45,13 @@ Result<void> write_merge_footer(DataFileWriter& writer);
 Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
                                uint64_t file_number);
 
+/// Encodes the manifest that the file `file_number` holds.
+std::string encode_manifest(const Manifest& manifest, uint64_t file_number);
+/// Decodes the manifest that `file` holds. Errors: kCorruption.
+Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_files,
+                                 const std::string& directory,
+                                 const std::shared_ptr<const DataFile>& file);
+
 /// Encodes the blocks of one rowset.
 std::string encode_directory(const ColumnLayout& layout, const StoredBlockList& blocks);
 /// Errors: kCorruption.

@@ -76,6 +76,16 @@ inline Value draw_value(Random& random, Type type, uint64_t style) {
   std::unreachable();
 }
 
+/// Overwrites, removes or inserts a few bytes, more often near the start, where headers are.
+inline std::string damage_bytes(Random& random, std::string bytes) {
+  do {
+    const size_t limit = random.draw_bool(0.5) ? std::min<size_t>(bytes.size(), 16) : bytes.size();
+    const auto byte = static_cast<char>(random.draw_bool(0.3) ? 0xff : random());
+    bytes.replace(random.draw_below(limit), random.draw_below(3), random.draw_below(3), byte);
+  } while (random.draw_bool(0.5));
+  return bytes;
+}
+
 inline std::string encode_batch(const WriteBatch& batch) {
   std::vector<uint32_t> rows(batch.rows.row_count);
   for (uint32_t row = 0; row < rows.size(); ++row) rows[row] = row;

@@ -72,8 +72,8 @@ class TestMachine {
   }
 
   /// Requires that every store, snapshot and job has been destroyed. Verifies that they have
-  /// returned all their memory.
-  void restart_process(bool cuts_power) {
+  /// returned all their memory. `image` replaces the disk unless it is null.
+  void restart_process(bool cuts_power, std::shared_ptr<const DiskImage> image = nullptr) {
     const StorageMemoryUsage usage = context->get_memory_usage();
     NYALA_CHECK(usage.buffer_bytes + usage.metadata_bytes + usage.block_cache_bytes == 0,
                 "buffer_bytes={} metadata_bytes={} block_cache_bytes={}", usage.buffer_bytes,
@@ -82,6 +82,7 @@ class TestMachine {
     // Lets a crash that cut_power_after has triggered complete.
     simulation_->run_for(std::chrono::milliseconds(1));
     if (machine.is_running()) cuts_power ? machine.cut_power() : machine.kill_process();
+    if (image != nullptr) machine.restore_disk(std::move(image));
     start_process();
   }
 

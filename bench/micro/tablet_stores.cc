@@ -1,0 +1,140 @@
+// The cost of the tablet store alone, with the real scan executor, in CPU time of one thread.
+// Each benchmark runs one scenario once and reports its figures as counters.
+#include <benchmark/benchmark.h>
+
+#include "common/key_encoding.h"
+#include "shipment_stores.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+double get_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+double measure_point_reads(ShipmentStores& server) {
+  constexpr size_t kReadCount = 20'000;
+  return measure_nanoseconds([&] {
+           for (size_t count = 0; count < kReadCount; ++count) {
+             std::string key;
+             append_key_column(key, static_cast<int64_t>(server.random.draw_below(
+                                        server.dataset.get_initial_row_count())));
+             TabletStore& store = *server.stores[server.get_tablet_index(key)];
+             const auto cursor =
+                 check_ok(store.open_snapshot(server.now))->open_cursor({.keys = {&key, 1}});
+             NYALA_CHECK(check_ok(cursor->advance_block()) != 0);
+             benchmark::DoNotOptimize(check_ok(cursor->read_visible_rows()));
+             for (const ColumnSchema& column : server.schema.columns) {
+               benchmark::DoNotOptimize(check_ok(cursor->read_column(column.id, {})));
+             }
+           }
+         }) /
+         kReadCount;
+}
+
+void load_and_read(benchmark::State& state, StoreShape shape) {
+  for (auto iteration : state) {
+    ShipmentStores server(shape);
+    const auto row_count = static_cast<double>(server.dataset.get_initial_row_count());
+    state.counters["insert_ns"] = server.load_rows() / row_count;
+    state.counters["memory_per_row"] = server.sum_status(&StoreStatus::buffer_bytes) / row_count;
+    state.counters["flush_ns"] = server.run_maintenance() / row_count;
+    state.counters["disk_per_row"] = server.sum_status(&StoreStatus::disk_bytes) / row_count;
+    measure_point_reads(server);
+    state.counters["point_read_ns"] = measure_point_reads(server);
+    const auto empty_plan = server.compile_status_board(2 * server.dataset.get_initial_row_count());
+    std::vector<double> pruned_times(21);
+    for (double& time : pruned_times) time = server.scan_stores(empty_plan, server.now);
+    state.counters["pruned_tablet_ns"] = get_median(pruned_times) / shape.tablet_count;
+    server.context->set_block_cache_limit(0);
+    server.context->set_block_cache_limit(size_t{8} << 30);
+    state.counters["cold_scan_ns"] =
+        server.scan_stores(server.compile_status_board(0), server.now) / row_count;
+  }
+}
+
+/// Runs 90 s of writes in log time with a flush every 30 s. A snapshot lags by one batch.
+void write_and_scan(benchmark::State& state, StoreShape shape, double active_share,
+                    bool is_scattered) {
+  constexpr size_t kBatchesPerFlush = 30s / ShipmentStores::kBatchInterval;
+  constexpr size_t kBatchCount = 3 * kBatchesPerFlush;
+  constexpr size_t kBatchesPerScan = 250;
+  for (auto iteration : state) {
+    ShipmentStores server(shape);
+    server.prepare_rows();
+    const uint64_t row_count = server.dataset.get_initial_row_count();
+    const uint64_t recent_count = server.dataset.get_recent_row_count();
+    const auto measure_scans = [&](uint64_t end_id, Timestamp timestamp, auto& recent, auto& all) {
+      recent.push_back(
+          server.scan_stores(server.compile_status_board(end_id - recent_count), timestamp) /
+          recent_count);
+      all.push_back(server.scan_stores(server.compile_status_board(0), timestamp) / end_id);
+    };
+    std::vector<double> quiet_recent, quiet_all, busy_recent, busy_all;
+    while (quiet_all.size() < 31) measure_scans(row_count, server.now, quiet_recent, quiet_all);
+
+    const double loaded_bytes = server.get_counter_value("flush_bytes");
+    workload::EventGenerator generator = server.create_generator(active_share, is_scattered);
+    double apply_time = 0, maintenance_time = 0, written_bytes = 0;
+    for (size_t batch = 1; batch <= kBatchCount; ++batch) {
+      const TabletEntries entries = server.encode_events(generator.generate_batch(batch - 1));
+      for (const std::string& entry : entries) written_bytes += static_cast<double>(entry.size());
+      const Timestamp previous_time = server.now;
+      apply_time += server.apply_entries(entries);
+      if (batch % kBatchesPerScan == 0) {
+        measure_scans(generator.get_next_shipment_id(batch * shape.batch_row_count), previous_time,
+                      busy_recent, busy_all);
+      }
+      if (batch % kBatchesPerFlush == 0) maintenance_time += server.run_maintenance();
+    }
+    const auto operation_count = static_cast<double>(kBatchCount * shape.batch_row_count);
+    state.counters = {
+        {"apply_ns", apply_time / operation_count},
+        {"flush_ns", maintenance_time / operation_count},
+        {"recent_quiet_ns", get_median(quiet_recent)},
+        {"recent_busy_ns", get_median(busy_recent)},
+        {"all_quiet_ns", get_median(quiet_all)},
+        {"all_busy_ns", get_median(busy_all)},
+        {"undo_per_write", server.get_counter_value("flush_undo_bytes") / operation_count},
+        {"write_amplification", (server.get_counter_value("flush_bytes") - loaded_bytes +
+                                 server.get_counter_value("merge_bytes")) /
+                                    written_bytes}};
+  }
+}
+
+/// Inserts in random key order, which is what makes merges necessary.
+void load_random_keys(benchmark::State& state) {
+  for (auto iteration : state) {
+    ShipmentStores server({1, 4'000'000, 100});
+    std::vector<workload::Event> events(server.dataset.get_initial_row_count());
+    for (uint32_t id = 0; id < events.size(); ++id) events[id].shipment_id = id;
+    std::ranges::shuffle(events, server.random);
+    server.stores[0]->set_history_policy({.window = 0s});
+    double apply_time = 0, maintenance_time = 0;
+    for (size_t first = 0; first < events.size(); first += 1000) {
+      apply_time +=
+          server.apply_entries(server.encode_events(std::span(events).subspan(first, 1000)));
+      if ((first + 1000) % 200'000 == 0) maintenance_time += server.run_maintenance();
+    }
+    const auto row_count = static_cast<double>(events.size());
+    state.counters = {{"insert_ns", apply_time / row_count},
+                      {"maintenance_ns", maintenance_time / row_count},
+                      {"flushed_per_row", server.get_counter_value("flush_bytes") / row_count},
+                      {"merged_per_row", server.get_counter_value("merge_bytes") / row_count}};
+  }
+}
+
+BENCHMARK_CAPTURE(load_and_read, dense, kDenseShape)->Iterations(1);
+BENCHMARK_CAPTURE(load_and_read, wide, kWideShape)->Iterations(1);
+BENCHMARK(load_random_keys)->Iterations(1);
+BENCHMARK_CAPTURE(write_and_scan, dense_newest, kDenseShape, 1.0 / 15, false)->Iterations(1);
+BENCHMARK_CAPTURE(write_and_scan, dense_few, kDenseShape, 0.006, false)->Iterations(1);
+BENCHMARK_CAPTURE(write_and_scan, dense_scattered, kDenseShape, 1.0 / 15, true)->Iterations(1);
+BENCHMARK_CAPTURE(write_and_scan, dense_most, kDenseShape, 0.6, false)->Iterations(1);
+BENCHMARK_CAPTURE(write_and_scan, wide_newest, kWideShape, 1.0 / 15, false)->Iterations(1);
+
+}  // namespace
+}  // namespace nyala

@@ -1,0 +1,148 @@
+// A writer, a maintenance thread and readers on real threads and files. Run it under TSan too.
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "storage/test_generator.h"
+#include "storage/test_scan.h"
+
+namespace nyala::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A schema change if `operations` is empty.
+struct PlannedEntry {
+  Timestamp timestamp;
+  std::string operations;
+  std::vector<RowOutcome> outcomes;
+  Schema schema;
+};
+
+/// Builds the model before the threads start, so that they only read it.
+class ConcurrentRun {
+ public:
+  ConcurrentRun(StorageContext& context, const std::string& directory, uint64_t seed)
+      : generator_(seed),
+        model_(generator_.schema),
+        store_(TabletStore::create_store(context, directory, generator_.schema)) {
+    store_->set_history_policy({.window = 100ms});
+    Random random(seed);
+    for (Timestamp now = make_timestamp(1000s); entries_.size() < kEntryCount;) {
+      PlannedEntry& entry = entries_.emplace_back(now = add_duration(now, 1ms));
+      if (random.draw_bool(0.002)) {
+        generator_.alter_schema();
+        entry.schema = model_.schema = generator_.schema;
+        continue;
+      }
+      const WriteBatch batch = generator_.draw_batch(add_duration(now, -50ms));
+      entry.operations = encode_batch(batch);
+      entry.outcomes = model_.apply_batch(now, batch);
+    }
+    for (const auto& [key, versions] : model_.versions) keys_.push_back(key);
+  }
+
+  void run_threads(uint64_t seed) {
+    const std::jthread threads[] = {std::jthread([this] { write_entries(); }),
+                                    std::jthread([this] { maintain_store(); }),
+                                    std::jthread([=, this] { read_snapshots(seed); }),
+                                    std::jthread([=, this] { read_snapshots(seed + 1); })};
+  }
+
+ private:
+  static constexpr size_t kEntryCount = 3000;
+  /// The writer stays within this many entries of each flush, whatever the speed of the disk.
+  static constexpr size_t kMaxEntriesPerFlush = 150;
+
+  bool is_finished() const { return applied_count_ == kEntryCount; }
+
+  void write_entries() {
+    for (const PlannedEntry& entry : entries_) {
+      while (applied_count_ >= kMaxEntriesPerFlush * (flush_count_ + 1)) std::this_thread::yield();
+      const std::scoped_lock lock(writer_mutex_);
+      std::vector<RowOutcome> outcomes;
+      if (entry.operations.empty()) {
+        store_->alter_schema(entry.schema);
+        store_->advance_log_time(entry.timestamp);
+      } else if (!check_ok(
+                     store_->try_apply_operations(entry.timestamp, entry.operations, outcomes))) {
+        check_ok(store_->apply_operations(entry.timestamp, entry.operations, outcomes));
+      }
+      EXPECT_EQ(entry.outcomes, outcomes);
+      ++applied_count_;
+    }
+  }
+
+  void maintain_store() {
+    while (!is_finished()) {
+      std::unique_lock lock(writer_mutex_);
+      std::unique_ptr<FlushJob> job = store_->begin_flush({});
+      lock.unlock();
+      check_ok(job->run_flush());
+      job.reset();
+      ++flush_count_;
+      if (store_->get_status().compaction_score >= 1) check_ok(store_->run_compaction());
+    }
+  }
+
+  void read_snapshots(uint64_t seed) {
+    Random random(seed);
+    do {
+      const size_t applied_count = applied_count_;
+      const size_t lag = random.draw_bool(0.5) ? 0 : random.draw_below(100);
+      if (applied_count <= lag) continue;
+      const Timestamp timestamp = entries_[applied_count - 1 - lag].timestamp;
+      const auto snapshot = store_->open_snapshot(timestamp);
+      if (!snapshot && snapshot.error().code == ErrorCode::kSnapshotTooOld) continue;
+      const size_t first_key = random.draw_below(keys_.size());
+      const KeyRange range{keys_[first_key]};
+      const RowSelection selections[] = {
+          {},
+          {.key_ranges = {&range, 1}},
+          {.keys = std::span(keys_).subspan(first_key, std::min(keys_.size() - first_key, 99UL))}};
+      const RowSelection& selection = selections[random.draw_below(3)];
+      const Result<TableContents> actual = read_snapshot(*check_ok(snapshot), selection, 2);
+      const Schema& schema = (*snapshot)->get_schema();
+      if (!actual && schema.version != store_->get_schema()->version) {
+        EXPECT_EQ(ErrorCode::kSchemaMismatch, actual.error().code);
+        continue;
+      }
+      ASSERT_TRUE(
+          are_contents_equal(read_model(model_, schema, timestamp, selection), check_ok(actual)));
+    } while (!is_finished());
+  }
+
+  WorkloadGenerator generator_;
+  TableModel model_;
+  std::vector<PlannedEntry> entries_;
+  std::vector<std::string> keys_;
+  std::unique_ptr<TabletStore> store_;
+  /// Serializes the writer methods, as the tablet layer does.
+  std::mutex writer_mutex_;
+  std::atomic<size_t> applied_count_ = 0;
+  std::atomic<size_t> flush_count_ = 0;
+};
+
+TEST(StoreConcurrencyTest, scans_are_exact_during_writes_flushes_merges_and_eviction) {
+  const std::filesystem::path directory =
+      std::filesystem::path(::testing::TempDir()) / fmt::format("nyala-storage-{}", getpid());
+  const auto environment = check_ok(create_real_environment({}));
+  const uint64_t first_seed = 100 * static_cast<uint64_t>(GTEST_FLAG_GET(random_seed));
+  for (uint64_t seed = first_seed; seed < first_seed + 8 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const auto context = StorageContext::create_context(
+        *environment, {.block_cache_bytes = seed % 2 == 0 ? size_t{50'000} : size_t{1} << 30,
+                       .max_open_file_count = 3,
+                       .rows_per_block = size_t{32} << (seed % 5),
+                       .max_rowset_row_count = 512});
+    ConcurrentRun(*context, directory / std::to_string(seed), seed).run_threads(seed);
+  }
+  std::filesystem::remove_all(directory);
+}
+
+}  // namespace
+}  // namespace nyala::storage::testing

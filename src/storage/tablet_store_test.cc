@@ -1,0 +1,429 @@
+// Scenarios with a known cause, and the bounds on space and files that the model test cannot see.
+#include "storage/tablet_store.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "storage/manifest.h"
+#include "storage/test_generator.h"
+#include "storage/test_machine.h"
+#include "storage/test_scan.h"
+
+namespace nyala::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using enum OperationKind;
+
+constexpr ColumnId kKeyColumn{1};
+constexpr ColumnId kNumberColumn{2};
+constexpr ColumnId kTextColumn{3};
+constexpr const char* kDirectory = "/data/tablet";
+
+Schema make_schema() {
+  return {.columns = {{kKeyColumn, "key", {TypeKind::kInt64}, false},
+                      {kNumberColumn, "number", {TypeKind::kInt64}},
+                      {kTextColumn, "text", {TypeKind::kText}}},
+          .key_columns = {kKeyColumn}};
+}
+
+std::vector<int64_t> make_keys(int64_t begin, int64_t end) {
+  std::vector<int64_t> keys(end - begin);
+  std::iota(keys.begin(), keys.end(), begin);
+  return keys;
+}
+
+std::string encode_key(int64_t key) {
+  std::string encoded;
+  append_key_column(encoded, key);
+  return encoded;
+}
+
+class TabletStoreTest : public ::testing::Test {
+ protected:
+  explicit TabletStoreTest(const StorageOptions& options = {.rows_per_block = 256,
+                                                            .max_rowset_row_count = 1024})
+      : machine_(1, options),
+        store_(TabletStore::create_store(*machine_.context, kDirectory, make_schema())) {}
+
+  /// Sets the number to a random value, and the text to `text_size` random letters if that is
+  /// positive.
+  WriteBatch make_batch(OperationKind kind, const std::vector<int64_t>& keys,
+                        size_t text_size = 0) {
+    WriteBatch batch{{kind}, {keys.size(), {Column({TypeKind::kInt64})}}};
+    for (const int64_t key : keys) batch.rows.columns[0].append_int64(key);
+    if (kind == kDelete) return batch;
+    batch.spec.assignments.push_back({kNumberColumn});
+    for (int64_t& number :
+         batch.rows.columns.emplace_back(Type{TypeKind::kInt64}).extend_int64(keys.size())) {
+      number = static_cast<int64_t>(random_() >> 32);
+    }
+    if (text_size == 0) return batch;
+    batch.spec.assignments.push_back({kTextColumn});
+    Column& texts = batch.rows.columns.emplace_back(Type{TypeKind::kText});
+    for (std::string text(text_size, ' '); texts.get_row_count() < keys.size();) {
+      for (char& letter : text) letter = static_cast<char>('a' + random_.draw_below(26));
+      texts.append_bytes(text);
+    }
+    return batch;
+  }
+
+  void write_batch(const WriteBatch& batch) {
+    now_ = add_duration(now_, 100ms);
+    std::vector<RowOutcome> outcomes;
+    check_ok(store_->apply_operations(now_, encode_batch(batch), outcomes));
+    EXPECT_EQ(model_.apply_batch(now_, batch), outcomes);
+  }
+  void write_rows(OperationKind kind, const std::vector<int64_t>& keys, size_t text_size = 0) {
+    write_batch(make_batch(kind, keys, text_size));
+  }
+
+  void flush_store() { check_ok(store_->begin_flush({})->run_flush()); }
+  void expire_history() { store_->advance_log_time(now_ = add_duration(now_, 100s)); }
+  void run_due_maintenance() {
+    flush_store();
+    while (store_->get_status().compaction_score >= 1) check_ok(store_->run_compaction());
+    while (store_->get_status().cleanup_score >= 1) flush_store();
+  }
+  Result<void> restart_store() {
+    store_.reset();
+    machine_.restart_process(true);
+    ASSIGN_OR_RETURN(store_, TabletStore::open_store(*machine_.context, kDirectory));
+    return {};
+  }
+
+  Result<TableContents> read_store(Timestamp timestamp, const RowSelection& selection = {}) {
+    ASSIGN_OR_RETURN(const auto snapshot, store_->open_snapshot(timestamp));
+    return read_snapshot(*snapshot, selection);
+  }
+  void expect_model_contents(Timestamp timestamp) {
+    EXPECT_TRUE(are_contents_equal(read_model(model_, model_.schema, timestamp),
+                                   check_ok(read_store(timestamp))));
+  }
+
+  Random random_{1};
+  TestMachine machine_;
+  TableModel model_{make_schema()};
+  Timestamp now_ = make_timestamp(1000s);
+  std::unique_ptr<TabletStore> store_;
+};
+
+class FullSizeStoreTest : public TabletStoreTest {
+ protected:
+  FullSizeStoreTest() : TabletStoreTest(StorageOptions()) {}
+};
+
+// KUDU-3291.
+TEST_F(TabletStoreTest, key_repeated_in_one_write_keeps_its_last_value_across_flush) {
+  write_rows(kUpsert, {5, 5, 6, 5});
+  const Timestamp first_write = now_;
+  auto job = store_->begin_flush({});
+  write_rows(kUpsert, std::vector<int64_t>(100, 5));
+  check_ok(std::exchange(job, nullptr)->run_flush());
+  expect_model_contents(first_write);
+  flush_store();
+  check_ok(restart_store());
+  for (const Timestamp timestamp : {first_write - 1, first_write, now_ - 1, now_}) {
+    expect_model_contents(timestamp);
+  }
+}
+
+// KUDU-969 and KUDU-1341.
+TEST_F(TabletStoreTest, row_reinserted_during_the_merge_that_purges_it_survives) {
+  write_rows(kInsert, make_keys(0, 1000), 5);
+  write_rows(kDelete, make_keys(0, 600));
+  const Timestamp before_merge = now_;
+  flush_store();
+  int64_t next_key = 0;
+  machine_.environment->before_file_operation = [&] {
+    write_rows(kInsert, {next_key++});
+    write_rows(kUpdate, {0, 700});
+    write_rows(kDelete, {800 + next_key});
+  };
+  check_ok(store_->run_compaction());
+  machine_.environment->before_file_operation = [] {};
+  EXPECT_EQ(400 + next_key, store_->get_status().row_count_bound);
+  write_rows(kInsert, {0, 599});
+  flush_store();
+  check_ok(restart_store());
+  expect_model_contents(before_merge);
+  expect_model_contents(now_);
+}
+
+// KUDU-2233 and KUDU-2463.
+TEST_F(TabletStoreTest, merge_after_restart_without_writes_keeps_history) {
+  const Timestamp before_writes = now_;
+  write_rows(kInsert, make_keys(0, 1000));
+  const Timestamp after_insert = now_;
+  write_rows(kDelete, make_keys(0, 600));
+  flush_store();
+  check_ok(restart_store());
+  run_due_maintenance();
+  check_ok(restart_store());
+  EXPECT_EQ(400, store_->get_status().row_count_bound);
+  for (const Timestamp timestamp : {before_writes, after_insert, now_}) {
+    expect_model_contents(timestamp);
+  }
+}
+
+// KUDU-1893. read_store also checks each value against the statistics that filters prune by.
+TEST_F(TabletStoreTest, added_column_has_its_default_in_old_files) {
+  write_rows(kInsert, make_keys(0, 600));
+  flush_store();
+  model_.schema.version = 2;
+  model_.schema.columns.push_back({ColumnId{4}, "added", {TypeKind::kText}, false, "default"});
+  model_.schema.columns.push_back({ColumnId{5}, "nullable", {TypeKind::kFloat64}});
+  store_->alter_schema(model_.schema);
+  expect_model_contents(now_);
+  flush_store();
+  check_ok(restart_store());
+  write_rows(kUpsert, {3, 700});
+  expect_model_contents(now_);
+}
+
+// KUDU-1538.
+TEST_F(TabletStoreTest, file_names_ascend_across_restarts) {
+  std::string previous_name;
+  for (int64_t key = 0; key < 5; ++key) {
+    write_rows(kInsert, {key});
+    flush_store();
+    const std::string name = check_ok(store_->get_checkpoint()).manifest;
+    EXPECT_GT(name, std::exchange(previous_name, name));
+    check_ok(restart_store());
+  }
+}
+
+TEST_F(TabletStoreTest, lease_on_an_empty_table_stays_empty_after_merges_and_restart) {
+  const HistoryPolicy policy{.leased_timestamps = {now_}};
+  store_->set_history_policy(policy);
+  write_rows(kInsert, make_keys(0, 1000));
+  write_rows(kDelete, make_keys(0, 600));
+  run_due_maintenance();
+  expire_history();
+  flush_store();
+  check_ok(restart_store());
+  store_->set_history_policy(policy);
+  EXPECT_TRUE(check_ok(read_store(policy.leased_timestamps[0])).empty());
+}
+
+TEST_F(TabletStoreTest, lease_retains_one_version_per_cell_until_it_ends) {
+  write_rows(kInsert, make_keys(0, 500));
+  const Timestamp leased = now_;
+  store_->set_history_policy({.window = 0s, .leased_timestamps = {leased}});
+  for (int round = 0; round < 200; ++round) {
+    write_rows(kUpdate, make_keys(0, 500));
+    if (round % 10 == 9) flush_store();
+  }
+  constexpr size_t kMaxBytesPerVersion = 32;
+  EXPECT_LT(store_->get_status().history_bytes, 500 * kMaxBytesPerVersion);
+  expect_model_contents(leased);
+  EXPECT_EQ(ErrorCode::kSnapshotTooOld, store_->open_snapshot(leased + 1).error().code);
+
+  store_->set_history_policy({.window = 0s});
+  EXPECT_GE(store_->get_status().cleanup_score, 1);
+  flush_store();
+  EXPECT_EQ(0, store_->get_status().history_bytes);
+  check_ok(restart_store());
+  store_->set_history_policy({.window = 1h, .leased_timestamps = {leased}});
+  EXPECT_EQ(ErrorCode::kSnapshotTooOld, store_->open_snapshot(leased).error().code);
+}
+
+TEST_F(TabletStoreTest, try_apply_changes_nothing_until_every_page_is_cached) {
+  write_rows(kInsert, make_keys(0, 3000));
+  flush_store();
+  check_ok(restart_store());
+  write_rows(kUpdate, {1});
+  std::vector<int64_t> keys = make_keys(0, 100);
+  keys.push_back(2000);
+  const double load_count = machine_.get_counter_value("page_loads");
+  std::vector<RowOutcome> outcomes;
+  const std::string operations = encode_batch(make_batch(kUpdate, keys));
+  EXPECT_FALSE(check_ok(store_->try_apply_operations(now_ + 1, operations, outcomes)));
+  EXPECT_TRUE(outcomes.empty());
+  EXPECT_EQ(load_count, machine_.get_counter_value("page_loads"));
+  expect_model_contents(now_ + 1);
+  write_rows(kUpdate, {2000});
+  EXPECT_TRUE(check_ok(store_->try_apply_operations(now_ + 1, operations, outcomes)));
+}
+
+TEST_F(TabletStoreTest, files_and_space_level_off_under_updates) {
+  write_rows(kInsert, make_keys(0, 5000), 20);
+  run_due_maintenance();
+  const uint64_t loaded_bytes = store_->get_status().disk_bytes;
+  store_->set_history_policy({.window = 1s});
+  for (int round = 0; round < 300; ++round) {
+    write_rows(kUpdate, {static_cast<int64_t>(random_.draw_below(5000)), round});
+    flush_store();
+    ASSERT_LE(store_->get_status().file_count, 16);
+    ASSERT_LE(store_->get_status().disk_bytes, 2 * loaded_bytes);
+  }
+  expect_model_contents(now_);
+}
+
+TEST_F(TabletStoreTest, merges_bound_the_overlap_of_random_keys) {
+  store_->set_history_policy({.window = 0s});
+  std::vector<int64_t> keys = make_keys(0, 100'000);
+  std::ranges::shuffle(keys, random_);
+  for (auto first = keys.begin(); first != keys.end(); first += 1000) {
+    write_rows(kInsert, {first, first + 1000});
+    run_due_maintenance();
+  }
+  const KeyRange range{encode_key(50'000), encode_key(50'001)};
+  check_ok(restart_store());
+  EXPECT_EQ(1, check_ok(read_store(now_, {.key_ranges = {&range, 1}})).size());
+  // One key page for each of the 100 rowsets that overlaps, and the pages of the row.
+  EXPECT_LT(machine_.get_counter_value("page_loads"), 25);
+}
+
+TEST_F(TabletStoreTest, chunks_have_about_the_requested_size) {
+  std::vector<int64_t> keys = make_keys(0, 20'000);
+  std::shuffle(keys.begin() + 10'000, keys.end(), random_);
+  write_rows(kInsert, keys);
+  const auto snapshot = check_ok(store_->open_snapshot(now_));
+  for (KeyRange chunk;; chunk.lower = chunk.upper) {
+    chunk.upper = check_ok(snapshot->find_chunk_end(chunk.lower, 2000));
+    const size_t row_count = check_ok(read_snapshot(*snapshot, {.key_ranges = {&chunk, 1}})).size();
+    EXPECT_LT(row_count, 3000);
+    if (chunk.upper.empty()) break;
+    EXPECT_GT(row_count, 1000);
+  }
+}
+
+TEST_F(TabletStoreTest, data_ten_times_larger_than_the_cache_stays_within_the_limit) {
+  constexpr size_t kLimitBytes = 200'000;
+  machine_.context->set_block_cache_limit(kLimitBytes);
+  write_rows(kInsert, make_keys(0, 20'000), 100);
+  flush_store();
+  ASSERT_GT(store_->get_status().disk_bytes, 5 * kLimitBytes);
+  size_t peak_bytes = 0;
+  const auto snapshot = check_ok(store_->open_snapshot(now_));
+  const TableContents contents = check_ok(read_snapshot(*snapshot, {}, 1, [&] {
+    peak_bytes = std::max(peak_bytes, machine_.context->get_memory_usage().block_cache_bytes);
+  }));
+  EXPECT_TRUE(are_contents_equal(read_model(model_, model_.schema, now_), contents));
+  EXPECT_LT(peak_bytes, kLimitBytes * 5 / 4);
+  EXPECT_EQ(0, machine_.context->get_memory_usage().buffer_bytes);
+}
+
+TEST_F(TabletStoreTest, every_damaged_bit_gives_corruption_or_the_right_rows) {
+  write_rows(kInsert, make_keys(0, 1500), 3);
+  const Timestamp after_insert = now_;
+  flush_store();
+  write_rows(kUpsert, {1, 300, 1400, 1600}, 3);
+  flush_store();
+  store_.reset();
+  const std::shared_ptr<const DiskImage> image = machine_.machine.save_disk();
+  size_t detected_count = 0;
+  for (int attempt = 0; attempt < 200; ++attempt) {
+    store_.reset();
+    machine_.restart_process(true, image);
+    ASSERT_TRUE(machine_.machine.corrupt_file("tablet"));
+    const auto read_all = [&]() -> Result<void> {
+      ASSIGN_OR_RETURN(store_, TabletStore::open_store(*machine_.context, kDirectory));
+      for (const Timestamp timestamp : {after_insert, now_}) {
+        ASSIGN_OR_RETURN(const TableContents contents, read_store(timestamp));
+        EXPECT_TRUE(are_contents_equal(read_model(model_, model_.schema, timestamp), contents));
+      }
+      return {};
+    };
+    if (const Result<void> result = read_all(); !result) {
+      EXPECT_EQ(ErrorCode::kCorruption, result.error().code);
+      ++detected_count;
+    }
+  }
+  EXPECT_GT(detected_count, 100);
+}
+
+TEST_F(TabletStoreTest, damaged_or_incomplete_checkpoint_is_refused) {
+  write_rows(kInsert, make_keys(0, 3000), 30);
+  flush_store();
+  write_rows(kUpdate, {1});
+  flush_store();
+  const StoreCheckpoint checkpoint = check_ok(store_->get_checkpoint());
+  ASSERT_EQ(2, checkpoint.files.size());
+  const auto install_copy = [&](const std::string& directory, auto damage_file, size_t file_index) {
+    check_ok(machine_.copy_checkpoint(checkpoint, kDirectory, directory));
+    damage_file(directory + "/" + checkpoint.files[file_index].name);
+    const auto copy =
+        TabletStore::install_checkpoint(*machine_.context, directory, checkpoint.manifest);
+    return copy ? ErrorCode::kInternal : copy.error().code;
+  };
+  FileSystem& files = machine_.get_file_system();
+  const auto remove_file = [&](const std::string& path) { check_ok(files.remove_path(path)); };
+  const auto overwrite_page = [&](const std::string& path) {
+    check_ok(check_ok(files.open_file(path, OpenMode::kReadWrite))->write_bytes(50'000, "damage"));
+  };
+  EXPECT_EQ(ErrorCode::kCorruption, install_copy("/copy0", remove_file, 0));
+  EXPECT_EQ(ErrorCode::kCorruption, install_copy("/copy1", remove_file, 1));
+  EXPECT_EQ(ErrorCode::kCorruption, install_copy("/copy2", overwrite_page, 0));
+}
+
+TEST_F(TabletStoreTest, failed_write_disables_the_store) {
+  write_rows(kInsert, make_keys(0, 100));
+  flush_store();
+  check_ok(restart_store());
+  const std::string path =
+      std::string(kDirectory) + "/" + check_ok(store_->get_checkpoint()).manifest;
+  check_ok(
+      check_ok(machine_.get_file_system().open_file(path, OpenMode::kReadWrite))->resize_file(1));
+  std::vector<RowOutcome> outcomes;
+  const std::string operations = encode_batch(make_batch(kUpdate, {1}));
+  EXPECT_EQ(ErrorCode::kCorruption,
+            store_->apply_operations(now_ + 1, operations, outcomes).error().code);
+  EXPECT_FALSE(store_->open_snapshot(now_));
+  EXPECT_FALSE(store_->begin_flush({})->run_flush());
+}
+
+TEST_F(TabletStoreTest, damaged_metadata_with_a_valid_checksum_is_rejected_or_decoded) {
+  write_rows(kInsert, make_keys(0, 600), 3);
+  flush_store();
+  OpenFileCache open_files(machine_.get_file_system(), 10);
+  const Manifest manifest = check_ok(read_manifest(open_files, kDirectory, 1));
+  MemoryAccount account;
+  const ColumnLayout layout(manifest.schema, nullptr, account);
+  const std::string directory = check_ok(manifest.rowsets.at(0).directory.read_contents());
+  const std::shared_ptr<const DataFile> file = manifest.files.at(1);
+  const std::string encoded_manifest = encode_manifest(manifest, 1);
+  size_t rejected_count = 0;
+  for (int attempt = 0; attempt < 10'000; ++attempt) {
+    rejected_count += !decode_directory(damage_bytes(random_, directory), layout, manifest.files);
+    rejected_count +=
+        !decode_manifest(damage_bytes(random_, encoded_manifest), open_files, kDirectory, file);
+  }
+  EXPECT_GT(rejected_count, 10'000);
+}
+
+TEST_F(FullSizeStoreTest, sparse_update_writes_deltas_and_not_pages) {
+  write_rows(kInsert, make_keys(0, 40'960), 20);
+  flush_store();
+  const double loaded_bytes = machine_.get_counter_value("flush_bytes");
+  std::vector<int64_t> keys;
+  for (int64_t key = 0; key < 40'960; key += 1000) keys.push_back(key);
+  write_rows(kUpdate, keys);
+  flush_store();
+  EXPECT_LT(machine_.get_counter_value("flush_bytes") - loaded_bytes, loaded_bytes / 50);
+  check_ok(restart_store());
+  expect_model_contents(now_);
+}
+
+TEST_F(FullSizeStoreTest, blocks_of_large_cells_are_cut_by_size) {
+  const auto get_max_block_rows = [&] {
+    const auto cursor = check_ok(store_->open_snapshot(now_))->open_cursor();
+    size_t max_row_count = 0;
+    while (const size_t row_count = check_ok(cursor->advance_block())) {
+      max_row_count = std::max(max_row_count, row_count);
+    }
+    return max_row_count;
+  };
+  write_rows(kInsert, make_keys(0, 10), 1 << 20);
+  EXPECT_EQ(4, get_max_block_rows());
+  write_rows(kInsert, make_keys(10, 50));
+  write_rows(kUpdate, make_keys(10, 50), 1 << 20);
+  run_due_maintenance();
+  EXPECT_LE(get_max_block_rows(), 5);
+  expect_model_contents(now_);
+}
+
+}  // namespace
+}  // namespace nyala::storage::testing
