@@ -11,15 +11,16 @@ constexpr size_t kMaxDeltaShareDivisor = 3;
 
 }  // namespace
 
-Result<StoredPage> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
-                                   Timestamp timestamp) {
+Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
+                             Timestamp timestamp, StoredPage& stored) {
   std::string encoded;
   encode_page(encoded, page, row_count);
-  ASSIGN_OR_RETURN(Extent extent, writer.append_extent(encoded));
-  return StoredPage{.base = std::move(extent),
-                    .base_timestamp = timestamp,
-                    .base_row_count = static_cast<uint32_t>(row_count),
-                    .bounds = compute_bounds(page, row_count)};
+  ASSIGN_OR_RETURN(stored.base, writer.append_extent(encoded));
+  stored.base_timestamp = timestamp;
+  stored.base_row_count = static_cast<uint32_t>(row_count);
+  stored.delta = {};
+  stored.delta_bytes_written = 0;
+  return {};
 }
 
 bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const {
@@ -44,7 +45,7 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
   std::vector<DirtyColumn> dirty_columns;
   for (const ColumnInfo& column : target_.layout.get_columns()) {
     const Slot& slot = block.slots[column.slot];
-    if (slot.is_dirty) dirty_columns.push_back({&column, slot.updated_at});
+    if (slot.is_dirty) dirty_columns.push_back({&column, slot.updated_at, slot.bounds});
   }
   std::vector<UndoChunk> undo_chunks;
   block.undo.collect_chunks({}, undo_chunks);
@@ -78,7 +79,9 @@ Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& s
   const size_t row_count = stored_block.summary.row_count;
   ASSIGN_OR_RETURN(const Page page, reader_.read_page(column));
   StoredPage& stored = stored_block.pages[column.slot];
-  const Timestamp updated_at = stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
+  // Only an overwritten value can have left the bounds too wide.
+  stored.bounds = dirty.updated_at ? compute_bounds(page, row_count) : dirty.bounds;
+  stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
 
   if (column.id == kDeletedColumnId) {
     // A deletion does not set the last-write timestamp, so this column never has a delta.
@@ -93,13 +96,10 @@ Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& s
     if (rows && stored.delta_bytes_written + encoded.size() < stored.base.size) {
       ASSIGN_OR_RETURN(stored.delta, target_.writer.append_extent(encoded));
       stored.delta_bytes_written += stored.delta.size;
-      stored.bounds = compute_bounds(page, row_count);
       return {};
     }
   }
-  ASSIGN_OR_RETURN(stored, write_base_page(target_.writer, page, row_count, target_.timestamp));
-  stored.updated_at = updated_at;
-  return {};
+  return write_base_page(target_.writer, page, row_count, target_.timestamp, stored);
 }
 
 Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const StoredPage& stored,

@@ -11,9 +11,10 @@
 
 namespace nyala::storage {
 
-/// Writes the first `row_count` rows of `page`, which has the values at `timestamp`, as a base.
-Result<StoredPage> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
-                                   Timestamp timestamp);
+/// Writes the first `row_count` rows of `page`, which has the values at `timestamp`, as the base of
+/// `stored`, and removes its delta.
+Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
+                             Timestamp timestamp, StoredPage& stored);
 
 /// Reads blocks as a snapshot does, so the writer continues meanwhile.
 class BlockFlusher {
@@ -33,6 +34,7 @@ class BlockFlusher {
   struct DirtyColumn {
     const ColumnInfo* column = nullptr;
     Timestamp updated_at;
+    ValueBounds bounds;
   };
 
   bool must_rewrite(const StoredBlock& stored, bool may_grow) const;

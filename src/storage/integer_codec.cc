@@ -15,6 +15,27 @@ enum class IntegerEncoding : uint8_t { kPacked = 1, kDifferences, kRuns };
 constexpr int kMaxPackedBits = 56;
 constexpr size_t kFrameHeaderBits = 64;
 
+/// Divides by a constant with one multiplication, if the division is exact.
+class ExactDivisor {
+ public:
+  explicit ExactDivisor(uint64_t divisor)
+      : shift_(std::countr_zero(divisor)), max_quotient_(~uint64_t{0} / divisor) {
+    // Newton's iteration doubles the number of correct low bits of the inverse, starting from 3.
+    const uint64_t odd_part = inverse_ = divisor >> shift_;
+    for (int step = 0; step < 5; ++step) inverse_ *= 2 - odd_part * inverse_;
+  }
+
+  uint64_t divide_multiple(uint64_t multiple) const {
+    return std::rotr(multiple * inverse_, shift_);
+  }
+  bool is_divisor_of(uint64_t value) const { return divide_multiple(value) <= max_quotient_; }
+
+ private:
+  int shift_;
+  uint64_t max_quotient_;
+  uint64_t inverse_;
+};
+
 /// Each value is min + divisor * element, with elements of bit_count bits.
 struct Frame {
   uint64_t min = 0;
@@ -37,14 +58,30 @@ Frame choose_frame(std::span<const int64_t> values) {
   Frame frame{.min = static_cast<uint64_t>(min)};
   const uint64_t range = static_cast<uint64_t>(max) - frame.min;
   if (range == 0) return frame;
-  frame.divisor = range;
+  ExactDivisor divisor(frame.divisor = range);
   for (size_t index = 0; index < values.size() && frame.divisor != 1; ++index) {
-    const uint64_t remainder = (static_cast<uint64_t>(values[index]) - frame.min) % frame.divisor;
-    if (remainder != 0) frame.divisor = std::gcd(frame.divisor, remainder);
+    const uint64_t offset = static_cast<uint64_t>(values[index]) - frame.min;
+    if (divisor.is_divisor_of(offset)) continue;
+    divisor = ExactDivisor(frame.divisor = std::gcd(frame.divisor, offset));
   }
   frame.bit_count = std::bit_width(range / frame.divisor);
   if (frame.bit_count > kMaxPackedBits) frame.bit_count = 64;
   return frame;
+}
+
+/// Returns true unless a few neighboring values show that the array has neither runs nor a trend.
+bool may_have_locality(std::span<const int64_t> values, const Frame& frame) {
+  constexpr size_t kSampleCount = 32;
+  if (values.size() < 2 * kSampleCount) return true;
+  const size_t stride = values.size() / kSampleCount;
+  size_t jump_count = 0;
+  for (size_t index = 1; index < values.size(); index += stride) {
+    const auto [low, high] = std::minmax(values[index - 1], values[index]);
+    const uint64_t step =
+        (static_cast<uint64_t>(high) - static_cast<uint64_t>(low)) / frame.divisor;
+    jump_count += step != 0 && std::bit_width(step) + 2 >= frame.bit_count ? 1 : 0;
+  }
+  return jump_count < kSampleCount / 3;
 }
 
 uint64_t get_element_mask(int bit_count) {
@@ -57,23 +94,23 @@ void write_packed(ByteWriter& writer, std::span<const int64_t> values, Frame fra
   if (frame.bit_count == 0) return;
   writer.write_varint(frame.divisor);
   const size_t size = (values.size() * frame.bit_count + 7) / 8;
-  writer.write_in_place(size + sizeof(uint64_t), [&](char* output) {
-    char* const end = output + size;
-    uint64_t pending = 0;
-    unsigned pending_bit_count = 0;
-    for (const int64_t value : values) {
-      uint64_t element = static_cast<uint64_t>(value) - frame.min;
-      if (frame.divisor != 1) element /= frame.divisor;
-      pending |= element << pending_bit_count;
-      std::memcpy(output, &pending, sizeof pending);
-      pending_bit_count += frame.bit_count;
-      const unsigned byte_count = pending_bit_count / 8;
-      output += byte_count;
-      pending = pending >> (4 * byte_count) >> (4 * byte_count);
-      pending_bit_count %= 8;
-    }
-    return end;
-  });
+  writer.write_in_place(
+      size + sizeof(uint64_t), [=, divisor = ExactDivisor(frame.divisor)](char* output) {
+        char* const end = output + size;
+        uint64_t pending = 0;
+        unsigned pending_bit_count = 0;
+        for (const int64_t value : values) {
+          pending |= divisor.divide_multiple(static_cast<uint64_t>(value) - frame.min)
+                     << pending_bit_count;
+          std::memcpy(output, &pending, sizeof pending);
+          pending_bit_count += frame.bit_count;
+          const unsigned byte_count = pending_bit_count / 8;
+          output += byte_count;
+          pending = pending >> (4 * byte_count) >> (4 * byte_count);
+          pending_bit_count %= 8;
+        }
+        return end;
+      });
 }
 
 void read_packed(ByteReader& reader, std::span<int64_t> values) {
@@ -136,7 +173,7 @@ void read_runs(ByteReader& reader, std::span<int64_t> values) {
 void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
   const Frame frame = choose_frame(values);
   const size_t packed_bits = frame.get_size_bits(values.size());
-  if (frame.bit_count > 0) {
+  if (frame.bit_count > 0 && may_have_locality(values, frame)) {
     std::vector<int64_t> differences(values.size() - 1);
     size_t run_count = 1;
     for (size_t index = 0; index < differences.size(); ++index) {

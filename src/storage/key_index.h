@@ -36,7 +36,9 @@ class KeyIndex {
   explicit operator bool() const { return !buckets_.empty(); }
   size_t get_free_key_count() const { return free_key_count_; }
   size_t get_size_bytes() const { return buckets_.size() * sizeof(uint32_t); }
-  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&buckets_[get_bucket(hash)]); }
+  [[gnu::always_inline]] void prefetch_bucket(uint64_t hash) const {
+    __builtin_prefetch(&buckets_[get_bucket(hash)]);
+  }
 
   /// Requires get_free_key_count() > 0.
   void add_key(uint64_t hash, size_t position) {

@@ -3,11 +3,19 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
 
 namespace nyala::storage {
+
+/// Returns the memory that an allocation of `size` bytes occupies. Allocators such as mimalloc have
+/// four size classes between powers of two.
+constexpr size_t get_allocation_size(size_t size) {
+  const size_t step = std::max<size_t>(std::bit_floor(size) / 4, 16);
+  return (size + step - 1) / step * step;
+}
 
 /// A byte count whose changes also apply to its parent. Thread-safe.
 class MemoryAccount {

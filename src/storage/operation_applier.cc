@@ -34,7 +34,7 @@ class OperationBatch {
             segments_.data() + segment_offsets_[index + 1]};
   }
   /// Each step prefetches for all rows what the next step reads.
-  void prefetch_rows(const ColumnLayout& layout);
+  void prefetch_rows(const Rowset* tail);
 
   OperationReader reader_;
   std::deque<WritePlan> plans_;
@@ -77,7 +77,7 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
   return !rows_.empty();
 }
 
-void OperationBatch::prefetch_rows(const ColumnLayout& layout) {
+void OperationBatch::prefetch_rows(const Rowset* tail) {
   for (size_t index = 0; index < rows_.size(); ++index) {
     for (const KeySegment& segment : get_segments(index)) {
       if (const KeyIndex& key_index = segment.get_cache().index) {
@@ -85,25 +85,31 @@ void OperationBatch::prefetch_rows(const ColumnLayout& layout) {
       }
     }
   }
-  const auto visit_slots = [&](const RowOperation& row, auto visit) {
-    const Slot* slots = row.location.block->slots.data();
-    for (const ColumnInfo* column : layout.get_key_columns()) visit(slots[column->slot]);
-    for (const ColumnInfo* column : row.plan->live_row_columns) visit(slots[column->slot]);
-  };
+  std::span<const Slot> append_slots;
   for (size_t index = 0; index < rows_.size(); ++index) {
     RowOperation& row = rows_[index];
     for (const KeySegment& segment : get_segments(index)) {
       if (!row.location) row.location = guess_row(segment, row.key.hash);
     }
-    if (!row.location) continue;
-    visit_slots(row, [](const Slot& slot) { __builtin_prefetch(&slot); });
-    row.location.block->undo.prefetch_end();
+    if (row.location) {
+      const Block& block = *row.location.block;
+      for (const uint32_t slot : row.plan->prefetched_slots) __builtin_prefetch(&block.slots[slot]);
+      block.undo.prefetch_end();
+    } else if (tail != nullptr && row.plan->may_insert()) {
+      append_slots = tail->blocks.back()->slots;
+      if (tail->keys.index) tail->keys.index.prefetch_bucket(row.key.hash);
+    }
   }
+  for (const Slot& slot : append_slots) __builtin_prefetch(&slot);
   for (const RowOperation& row : rows_) {
     if (!row.location) continue;
-    visit_slots(row, [&](const Slot& slot) {
-      if (slot.page) slot.page.prefetch_row(row.location.row);
-    });
+    for (const uint32_t slot : row.plan->prefetched_slots) {
+      const Page& page = row.location.block->slots[slot].page;
+      if (page) page.prefetch_row(row.location.row);
+    }
+  }
+  for (const Slot& slot : append_slots) {
+    if (slot.page) slot.page.prefetch_row(slot.page.get_row_count());
   }
 }
 
@@ -116,7 +122,7 @@ Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock,
     state.live->collect_segments(row.key.key, segments_);
     segment_offsets_.push_back(segments_.size());
   }
-  prefetch_rows(layout);
+  prefetch_rows(state.live->get_tail());
   for (size_t index = 0; index < rows_.size(); ++index) {
     RowOperation& row = rows_[index];
     ASSIGN_OR_RETURN(row.location,

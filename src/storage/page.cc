@@ -4,6 +4,8 @@
 #include <limits>
 #include <new>
 
+#include "storage/tablet_store.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -37,7 +39,7 @@ uint64_t choose_base(int64_t min, int64_t max, uint64_t max_element) {
 }
 
 size_t get_array_bytes(size_t capacity, size_t width) {
-  return capacity * width + get_word_count(capacity) * 8 + kVectorPaddingBytes;
+  return capacity * width + (1 + get_word_count(capacity)) * 8 + kVectorPaddingBytes;
 }
 
 }  // namespace
@@ -165,7 +167,8 @@ Page Page::create_from(std::span<const uint16_t> codes, const uint64_t* null_bit
 size_t Page::get_size_bytes() const {
   const size_t arena_bytes =
       fields_.kind == PageKind::kString ? buffer_->arena.get_size_bytes() : 0;
-  return sizeof(Buffer) + get_array_bytes(fields_.capacity, fields_.width) + arena_bytes;
+  return get_allocation_size(sizeof(Buffer) + get_array_bytes(fields_.capacity, fields_.width)) +
+         arena_bytes;
 }
 
 Vector Page::get_vector(size_t first_row) const {
@@ -224,9 +227,10 @@ void Page::set_integer(size_t row, int64_t value) {
 
 void Page::set_string(size_t row, std::string_view value) {
   if (fields_.kind == PageKind::kCode) {
-    if (const std::optional<uint16_t> code = fields_.dictionary->intern_string(value)) {
-      if (*code > get_max_element(fields_.width)) change_frame(0, sizeof(uint16_t));
-      store_unsigned(row, *code);
+    if (const size_t code = fields_.dictionary->intern_string(value);
+        code != StringDictionary::kNoCode) {
+      if (code > get_max_element(fields_.width)) change_frame(0, sizeof(uint16_t));
+      store_unsigned(row, code);
       return;
     }
     rebuild_strings(row);
@@ -240,7 +244,9 @@ void Page::set_string(size_t row, std::string_view value) {
 
 void Page::grow_capacity() {
   NYALA_CHECK(fields_.capacity < kMaxBlockRows);
-  reallocate_buffer(std::min(std::bit_ceil(size_t{fields_.capacity} + 1), kMaxBlockRows));
+  size_t capacity = kPreferredBlockRows / 64;
+  while (capacity <= fields_.capacity) capacity *= 2;
+  reallocate_buffer(round_capacity(std::min(capacity, kMaxBlockRows)));
 }
 
 void Page::make_exclusive() {

@@ -63,6 +63,9 @@ class Page {
   bool is_null(size_t row) const { return fields_.has_nulls && is_bit_set(get_nulls(), row); }
   /// Returns nullptr if no row has ever been NULL.
   const uint64_t* get_null_bitmap() const { return fields_.has_nulls ? get_nulls() : nullptr; }
+  /// Calls `visit(row)` for the rows below `row_count` that are not NULL, in ascending order.
+  template <class Visit>
+  void visit_non_null_rows(size_t row_count, Visit visit) const;
   // The typed accessors require the matching kind, and return an arbitrary value for a NULL.
   int64_t get_int64(size_t row) const {
     return static_cast<int64_t>(fields_.base + load_unsigned(row));
@@ -79,31 +82,23 @@ class Page {
   ValueView get_value(size_t row) const;
   /// Returns the rows from `first_row`, a multiple of 64, on.
   Vector get_vector(size_t first_row) const;
-  void prefetch_row(size_t row) const { __builtin_prefetch(get_element_address(row)); }
+  [[gnu::always_inline]] void prefetch_row(size_t row) const {
+    __builtin_prefetch(get_element_address(row));
+    if (fields_.has_nulls) __builtin_prefetch(get_nulls() + row / 64);
+  }
   /// Also prefetches what copying the page touches.
-  void prefetch_for_copy(size_t row) const {
+  [[gnu::always_inline]] void prefetch_for_copy(size_t row) const {
     __builtin_prefetch(buffer_);
     prefetch_row(row);
   }
 
   // The modifiers require NULL or a value of the page's type that does not refer to this page.
   // They return true if get_size_bytes() may have changed.
-  bool set_value(size_t row, const ValueView& value) {
-    NYALA_DEBUG_CHECK(row < fields_.row_count);
-    if (try_set_in_place(row, value)) [[likely]] {
-      return false;
-    }
-    set_any_value(row, value);
-    return true;
-  }
-  bool append_value(const ValueView& value) {
-    const bool is_full = fields_.row_count == fields_.capacity;
-    if (is_full) grow_capacity();
-    return set_value(fields_.row_count++, value) || is_full;
-  }
+  bool set_value(size_t row, const ValueView& value);
+  bool append_value(const ValueView& value);
 
  private:
-  /// The header of an allocation. The elements and then the null bitmap follow it.
+  /// The header of an allocation. The elements, 8 spare bytes and the null bitmap follow it.
   /// Invariant: the elements and null bits from row_count up to the capacity are zero.
   struct alignas(16) Buffer {
     std::atomic<uint32_t> reference_count = 1;
@@ -141,7 +136,7 @@ class Page {
   }
   char* get_element_address(size_t row) const { return get_elements<char>() + row * fields_.width; }
   uint64_t* get_nulls() const {
-    return reinterpret_cast<uint64_t*>(get_element_address(fields_.capacity));
+    return reinterpret_cast<uint64_t*>(get_element_address(fields_.capacity)) + 1;
   }
   /// Branch-free for every width, because the buffer is padded.
   uint64_t load_unsigned(size_t row) const {
@@ -157,7 +152,10 @@ class Page {
   template <class Function>
   void visit_unsigned_elements(Function function) const;
 
-  bool try_set_in_place(size_t row, const ValueView& value);
+  // These return false if the buffer has to change first.
+  /// Requires that `value` is not NULL. With std::optional, GCC stalls on a store for each cell.
+  bool try_encode_element(const ValueView& value, uint64_t& element) const;
+  bool try_set_null(size_t row);
   void set_any_value(size_t row, const ValueView& value);
   void set_integer(size_t row, int64_t value);
   void set_string(size_t row, std::string_view value);
@@ -175,6 +173,19 @@ class Page {
 
 static_assert(sizeof(Page) == 32);
 
+template <class Visit>
+[[gnu::always_inline]] inline void Page::visit_non_null_rows(size_t row_count, Visit visit) const {
+  if (!fields_.has_nulls) {
+    for (size_t row = 0; row < row_count; ++row) visit(row);
+    return;
+  }
+  for (size_t first_row = 0; first_row < row_count; first_row += 64) {
+    uint64_t bits = ~get_nulls()[first_row / 64];
+    if (row_count - first_row < 64) bits &= (uint64_t{1} << (row_count - first_row)) - 1;
+    for (; bits != 0; bits &= bits - 1) visit(first_row + std::countr_zero(bits));
+  }
+}
+
 [[gnu::always_inline]] inline ValueView Page::get_value(size_t row) const {
   if (is_null(row)) return {};
   if (fields_.kind == PageKind::kInteger) return get_int64(row);
@@ -183,26 +194,51 @@ static_assert(sizeof(Page) == 32);
   return get_string(row);
 }
 
-[[gnu::always_inline]] inline bool Page::try_set_in_place(size_t row, const ValueView& value) {
-  if (fields_.may_be_shared) return false;
-  uint64_t element = 0;
+[[gnu::always_inline]] inline bool Page::try_encode_element(const ValueView& value,
+                                                            uint64_t& element) const {
   if (const auto* integer = std::get_if<int64_t>(&value)) {
     element = static_cast<uint64_t>(*integer) - fields_.base;
   } else if (const auto* real = std::get_if<double>(&value)) {
     element = std::bit_cast<uint64_t>(*real);
-  } else if (const auto* bytes = std::get_if<std::string_view>(&value)) {
-    if (fields_.kind != PageKind::kCode) return false;
-    const std::optional<uint16_t> code = fields_.dictionary->intern_string(*bytes);
-    if (!code) return false;
-    element = *code;
+  } else if (fields_.kind == PageKind::kCode) {
+    element = fields_.dictionary->intern_string(*std::get_if<std::string_view>(&value));
   } else {
-    if (!nyala::is_null(value) || fields_.kind == PageKind::kString) return false;
-    set_bit(get_nulls(), row);
-    return fields_.has_nulls = true;
+    return false;
   }
-  if (element > get_max_element(fields_.width)) return false;
-  store_unsigned(row, element);
-  if (fields_.has_nulls) clear_bit(get_nulls(), row);
+  return !fields_.may_be_shared && element <= get_max_element(fields_.width);
+}
+
+[[gnu::always_inline]] inline bool Page::try_set_null(size_t row) {
+  if (fields_.may_be_shared || fields_.kind == PageKind::kString) return false;
+  set_bit(get_nulls(), row);
+  return fields_.has_nulls = true;
+}
+
+[[gnu::always_inline]] inline bool Page::set_value(size_t row, const ValueView& value) {
+  NYALA_DEBUG_CHECK(row < fields_.row_count);
+  if (nyala::is_null(value)) {
+    if (try_set_null(row)) return false;
+  } else if (uint64_t element = 0; try_encode_element(value, element)) [[likely]] {
+    store_unsigned(row, element);
+    if (fields_.has_nulls) clear_bit(get_nulls(), row);
+    return false;
+  }
+  set_any_value(row, value);
+  return true;
+}
+
+[[gnu::always_inline]] inline bool Page::append_value(const ValueView& value) {
+  const bool is_full = fields_.row_count == fields_.capacity;
+  if (is_full) grow_capacity();
+  const size_t row = fields_.row_count++;
+  if (nyala::is_null(value)) {
+    if (try_set_null(row)) return is_full;
+  } else if (uint64_t element = 0; try_encode_element(value, element)) [[likely]] {
+    // The bytes after the element are zero, so no load has to wait for the cache line.
+    std::memcpy(get_element_address(row), &element, sizeof element);
+    return is_full;
+  }
+  set_any_value(row, value);
   return true;
 }
 

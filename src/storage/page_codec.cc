@@ -28,11 +28,9 @@ constexpr size_t kDistinctSampleCount = 512;
 template <class GetValue>
 auto collect_values(const Page& page, size_t row_count, GetValue get_value) {
   std::vector<decltype(get_value(0))> values(row_count);
-  size_t value_count = 0;
-  for (size_t row = 0; row < row_count; ++row) {
-    if (!page.is_null(row)) values[value_count++] = get_value(row);
-  }
-  values.resize(value_count);
+  auto* output = values.data();
+  page.visit_non_null_rows(row_count, [&](size_t row) { *output++ = get_value(row); });
+  values.resize(output - values.data());
   return values;
 }
 
@@ -247,9 +245,9 @@ std::optional<std::vector<uint16_t>> intern_strings(std::span<const std::string_
   if (dictionary == nullptr) return std::nullopt;
   std::vector<uint16_t> codes;
   for (const std::string_view value : values) {
-    const std::optional<uint16_t> code = dictionary->intern_string(value);
-    if (!code) return std::nullopt;
-    codes.push_back(*code);
+    const size_t code = dictionary->intern_string(value);
+    if (code == StringDictionary::kNoCode) return std::nullopt;
+    codes.push_back(static_cast<uint16_t>(code));
   }
   return codes;
 }

@@ -78,10 +78,10 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
 RowOutcome RowMutator::update_row(const RowOperation& operation) {
   const std::vector<WritePlan::Action>& updates = operation.plan->updates;
   const RowLocation location = operation.location;
-  if (scratch_.values.size() < updates.size()) scratch_.values.resize(updates.size());
+  if (scratch_.sums.size() < updates.size()) scratch_.sums.resize(updates.size());
   const auto get_new_value = [&](size_t index) -> const ValueView& {
     return updates[index].update_action == UpdateAction::kIncrement
-               ? scratch_.values[index]
+               ? scratch_.sums[index]
                : operation.values[updates[index].value_index];
   };
   for (size_t index = 0; index < updates.size(); ++index) {
@@ -91,43 +91,43 @@ RowOutcome RowMutator::update_row(const RowOperation& operation) {
           add_values(column.type, location.block->slots[column.slot].page.get_value(location.row),
                      operation.values[updates[index].value_index]);
       if (!sum) return RowOutcome::kOverflow;
-      scratch_.values[index] = *sum;
+      scratch_.sums[index] = *sum;
     }
     if (is_null(get_new_value(index)) && !column.is_nullable) return RowOutcome::kNullViolation;
   }
   for (size_t index = 0; index < updates.size(); ++index) {
     set_cell(location, *updates[index].column, get_new_value(index));
   }
-  set_cell(location, layout_.get_last_write_column(), static_cast<int64_t>(timestamp_.value));
+  set_cell(location, layout_.get_last_write_column(), last_write_);
   finish_undo_record(location);
   return RowOutcome::kUpdated;
 }
 
 bool RowMutator::prepare_insert(const RowOperation& operation) {
-  std::vector<ValueView>& values = scratch_.values;
-  values = operation.plan->default_row;
-  values[ColumnLayout::kLastWriteSlot] = static_cast<int64_t>(timestamp_.value);
-  for (const WritePlan::Action& insert : operation.plan->inserts) {
-    values[layout_.get_index(*insert.column)] = operation.values[insert.value_index];
+  const WritePlan& plan = *operation.plan;
+  scratch_.inserted_values.resize(plan.insert_sources.size());
+  const ValueView** const values = scratch_.inserted_values.data();
+  const ValueView** output = values;
+  for (const WritePlan::InsertSource& source : plan.insert_sources) {
+    *output++ =
+        source.value_index < 0 ? &source.default_value : &operation.values[source.value_index];
   }
+  values[ColumnLayout::kLastWriteSlot] = &last_write_;
   std::string_view key = operation.key.key;
   const ColumnSpan key_columns = layout_.get_key_columns();
-  if (scratch_.key_columns.size() < key_columns.size()) {
-    scratch_.key_columns.resize(key_columns.size());
-  }
   for (size_t index = 0; index < key_columns.size(); ++index) {
     const PhysicalType type = key_columns[index]->physical_type;
-    values[layout_.get_index(*key_columns[index])] =
-        decode_key_column(split_key_column(key, type), type, scratch_.key_columns[index]);
+    scratch_.key_values[index] =
+        decode_key_column(split_key_column(key, type), type, scratch_.key_bytes[index]);
+    values[layout_.get_index(*key_columns[index])] = &scratch_.key_values[index];
   }
-  return std::ranges::none_of(layout_.get_columns(), [&](const ColumnInfo& column) {
-    return !column.is_nullable && is_null(values[layout_.get_index(column)]);
-  });
+  return std::ranges::none_of(plan.required_columns,
+                              [=](uint32_t index) { return is_null(*values[index]); });
 }
 
 void RowMutator::reinsert_row(RowLocation location) {
   for (const ColumnInfo& column : layout_.get_columns()) {
-    set_cell(location, column, scratch_.values[layout_.get_index(column)]);
+    set_cell(location, column, *scratch_.inserted_values[layout_.get_index(column)]);
   }
   finish_undo_record(location);
 }
@@ -171,8 +171,8 @@ RowLocation RowMutator::append_row(const HashedKey& key) {
     scratch_.undo.add_cell(kAppendColumnId, {});
     finish_undo_record(location);
   }
-  const ValueView* value = scratch_.values.data();
-  for (const ColumnInfo& column : layout_.get_columns()) block.append_cell(column, *value++);
+  const ValueView* const* value = scratch_.inserted_values.data();
+  for (const ColumnInfo& column : layout_.get_columns()) block.append_cell(column, **value++);
   block.has_only_dirty_pages = true;
 
   Rowset& tail = *state_.live->get_tail();

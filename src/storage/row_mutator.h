@@ -1,6 +1,7 @@
 // Applies one operation to one located row.
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,9 +23,12 @@ struct RowOperation {
 /// Buffers that are reused between writes.
 struct MutatorScratch {
   UndoRecordBuilder undo;
-  /// The new values of the row: by update, or by column for an insert.
-  std::vector<ValueView> values;
-  std::vector<std::string> key_columns;
+  /// By update: the result of an increment.
+  std::vector<ValueView> sums;
+  /// By column: the value that an insert stores.
+  std::vector<const ValueView*> inserted_values;
+  std::array<ValueView, kMaxKeyColumnCount> key_values;
+  std::array<std::string, kMaxKeyColumnCount> key_bytes;
 };
 
 /// Requires the store's writer_mutex for its lifetime, and `lock` in each call. Every change of a
@@ -43,7 +47,7 @@ class RowMutator {
  private:
   RowOutcome apply_to_live_row(const RowOperation& operation);
   RowOutcome update_row(const RowOperation& operation);
-  /// Fills scratch_.values, and returns false if a NOT NULL column would be NULL.
+  /// Fills scratch_.inserted_values, and returns false if a NOT NULL column would be NULL.
   bool prepare_insert(const RowOperation& operation);
   void reinsert_row(RowLocation location);
   RowLocation append_row(const HashedKey& key);
@@ -57,6 +61,7 @@ class RowMutator {
   StoreLock& lock_;
   const ColumnLayout& layout_;
   const Timestamp timestamp_;
+  const ValueView last_write_ = static_cast<int64_t>(timestamp_.value);
   MutatorScratch& scratch_;
 };
 

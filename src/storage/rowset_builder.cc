@@ -76,8 +76,9 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
       output.block->add_dirty_page(column.slot, std::move(page));
       continue;
     }
-    ASSIGN_OR_RETURN(output.stored.pages[column.slot],
-                     write_base_page(*writer_, page, output.rows.size(), timestamp_));
+    StoredPage& stored = output.stored.pages[column.slot];
+    stored.bounds = compute_bounds(page, output.rows.size());
+    RETURN_IF_ERROR(write_base_page(*writer_, page, output.rows.size(), timestamp_, stored));
     if (state_.context.has_spare_cache()) output.block->cache_page(column.slot, std::move(page));
   }
   return {};

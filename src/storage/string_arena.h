@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "exec/block_cursor.h"
+#include "storage/memory_account.h"
 
 namespace nyala::storage {
 
@@ -27,7 +28,7 @@ class StringArena {
   std::string_view store_string(std::string_view bytes) {
     if (bytes.size() > free_size_ || free_ == nullptr) {
       reserve_bytes(
-          std::max(bytes.size(), std::clamp(size_bytes_ / 4, kMinChunkBytes, kMaxChunkBytes)));
+          std::max(bytes.size(), std::clamp(size_bytes_ / 8, kMinChunkBytes, kMaxChunkBytes)));
     }
     const std::string_view stored(free_, bytes.copy(free_, bytes.size()));
     free_ += bytes.size();
@@ -35,12 +36,13 @@ class StringArena {
     return stored;
   }
 
-  /// Starts a chunk of `size` bytes.
+  /// Starts a chunk of at least `size` bytes.
   void reserve_bytes(size_t size) {
-    chunks_.push_back(std::make_shared_for_overwrite<char[]>(size + kVectorPaddingBytes));
+    const size_t allocation_size = get_allocation_size(size + kVectorPaddingBytes + kControlBytes);
+    chunks_.push_back(std::make_shared_for_overwrite<char[]>(allocation_size - kControlBytes));
     free_ = chunks_.back().get();
-    free_size_ = size;
-    size_bytes_ += size + kVectorPaddingBytes;
+    free_size_ = allocation_size - kControlBytes - kVectorPaddingBytes;
+    size_bytes_ += allocation_size;
   }
 
   void clear_strings() {
@@ -52,7 +54,9 @@ class StringArena {
   size_t get_size_bytes() const { return size_bytes_; }
 
  private:
-  static constexpr size_t kMinChunkBytes = 192;
+  /// What std::shared_ptr adds to an allocation.
+  static constexpr size_t kControlBytes = 32;
+  static constexpr size_t kMinChunkBytes = 160;
   static constexpr size_t kMaxChunkBytes = 256 << 10;
 
   std::vector<std::shared_ptr<char[]>> chunks_;

@@ -20,21 +20,26 @@ namespace nyala {
 /// A hidden kInt64 column that cursors can read: the timestamp of the row's last applied write.
 inline constexpr ColumnId kLastWriteColumnId{0xffffffff};
 
+/// With this many rows, a page and its header just fit an allocation whose size is a power of two.
+/// With kMaxBlockRows they would take the next size class, which is a quarter larger.
+inline constexpr size_t kPreferredBlockRows = kMaxBlockRows / 64 * 59;
+
 struct StorageOptions {
   size_t block_cache_bytes = size_t{1} << 30;
   /// Data files that stay open, for all stores together.
   size_t max_open_file_count = 512;
-  /// A power of two from 64 to kMaxBlockRows. It applies to rowsets that are created later.
-  size_t rows_per_block = kMaxBlockRows;
+  /// At most kMaxBlockRows. Existing blocks keep their size.
+  size_t rows_per_block = kPreferredBlockRows;
   /// The size at which a rowset stops growing. A merge reads at most 8 times as many rows.
   size_t max_rowset_row_count = size_t{1} << 18;
 };
 
 struct StorageMemoryUsage {
-  /// Changed pages, key indexes and undo in memory. Flushes release it.
+  /// Changed pages and undo in memory. A flush releases what has not changed again since it began.
   size_t buffer_bytes = 0;
   /// Page directories and dictionaries.
   size_t metadata_bytes = 0;
+  /// Unchanged pages, key indexes and Bloom filters.
   size_t block_cache_bytes = 0;
 };
 

@@ -41,9 +41,9 @@ void UndoLog::update_last_buffer() {
 
 void UndoLog::add_buffer(size_t min_capacity, Timestamp first_timestamp) {
   update_last_buffer();
-  free_size_ =
-      std::max(min_capacity, std::clamp(charge_.get_bytes() / 2, kMinBufferBytes, kMaxBufferBytes));
-  auto allocation = std::make_shared_for_overwrite<char[]>(free_size_);
+  free_size_ = get_allocation_size(std::max(
+      min_capacity, std::clamp(charge_.get_bytes() / 2, kMinBufferBytes, kMaxBufferBytes)));
+  std::shared_ptr<char[]> allocation = std::make_unique_for_overwrite<char[]>(free_size_);
   end_ = allocation.get();
   buffers_.push_back({std::move(allocation), free_size_, end_, first_timestamp});
   charge_.set_bytes(charge_.get_bytes() + free_size_);

@@ -62,7 +62,7 @@ class UndoLog {
   explicit UndoLog(MemoryAccount& account) : charge_(account) {}
 
   void append_record(std::string_view record, Timestamp timestamp);
-  void prefetch_end() const { __builtin_prefetch(end_); }
+  [[gnu::always_inline]] void prefetch_end() const { __builtin_prefetch(end_); }
   /// Appends to `chunks` those that hold a record above `timestamp`, oldest first.
   void collect_chunks(Timestamp timestamp, std::vector<UndoChunk>& chunks) const;
   /// Discards the records at or before `timestamp`.

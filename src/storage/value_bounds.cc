@@ -47,11 +47,21 @@ BlockStatistics ValueBounds::get_statistics(PhysicalType type, StringScratch& sc
 
 ValueBounds compute_bounds(const Page& page, size_t row_count) {
   ValueBounds bounds;
-  if (page.get_kind() == PageKind::kInteger && page.get_null_bitmap() == nullptr) {
-    for (size_t row = 0; row < row_count; ++row) bounds.add_prefix(page.get_int64(row));
+  size_t value_count = 0;
+  const auto add_rows = [&](auto get_prefix) {
+    page.visit_non_null_rows(row_count, [&](size_t row) {
+      bounds.add_prefix(get_prefix(row));
+      ++value_count;
+    });
+  };
+  if (page.get_kind() == PageKind::kInteger) {
+    add_rows([&](size_t row) { return page.get_int64(row); });
+  } else if (page.get_kind() == PageKind::kDouble) {
+    add_rows([&](size_t row) { return get_sort_prefix(page.get_double(row)); });
   } else {
-    for (size_t row = 0; row < row_count; ++row) bounds.add_value(page.get_value(row));
+    add_rows([&](size_t row) { return get_sort_prefix(page.get_value(row)); });
   }
+  bounds.has_nulls = value_count != row_count;
   return bounds;
 }
 

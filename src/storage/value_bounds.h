@@ -16,7 +16,13 @@ class Page;
 
 /// Returns the first 8 bytes of `bytes`, padded with zeros, as a big-endian integer.
 inline uint64_t get_string_prefix(std::string_view bytes) {
-  if (bytes.size() >= 8) return std::byteswap(load_unaligned<uint64_t>(bytes.data()));
+  if (bytes.size() >= 4) {
+    // Two loads that may overlap, so that lengths of 4 and more take the same branch.
+    const size_t size = std::min<size_t>(bytes.size(), 8);
+    const uint64_t first = std::byteswap(load_unaligned<uint32_t>(bytes.data()));
+    const uint64_t last = std::byteswap(load_unaligned<uint32_t>(bytes.data() + size - 4));
+    return first << 32 | last << (64 - 8 * size);
+  }
   uint64_t prefix = 0;
   for (size_t index = 0; index < bytes.size(); ++index) {
     prefix |= uint64_t{static_cast<uint8_t>(bytes[index])} << (56 - 8 * index);

@@ -15,6 +15,11 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec)
   if (may_update || spec.unchanged_since) {
     live_row_columns.push_back(&layout.get_last_write_column());
   }
+  for (const ColumnInfo& column : may_insert() ? layout.get_columns() : std::span<ColumnInfo>()) {
+    if (!column.is_nullable)
+      required_columns.push_back(static_cast<uint32_t>(insert_sources.size()));
+    insert_sources.push_back({.default_value = view_value(column.default_value)});
+  }
   for (uint32_t index = 0; index < spec.assignments.size(); ++index) {
     const Assignment& assignment = spec.assignments[index];
     const Action action{layout.find_column(assignment.column), index, assignment.update_action,
@@ -26,15 +31,16 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec)
     const bool is_update = may_update && action.update_action != UpdateAction::kKeep;
     if (is_guard) guards.push_back(action);
     if (is_update) updates.push_back(action);
-    if (may_insert() && assignment.sets_on_insert) inserts.push_back(action);
+    if (may_insert() && assignment.sets_on_insert) {
+      insert_sources[layout.get_index(*action.column)].value_index = static_cast<int32_t>(index);
+    }
     if ((is_guard || is_update) && !std::ranges::contains(live_row_columns, action.column)) {
       live_row_columns.push_back(action.column);
     }
   }
-  if (!may_insert()) return;
-  for (const ColumnInfo& column : layout.get_columns()) {
-    default_row.push_back(view_value(column.default_value));
-  }
+  for (const ColumnInfo* column : layout.get_key_columns())
+    prefetched_slots.push_back(column->slot);
+  for (const ColumnInfo* column : live_row_columns) prefetched_slots.push_back(column->slot);
 }
 
 bool is_guard_satisfied(VersionGuard guard, const ValueView& value, const ValueView& stored) {

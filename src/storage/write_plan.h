@@ -18,6 +18,12 @@ struct WritePlan {
     VersionGuard guard = VersionGuard::kNone;
   };
 
+  struct InsertSource {
+    /// Among the values of a row, or negative for the default.
+    int32_t value_index = -1;
+    ValueView default_value;
+  };
+
   /// Requires that `spec` is valid under the schema of `layout`. The plan refers to `layout`.
   WritePlan(const ColumnLayout& layout, WriteSpec spec);
 
@@ -29,11 +35,14 @@ struct WritePlan {
   WriteSpec spec;
   std::vector<Action> guards;
   std::vector<Action> updates;
-  std::vector<Action> inserts;
-  /// For each column of the layout, the value that an insert stores unless `inserts` has one.
-  std::vector<ValueView> default_row;
+  /// For each column of the layout, the value that an insert stores.
+  std::vector<InsertSource> insert_sources;
+  /// The indexes in insert_sources of the NOT NULL columns.
+  std::vector<uint32_t> required_columns;
   /// The pages that the operation uses on a live row.
   std::vector<const ColumnInfo*> live_row_columns;
+  /// The slots of those and of the key columns.
+  std::vector<uint32_t> prefetched_slots;
 };
 
 /// Returns true if `guard` holds between an assignment's value and the stored one.
