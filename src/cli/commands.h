@@ -15,6 +15,8 @@ namespace nyala {
 void set_command_action(CLI::App& command, std::function<Result<void>()> action);
 
 void add_cluster_command(CLI::App& app);
+void add_admin_commands(CLI::App& app);
+void add_credentials_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 
 }  // namespace nyala

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "master/console.h"
 #include "master/master_group.h"
 #include "master/server_service.h"
 #include "master/table_service.h"
@@ -52,6 +53,10 @@ class MasterServer final : public Server {
   void prepare_shutdown(Task on_done) override {
     if (poll_) return on_done();
     core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
+  }
+
+  void serve_page(const std::string& path, HttpCallback on_response) override {
+    serve_console_page(master_client_, path, std::move(on_response));
   }
 
  private:

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 namespace nyala {
 namespace {
 
@@ -27,47 +25,6 @@ pb::ReplicaState convert_to_message(ReplicaState state) {
       return pb::REPLICA_STATE_FAILED;
     default:
       return pb::REPLICA_STATE_ABSENT;
-  }
-}
-
-/// Returns the upper bound of the bucket that holds the 99th percentile of the observations since
-/// `previous_counts`, which it updates, or 0 if there were none.
-double compute_recent_p99(const prometheus::ClientMetric::Histogram& histogram,
-                          std::vector<uint64_t>& previous_counts) {
-  previous_counts.resize(histogram.bucket.size());
-  const uint64_t total_count = histogram.sample_count - previous_counts.back();
-  double p99 = 0;
-  for (size_t index = histogram.bucket.size(); index-- > 0;) {
-    const auto& bucket = histogram.bucket[index];
-    const uint64_t count =
-        bucket.cumulative_count - std::exchange(previous_counts[index], bucket.cumulative_count);
-    if (total_count > 0 && count * 100 >= total_count * 99 && std::isfinite(bucket.upper_bound)) {
-      p99 = bucket.upper_bound;
-    }
-  }
-  return p99;
-}
-
-/// Adds counters and gauges by name, and each histogram as NAME_count and NAME_p99.
-void add_metrics(pb::HeartbeatRequest& request, const MetricRegistry& registry,
-                 std::map<std::string, std::vector<uint64_t>>& reported_buckets) {
-  const auto add_metric = [&](const std::string& name, double value) {
-    pb::Metric& metric = *request.add_metrics();
-    metric.set_name(name);
-    metric.set_value(value);
-  };
-  for (const prometheus::MetricFamily& family : registry.Collect()) {
-    if (family.metric.empty()) continue;
-    const prometheus::ClientMetric& metric = family.metric.front();
-    if (family.type == prometheus::MetricType::Counter) {
-      add_metric(family.name, metric.counter.value);
-    } else if (family.type == prometheus::MetricType::Gauge) {
-      add_metric(family.name, metric.gauge.value);
-    } else if (family.type == prometheus::MetricType::Histogram) {
-      add_metric(family.name + "_count", static_cast<double>(metric.histogram.sample_count));
-      add_metric(family.name + "_p99",
-                 compute_recent_p99(metric.histogram, reported_buckets[family.name]));
-    }
   }
 }
 
@@ -181,7 +138,9 @@ void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
     statistics.set_disk_bytes(summary.disk_bytes);
   }
   if (!core_.get_options().http_address.empty()) {
-    add_metrics(request, core_.get_environment().get_metrics(), reported_buckets_);
+    const std::vector<pb::Metric> metrics = metrics_summary_.summarize_metrics(
+        core_.get_environment().get_metrics(), loop_.get_monotonic_time());
+    request.mutable_metrics()->Add(metrics.begin(), metrics.end());
   }
 }
 

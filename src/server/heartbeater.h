@@ -1,11 +1,11 @@
 // A tablet server's heartbeats to the leading master.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "protocol/master_client.h"
 #include "server/cluster_member.h"
+#include "server/metrics_summary.h"
 #include "server/server_core.h"
 
 namespace nyala {
@@ -48,8 +48,7 @@ class Heartbeater {
   std::set<TabletId> dropped_tablets_;
   std::set<TabletId> led_tablets_;
   MonotonicTime next_statistics_time_;
-  /// The cumulative bucket counts of each histogram at the previous report.
-  std::map<std::string, std::vector<uint64_t>> reported_buckets_;
+  MetricsSummary metrics_summary_;
 };
 
 }  // namespace nyala

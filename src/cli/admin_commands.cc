@@ -1,0 +1,257 @@
+// nyala status, nyala tables, nyala server ..., nyala master remove, nyala recover
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/master_connection.h"
+#include "cli/polling.h"
+#include "protocol/message_json.h"
+#include "server/data_directory.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A wait that ends when its condition holds or the user interrupts it.
+constexpr auto kUnlimitedWait = std::chrono::nanoseconds::max();
+
+struct AdminArguments {
+  ConnectionOptions connection;
+  std::string address;
+  bool prints_json = false;
+  bool skips_wait = false;
+  bool accepts_data_loss = false;
+};
+
+using AdminAction = std::function<Result<void>(MasterConnection&, const AdminArguments&)>;
+
+Result<void> print_json(const google::protobuf::Message& message) {
+  ASSIGN_OR_RETURN(const std::string json, encode_json(message));
+  fmt::println("{}", json);
+  return {};
+}
+
+std::string describe_health(const pb::TabletHealth& health) {
+  return fmt::format("{} unavailable, {} leaderless, {} under-replicated, {} moving",
+                     health.unavailable_count(), health.leaderless_count(),
+                     health.under_replicated_count(), health.moving_count());
+}
+
+std::string describe_state(const pb::ServerStatus& server) {
+  const std::string state = server.is_live() ? "live" : server.is_replaced() ? "replaced" : "down";
+  if (server.mode() == pb::SERVER_MODE_ACTIVE) return state;
+  return state + (server.mode() == pb::SERVER_MODE_MAINTENANCE ? ", maintenance" : ", leaving");
+}
+
+Result<void> print_status(MasterConnection& masters, const AdminArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto status, masters.run_call(kGetClusterStatusMethod));
+  if (arguments.prints_json) return print_json(status);
+  fmt::println("Cluster {}\n\n{:<24}{:<18}{}", format_hex_id(status.cluster_id()), "MASTER", "ID",
+               "STATE");
+  for (const auto& master : status.masters()) {
+    const pb::Member& member = master.member();
+    fmt::println("{:<23} {:<18}{}", member.address(), format_hex_id(member.server_id()),
+                 member.server_id() == status.leader_id() ? "leader"
+                 : !master.is_live()                      ? "down"
+                 : member.is_learner()                    ? "joining"
+                                                          : "follower");
+  }
+  constexpr std::string_view kRow = "{:<23} {:<18}{:<19}{:>9}{:>9}{:>7}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "TABLET SERVER", "ID", "STATE", "REPLICAS", "LEADERS", "PEERS", "RACK");
+  for (const pb::ServerStatus& server : status.servers()) {
+    fmt::print(kRow, server.address(), format_hex_id(server.server_id()), describe_state(server),
+               server.replica_count(), server.leader_count(), server.peer_count(), server.rack());
+  }
+  fmt::println("\n{} tablets: {}", status.health().tablet_count(),
+               describe_health(status.health()));
+  return {};
+}
+
+Result<void> print_tables(MasterConnection& masters, const AdminArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto response, masters.run_call(kListTablesMethod));
+  if (arguments.prints_json) return print_json(response);
+  constexpr std::string_view kRow = "{:<32} {:>8}{:>9}{:>14}{:>12}  {}\n";
+  fmt::print(kRow, "TABLE", "TABLETS", "REPLICAS", "ROWS", "MIB", "HEALTH");
+  for (const auto& entry : response.tables()) {
+    const pb::TabletHealth& health = entry.health();
+    const bool is_healthy = health.leaderless_count() + health.under_replicated_count() == 0;
+    fmt::print(
+        kRow, entry.table().name(), health.tablet_count(), entry.table().replication_factor(),
+        entry.statistics().row_count(),
+        fmt::format("{:.1f}", static_cast<double>(entry.statistics().disk_bytes()) / (1 << 20)),
+        is_healthy ? "ok" : describe_health(health));
+  }
+  return {};
+}
+
+/// Waits until `count_remaining` is 0, and prints it as `unit` at most once a second.
+Result<void> wait_for_status(
+    MasterConnection& masters, std::string_view unit,
+    const std::function<size_t(const pb::GetClusterStatusResponse&)>& count_remaining) {
+  Result<size_t> remaining_count;
+  size_t printed_count = 0;
+  auto print_time = std::chrono::steady_clock::now();
+  poll_until(kUnlimitedWait, [&] {
+    remaining_count = masters.run_call(kGetClusterStatusMethod).transform(count_remaining);
+    if (remaining_count.value_or(0) == 0) return true;
+    if (const auto now = std::chrono::steady_clock::now();
+        *remaining_count != printed_count && now - print_time > 1s) {
+      fmt::println(stderr, "Waiting for {} {}", *remaining_count, unit);
+      std::tie(printed_count, print_time) = std::tuple(*remaining_count, now);
+    }
+    return false;
+  });
+  return remaining_count.transform([](size_t) {});
+}
+
+size_t sum_at_address(const pb::GetClusterStatusResponse& status, const std::string& address,
+                      const std::function<size_t(const pb::ServerStatus&)>& get_count) {
+  size_t sum = 0;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.address() == address) sum += get_count(server);
+  }
+  return sum;
+}
+
+Result<void> set_server_mode(MasterConnection& masters, const std::string& address,
+                             pb::ServerMode mode) {
+  pb::SetServerModeRequest request;
+  request.set_address(address);
+  request.set_mode(mode);
+  RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
+  return {};
+}
+
+Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
+  RETURN_IF_ERROR(set_server_mode(masters, arguments.address, pb::SERVER_MODE_DECOMMISSIONING));
+  if (arguments.skips_wait) return {};
+  RETURN_IF_ERROR(wait_for_status(masters, "replicas to move", [&](const auto& status) {
+    return sum_at_address(status, arguments.address, &pb::ServerStatus::replica_count);
+  }));
+  fmt::println("{} holds no replicas and can be stopped.", arguments.address);
+  return {};
+}
+
+Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& arguments) {
+  RETURN_IF_ERROR(set_server_mode(masters, arguments.address, pb::SERVER_MODE_MAINTENANCE));
+  if (arguments.skips_wait) return {};
+  RETURN_IF_ERROR(wait_for_status(
+      masters, "tablets to move their leader or regain a replica", [&](const auto& status) {
+        const auto count_blockers = [&](const pb::ServerStatus& server) -> size_t {
+          if (!server.is_live()) return 0;
+          return server.leader_count() + status.health().under_replicated_count() +
+                 status.health().leaderless_count();
+        };
+        return sum_at_address(status, arguments.address, count_blockers);
+      }));
+  fmt::println("{} leads no tablets and can be stopped.", arguments.address);
+  return {};
+}
+
+Result<void> activate_server(MasterConnection& masters, const AdminArguments& arguments) {
+  return set_server_mode(masters, arguments.address, pb::SERVER_MODE_ACTIVE);
+}
+
+Result<void> remove_master(MasterConnection& masters, const AdminArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto status, masters.run_call(kGetClusterStatusMethod));
+  if (std::ranges::none_of(status.masters(), [&](const auto& master) {
+        return master.member().address() == arguments.address;
+      })) {
+    return make_error(ErrorCode::kNotFound, "no master has the address {}: see `nyala status`",
+                      arguments.address);
+  }
+  pb::RemoveMasterRequest request;
+  request.set_address(arguments.address);
+  RETURN_IF_ERROR(masters.run_call(kRemoveMasterMethod, request));
+  return {};
+}
+
+Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& arguments) {
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_data_loss(arguments.accepts_data_loss);
+  ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
+  size_t lost_count = 0;
+  for (const auto& tablet : response.tablets()) {
+    lost_count += tablet.survivor_address().empty();
+    fmt::println("Tablet {} of {}: {}", tablet.tablet_id(), tablet.table_name(),
+                 tablet.survivor_address().empty() ? "no replica survives"
+                                                   : "survives on " + tablet.survivor_address());
+  }
+  if (response.tablets().empty()) {
+    fmt::println(
+        "No tablet has lost its majority. A server counts as lost once it has been "
+        "replaced, or down for the repair grace period.");
+    return {};
+  }
+  if (!arguments.accepts_data_loss) {
+    return make_error(ErrorCode::kCancelled,
+                      "nothing was changed. If the lost servers can never return, repeat with "
+                      "--accept-data-loss: writes that the survivors missed are then lost");
+  }
+  // The request is repeated, because a new leading master would not know of it.
+  Result<pb::RecoverTabletsResponse> remaining;
+  poll_until(kUnlimitedWait, [&] {
+    remaining = masters.run_call(kRecoverTabletsMethod, request);
+    return !remaining || std::ranges::all_of(remaining->tablets(), [](const auto& tablet) {
+      return tablet.survivor_address().empty();
+    });
+  });
+  RETURN_IF_ERROR(remaining);
+  fmt::println("Recovered {} tablets.", response.tablets_size() - lost_count);
+  if (lost_count == 0) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "{} tablets have no replica: decommission the lost servers, drop these tables "
+                    "and restore them from a backup",
+                    lost_count);
+}
+
+}  // namespace
+
+void add_admin_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<AdminArguments>();
+  const auto add_command = [&](CLI::App& parent, const std::string& name,
+                               const std::string& description, const AdminAction& action) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    add_connection_options(*command, arguments->connection);
+    set_command_action(*command, [=]() -> Result<void> {
+      ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(arguments->connection));
+      ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(endpoint));
+      return action(masters, *arguments);
+    });
+    return command;
+  };
+
+  for (CLI::App* command :
+       {add_command(app, "status", "Show the servers and the health of the tablets", print_status),
+        add_command(app, "tables", "List the tables with their size and health", print_tables)}) {
+    command->add_flag("--json", arguments->prints_json, "Print one JSON line");
+  }
+  CLI::App& server = *app.add_subcommand("server", "Change the mode of a tablet server");
+  CLI::App& master = *app.add_subcommand("master", "Change the set of masters");
+  server.require_subcommand(1);
+  master.require_subcommand(1);
+  CLI::App* decommission =
+      add_command(server, "decommission", "Move every replica off a server", decommission_server);
+  CLI::App* maintenance = add_command(
+      server, "maintenance", "Move its leaders away, and keep its replicas while it is down",
+      begin_maintenance);
+  for (CLI::App* command :
+       {decommission, maintenance,
+        add_command(server, "activate", "End maintenance or decommissioning", activate_server),
+        add_command(master, "remove", "Remove a master that has been stopped", remove_master)}) {
+    command->add_option("address", arguments->address, "HOST:PORT, as in 'nyala status'")
+        ->required();
+  }
+  for (CLI::App* command : {decommission, maintenance}) {
+    command->add_flag("--no-wait", arguments->skips_wait,
+                      "Return before the server can be stopped");
+  }
+  add_command(app, "recover", "Restart the tablets that have lost their majority for good",
+              recover_tablets)
+      ->add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                 "Act, although acknowledged writes may be lost (default: only list the tablets)");
+}
+
+}  // namespace nyala

@@ -1,0 +1,61 @@
+#include "server/metrics_summary.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+using Histogram = prometheus::ClientMetric::Histogram;
+
+/// Interpolates within the bucket that holds the 99th percentile of the new observations.
+double estimate_p99(const Histogram& previous, const Histogram& current) {
+  const double rank = 0.99 * static_cast<double>(current.sample_count - previous.sample_count);
+  double lower_bound = 0;
+  double lower_count = 0;
+  for (const auto& [old_bucket, bucket] : std::views::zip(previous.bucket, current.bucket)) {
+    if (rank == 0 || !std::isfinite(bucket.upper_bound)) break;
+    const auto count = static_cast<double>(bucket.cumulative_count - old_bucket.cumulative_count);
+    if (count >= rank) {
+      return std::lerp(lower_bound, bucket.upper_bound,
+                       (rank - lower_count) / (count - lower_count));
+    }
+    lower_bound = bucket.upper_bound;
+    lower_count = count;
+  }
+  return lower_bound;
+}
+
+}  // namespace
+
+std::vector<pb::Metric> MetricsSummary::summarize_metrics(const MetricRegistry& registry,
+                                                          MonotonicTime now) {
+  const double seconds =
+      std::chrono::duration<double>(now - std::exchange(previous_time_, now)).count();
+  std::vector<pb::Metric> summary;
+  const auto add_metric = [&](const std::string& name, double value) {
+    summary.emplace_back().set_name(name);
+    summary.back().set_value(value);
+  };
+  for (prometheus::MetricFamily& family : registry.Collect()) {
+    if (family.metric.empty()) continue;
+    prometheus::ClientMetric& metric = family.metric.front();
+    if (family.type == prometheus::MetricType::Gauge) {
+      add_metric(family.name, metric.gauge.value);
+      continue;
+    }
+    const auto [entry, is_new] = previous_metrics_.try_emplace(family.name);
+    const prometheus::ClientMetric previous = std::exchange(entry->second, metric);
+    if (is_new || seconds <= 0) continue;
+    if (family.type == prometheus::MetricType::Counter) {
+      add_metric(family.name + ":rate", (metric.counter.value - previous.counter.value) / seconds);
+    } else {
+      const uint64_t count = metric.histogram.sample_count - previous.histogram.sample_count;
+      add_metric(family.name + ":rate", static_cast<double>(count) / seconds);
+      add_metric(family.name + ":p99", estimate_p99(previous.histogram, metric.histogram));
+    }
+  }
+  return summary;
+}
+
+}  // namespace nyala
