@@ -91,6 +91,12 @@ void Client::cancel_operation(OperationId operation) {
   }
 }
 
+ClientStatistics Client::get_statistics() const {
+  ClientStatistics statistics = context_->statistics;
+  statistics.call_count = context_->servers.get_call_count();
+  return statistics;
+}
+
 OperationId Client::open_table(std::string name, Callback<TableHandle> on_result) {
   pb::GetTableRequest request;
   request.set_name(std::move(name));

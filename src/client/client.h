@@ -41,6 +41,19 @@ struct ClientOptions {
   Duration lease_duration = std::chrono::seconds(60);
 };
 
+/// Totals since the client was created.
+struct ClientStatistics {
+  /// Calls to tablet servers, of any kind.
+  uint64_t call_count = 0;
+  /// Writes to one tablet that had to be attempted again.
+  uint64_t write_retry_count = 0;
+  /// Tablets that a read reissued because their server was slow or silent.
+  uint64_t hedged_tablet_count = 0;
+  /// Scans of the latest snapshot that tried a single round, and those that then needed two more.
+  uint64_t single_round_count = 0;
+  uint64_t single_round_failure_count = 0;
+};
+
 class MasterClient;
 namespace client_internal {
 struct Context;
@@ -55,6 +68,8 @@ class Client {
   /// Completes `operation` with kCancelled, or does nothing if it has completed. A cancelled write
   /// reports kNotApplied or kUnknown for its unfinished rows.
   void cancel_operation(OperationId operation);
+
+  ClientStatistics get_statistics() const;
 
   // The catalog. These need a majority of the masters.
 

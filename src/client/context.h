@@ -83,6 +83,7 @@ struct Context {
   const ClientOptions options;
   /// Set while the members are destroyed, when no operation may start.
   bool is_closing = false;
+  ClientStatistics statistics;
   Scheduler scheduler;
   ClusterClock clock;
   MasterClient master;

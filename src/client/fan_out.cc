@@ -235,6 +235,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   }
   if (reissued_positions.empty()) return {};
   context_.servers.avoid_server(server);
+  context_.statistics.hedged_tablet_count += reissued_positions.size();
   send_calls(reissued_positions, &server);
   return {};
 }

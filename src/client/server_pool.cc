@@ -22,6 +22,7 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 
 void ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                            RpcCallback on_response) {
+  ++call_count_;
   rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
       [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {

@@ -42,6 +42,7 @@ class ServerPool {
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
   size_t get_server_count() const { return servers_.size(); }
+  uint64_t get_call_count() const { return call_count_; }
 
   void send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                  RpcCallback on_response);
@@ -72,6 +73,7 @@ class ServerPool {
   ClusterClock& clock_;
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
+  uint64_t call_count_ = 0;
   RpcClient rpc_client_;
 };
 

@@ -141,6 +141,7 @@ void TableScanner::confirm_leaders() {
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
   timestamp_ = timestamp;
+  context_.statistics.single_round_count += snapshot_mode != SnapshotMode::kAtTimestamp;
   const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
                               get_retry_timeout()};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
@@ -177,7 +178,10 @@ void TableScanner::handle_stream_progress(const Result<void>& result) {
 }
 
 void TableScanner::handle_read_failure(const Error& error) {
-  if (error.code == ErrorCode::kSnapshotNotConfirmed) return confirm_leaders();
+  if (error.code == ErrorCode::kSnapshotNotConfirmed) {
+    ++context_.statistics.single_round_failure_count;
+    return confirm_leaders();
+  }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     uses_stream_ = true;  // The rows are too large for one response.
     return start_scan();

@@ -356,6 +356,7 @@ void WritePipeline::check_calls() {
 void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
   const MonotonicTime now = context_.scheduler.get_time();
   WriteQueue& queue = get_queue(write);
+  ++context_.statistics.write_retry_count;
   write.state = WriteState::kWaiting;
   --queue.active_count;
   queue.is_recovering = true;

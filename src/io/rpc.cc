@@ -148,7 +148,8 @@ class RpcClient::Impl {
 
   EventLoop& loop_;
   Network& network_;
-  absl::flat_hash_map<Address, std::unique_ptr<Channel>> channels_;
+  /// Ordered, so that destruction closes the connections in the same order in every simulation.
+  absl::btree_map<Address, std::unique_ptr<Channel>> channels_;
   uint64_t last_call_id_ = 0;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -82,7 +82,11 @@ class ReconciliationPass {
     if (tablet.membership().index() > 0) return;
     for (const pb::Member& member : tablet.membership().members()) {
       const ServerId server_id{member.server_id()};
-      if (tablet_view.find_replica(server_id) || !load_.get_server(server_id).is_live) continue;
+      const ReplicaView* replica = tablet_view.find_replica(server_id);
+      // A creation that failed, as on a full disk, leaves a failed replica without a log.
+      const bool is_missing =
+          !replica || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
+      if (!is_missing || !load_.get_server(server_id).is_live) continue;
       pb::CreateReplica& command =
           *add_command(server_id, {tablet.tablet_id()}, &range.initial_table())
                .mutable_create_replica();

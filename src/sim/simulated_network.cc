@@ -167,7 +167,8 @@ NetworkFabric::EndpointPointer NetworkFabric::create_endpoint(const std::string&
 void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime deadline) {
   if (client->is_closed) return;
   const Host& target = hosts_[client->peer_host_name];
-  const bool is_silent = target.is_powered_off || (target.process && target.process->is_paused) ||
+  const bool is_paused = target.process && target.process->is_alive && target.process->is_paused;
+  const bool is_silent = target.is_powered_off || is_paused ||
                          is_link_blocked(client->host_name, client->peer_host_name) ||
                          is_link_blocked(client->peer_host_name, client->host_name);
   if (is_silent && scheduler_.get_time() < deadline) {

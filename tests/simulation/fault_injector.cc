@@ -133,9 +133,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return crash_machine(host_names_[nodes_.size() + random_.draw_below(clients_.size())],
                            random_.draw_bool(0.5));
     case FaultKind::kPause: {
-      SimulatedMachine& machine = simulation_.get_machine(draw_host_name());
-      machine.set_paused(true);
-      return schedule_undo(draw_fault_duration(), [&machine] { machine.set_paused(false); });
+      const std::string host_name = draw_host_name();
+      return pause_machine(host_name, draw_fault_duration());
     }
     case FaultKind::kClockJump: {
       const auto bound = draw_element<Duration>(random_, {10ms, 300ms, 5s, 5h});
@@ -175,6 +174,10 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
   }
   const std::string host_name = draw_host_name();
   if (kind == FaultKind::kConnectionReset) return simulation_.reset_connections(host_name);
+  // A leader that is paused meanwhile does not notice that its term has ended.
+  if (kind == FaultKind::kIsolation && random_.draw_bool(0.4)) {
+    pause_machine(host_name, duration * 3 / 4);
+  }
   const bool blocks_output = random_.draw_bool(0.5);
   const bool spares_clients = random_.draw_bool(0.6);
   for (size_t index = 0; index < host_names_.size(); ++index) {
@@ -263,6 +266,12 @@ void FaultInjector::crash_machine(const std::string& host_name, bool is_power_lo
     machine.kill_process();
   }
   restart_times_[host_name] = simulation_.get_time() + draw_fault_duration();
+}
+
+void FaultInjector::pause_machine(const std::string& host_name, Duration duration) {
+  SimulatedMachine& machine = simulation_.get_machine(host_name);
+  machine.set_paused(true);
+  schedule_undo(duration, [&machine] { machine.set_paused(false); });
 }
 
 void FaultInjector::block_link(const std::string& source, const std::string& target,

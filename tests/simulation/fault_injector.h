@@ -51,6 +51,7 @@ class FaultInjector {
   std::string draw_host_name();
   Duration draw_fault_duration();
   void crash_machine(const std::string& host_name, bool is_power_loss);
+  void pause_machine(const std::string& host_name, Duration duration);
   void block_link(const std::string& source, const std::string& target, Duration duration);
   /// Runs `undo` after `duration` or in stop_faults, whichever is first.
   void schedule_undo(Duration duration, Task undo);

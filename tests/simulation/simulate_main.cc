@@ -33,7 +33,7 @@ struct Options {
 SimulationReport run_seed(uint64_t seed, const Options& options) {
   SimulationReport report = run_simulation(seed, options.is_verbose);
   if (options.checks_determinism && !report.violation &&
-      run_simulation(seed).trace_hash != report.trace_hash) {
+      run_simulation(seed, options.is_verbose).trace_hash != report.trace_hash) {
     report.violation = "two runs have different traces";
   }
   return report;

@@ -1,0 +1,32 @@
+#include "simulation/simulator.h"
+
+#include <gtest/gtest.h>
+
+namespace nyala::simulation {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 25;
+
+class SimulatorSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SimulatorSeedTest, keeps_the_promises_and_converges) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    EXPECT_EQ(run_simulation(seed).violation.value_or(""), "") << "seed=" << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorSeedTest,
+                         testing::Range<uint64_t>(1, 200, kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
+TEST(SimulatorTest, equal_seeds_have_equal_traces) {
+  uint64_t previous_hash = 0;
+  for (uint64_t seed = 1000; seed < 1015; ++seed) {
+    const uint64_t hash = run_simulation(seed).trace_hash;
+    EXPECT_EQ(run_simulation(seed).trace_hash, hash) << "seed=" << seed;
+    EXPECT_NE(std::exchange(previous_hash, hash), hash);
+  }
+}
+
+}  // namespace
+}  // namespace nyala::simulation
