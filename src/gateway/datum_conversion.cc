@@ -106,6 +106,12 @@ std::optional<ValueView> convert_timestamp(int64_t value) {
           errmsg("%s out of range", type_name));
 }
 
+Datum make_timestamp_datum(int64_t value) {
+  if (TIMESTAMP_NOT_FINITE(value)) return Int64GetDatum(value);
+  if (value < MIN_TIMESTAMP + kEpochOffsetMicroseconds) raise_datetime_overflow("timestamp");
+  return Int64GetDatum(value - kEpochOffsetMicroseconds);
+}
+
 Datum make_int64_datum(Type type, int64_t value) {
   switch (type.kind) {
     case TypeKind::kBoolean:
@@ -118,9 +124,7 @@ Datum make_int64_datum(Type type, int64_t value) {
       return Int64GetDatum(value - kEpochOffsetDays);
     case TypeKind::kTimestamp:
     case TypeKind::kTimestampTz:
-      if (TIMESTAMP_NOT_FINITE(value)) return Int64GetDatum(value);
-      if (value < MIN_TIMESTAMP + kEpochOffsetMicroseconds) raise_datetime_overflow("timestamp");
-      return Int64GetDatum(value - kEpochOffsetMicroseconds);
+      return make_timestamp_datum(value);
     case TypeKind::kInterval: {
       auto* interval = palloc0_object(Interval);
       interval->time = value;
@@ -141,6 +145,29 @@ Datum make_bytes_datum(Type type, std::string_view bytes) {
   auto* uuid = palloc0_object(pg_uuid_t);
   bytes.copy(reinterpret_cast<char*>(uuid->data), UUID_LEN);
   return UUIDPGetDatum(uuid);
+}
+
+/// Puts the values into one allocation.
+void make_varlena_datums(const Column& column, size_t first_row, std::span<Datum> datums) {
+  const std::span<const uint64_t> ends = column.get_end_offsets().subspan(first_row, datums.size());
+  const std::string_view source = column.get_byte_data();
+  // A copy of a fixed size needs no call. It may write past the value, where the next one follows.
+  constexpr size_t kFixedCopyBytes = 32;
+  size_t begin = first_row == 0 ? 0 : column.get_end_offsets()[first_row - 1];
+  const size_t overhead_bytes = datums.size() * (VARHDRSZ + ALIGNOF_INT) + kFixedCopyBytes;
+  auto* output = static_cast<char*>(
+      MemoryContextAllocHuge(CurrentMemoryContext, ends.back() - begin + overhead_bytes));
+  for (size_t index = 0; index < datums.size(); begin = ends[index++]) {
+    const size_t size = ends[index] - begin;
+    SET_VARSIZE(output, VARHDRSZ + size);
+    if (size <= kFixedCopyBytes && begin + kFixedCopyBytes <= source.size()) {
+      std::memcpy(output + VARHDRSZ, source.data() + begin, kFixedCopyBytes);
+    } else {
+      std::memcpy(output + VARHDRSZ, source.data() + begin, size);
+    }
+    datums[index] = PointerGetDatum(output);
+    output += INTALIGN(VARHDRSZ + size);
+  }
 }
 
 }  // namespace
@@ -237,6 +264,35 @@ Datum make_datum(const Column& column, size_t row) {
       break;
   }
   return make_bytes_datum(type, column.get_bytes(row));
+}
+
+void make_datums(const Column& column, size_t first_row, std::span<Datum> datums) {
+  const auto convert_values = [&](auto values, auto convert_value) {
+    std::ranges::transform(values.subspan(first_row, datums.size()), datums.begin(), convert_value);
+  };
+  switch (column.get_type().kind) {
+    case TypeKind::kBoolean:
+    case TypeKind::kInt16:
+    case TypeKind::kInt32:
+    case TypeKind::kInt64:
+      return convert_values(column.get_int64_values(),
+                            [](int64_t value) { return Int64GetDatum(value); });
+    case TypeKind::kFloat64:
+      return convert_values(column.get_double_values(),
+                            [](double value) { return Float8GetDatum(value); });
+    case TypeKind::kTimestamp:
+    case TypeKind::kTimestampTz:
+      return convert_values(column.get_int64_values(),
+                            [](int64_t value) { return make_timestamp_datum(value); });
+    case TypeKind::kText:
+    case TypeKind::kVarchar:
+    case TypeKind::kBinary:
+      return make_varlena_datums(column, first_row, datums);
+    default:
+      for (size_t index = 0; index < datums.size(); ++index) {
+        datums[index] = make_datum(column, first_row + index);
+      }
+  }
 }
 
 Datum make_numeric_datum(Int128 unscaled_value, int scale) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "common/column_batch.h"
 #include "common/schema.h"
@@ -31,6 +32,8 @@ ValueView convert_column_datum(const ColumnSchema& column, Datum datum);
 Datum make_datum(Type type, const ValueView& value);
 /// The same for a non-NULL cell.
 Datum make_datum(const Column& column, size_t row);
+/// The same for the cells from `first_row` on, and faster. A NULL gives an arbitrary Datum.
+void make_datums(const Column& column, size_t first_row, std::span<Datum> datums);
 /// Returns the numeric unscaled_value / 10^scale, displayed with `scale` digits after the point.
 Datum make_numeric_datum(Int128 unscaled_value, int scale);
 

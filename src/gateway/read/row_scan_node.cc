@@ -6,6 +6,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/remote_scan.h"
+#include "gateway/read/row_buffer.h"
 #include "gateway/relation_table.h"
 
 extern "C" {
@@ -28,23 +29,24 @@ struct RowRequest {
 
 class RowScan {
  public:
-  explicit RowScan(CustomScanState& node)
+  RowScan(CustomScanState& node, MemoryContext row_memory)
       : node_(node),
         plan_(*castNode(CustomScan, node.ss.ps.plan)),
         description_(unpack_description(plan_)),
         remote_(node, node.ss.ss_currentRelation, linitial_node(List, plan_.custom_exprs)),
-        unpushed_conditions_(node.ss.ps.qual) {}
+        unpushed_conditions_(node.ss.ps.qual),
+        rows_(row_memory) {}
 
   bool is_started() const { return is_started_; }
   /// Also chooses the conditions that the node checks.
   void start_scan();
   void stop_scan();
 
-  bool has_buffered_row() const { return next_row_ < batch_.row_count; }
+  bool has_buffered_row() const { return rows_.has_row(); }
   /// Returns false at the end of the scan.
   bool load_batch();
   /// Requires a buffered row and PostgreSQL mode.
-  void store_row(TupleTableSlot* slot);
+  void store_row(TupleTableSlot* slot) { rows_.store_row(slot_indexes_, slot); }
   void explain_scan(ExplainState* output) const {
     explain_execution(remote_, fallback_count_, output);
   }
@@ -69,8 +71,7 @@ class RowScan {
   /// The index in the scan slot of each leading column of a batch.
   std::vector<int> slot_indexes_;
   std::vector<ColumnBatch> speculative_batches_;
-  ColumnBatch batch_;
-  size_t next_row_ = 0;
+  RowBuffer rows_;
 };
 
 void RowScan::start_scan() {
@@ -193,32 +194,18 @@ bool RowScan::buffer_all_batches() {
 void RowScan::stop_scan() {
   remote_.stop_scan();
   speculative_batches_.clear();
-  batch_ = {};
+  rows_.set_batch({});
   is_started_ = false;
 }
 
 bool RowScan::load_batch() {
-  next_row_ = 0;
   if (speculative_batches_.empty()) {
-    batch_ = {};
-    batch_ = get_or_throw(remote_.read_batch()).value_or(ColumnBatch{});
+    rows_.set_batch(get_or_throw(remote_.read_batch()).value_or(ColumnBatch{}));
   } else {
-    batch_ = std::move(speculative_batches_.back());
+    rows_.set_batch(std::move(speculative_batches_.back()));
     speculative_batches_.pop_back();
   }
   return has_buffered_row();
-}
-
-void RowScan::store_row(TupleTableSlot* slot) {
-  const size_t row = next_row_++;
-  const Column* column = batch_.columns.data();
-  for (const int index : slot_indexes_) {
-    const bool is_null = column->is_null(row);
-    slot->tts_isnull[index] = is_null;
-    if (!is_null) slot->tts_values[index] = make_datum(*column, row);
-    ++column;
-  }
-  ExecStoreVirtualTuple(slot);
 }
 
 struct RowScanState {
@@ -232,18 +219,17 @@ RowScan*& get_row_scan(void* node) { return static_cast<RowScanState*>(node)->sc
 void begin_row_scan(CustomScanState* node, EState* statement, int flags) {
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
   node->ss.ss_ScanTupleSlot->tts_tableOid = RelationGetRelid(node->ss.ss_currentRelation);
-  get_row_scan(node) =
-      cpp_call([&] { return create_in_context<RowScan>(statement->es_query_cxt, *node); });
+  const MemoryContext row_memory =
+      AllocSetContextCreate(statement->es_query_cxt, "NyalaScan rows", ALLOCSET_DEFAULT_SIZES);
+  get_row_scan(node) = cpp_call(
+      [&] { return create_in_context<RowScan>(statement->es_query_cxt, *node, row_memory); });
 }
 
 TupleTableSlot* fetch_row(ScanState* node) {
   RowScan& scan = *get_row_scan(node);
   TupleTableSlot* slot = ExecClearTuple(node->ss_ScanTupleSlot);
   if (!scan.has_buffered_row() && !cpp_call([&] { return scan.load_batch(); })) return slot;
-  const MemoryContext caller_context =
-      MemoryContextSwitchTo(node->ps.ps_ExprContext->ecxt_per_tuple_memory);
   scan.store_row(slot);
-  MemoryContextSwitchTo(caller_context);
   return slot;
 }
 

@@ -1,0 +1,33 @@
+#include "gateway/read/row_buffer.h"
+
+#include <algorithm>
+
+#include "gateway/datum_conversion.h"
+
+namespace nyala {
+namespace {
+
+/// Small enough for the cache. With a power of two, the columns would share cache sets.
+constexpr size_t kWindowRowCount = 120;
+
+}  // namespace
+
+void RowBuffer::set_batch(ColumnBatch batch) {
+  batch_ = std::move(batch);
+  next_row_ = window_begin_ = window_end_ = 0;
+}
+
+void RowBuffer::convert_window(size_t column_count) {
+  const size_t row_count = std::min(kWindowRowCount, batch_.row_count - next_row_);
+  MemoryContextReset(memory_);
+  const MemoryContext caller_context = MemoryContextSwitchTo(memory_);
+  datums_ = palloc_array(Datum, row_count * column_count);
+  for (size_t index = 0; index < column_count; ++index) {
+    make_datums(batch_.columns[index], next_row_, {datums_ + index * row_count, row_count});
+  }
+  MemoryContextSwitchTo(caller_context);
+  window_begin_ = next_row_;
+  window_end_ = next_row_ + row_count;
+}
+
+}  // namespace nyala
