@@ -14,7 +14,7 @@ struct MaintenanceOptions {
   size_t flush_threshold_bytes = size_t{64} << 20;
   /// A tablet flushes about this long after its first unflushed write.
   Duration max_unflushed_age = std::chrono::minutes(2);
-  /// How often the tablets are examined. Memory pressure and completions do not wait for it.
+  /// How often a busy server examines its tablets. Memory pressure and completions do not wait.
   Duration poll_interval = std::chrono::milliseconds(250);
 };
 

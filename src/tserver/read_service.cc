@@ -104,9 +104,10 @@ void ReadService::handle_checksum(const SharedBytes& encoded, RpcResponder respo
 }
 
 void ReadService::start_read(Read read) {
+  ++started_count_;
   read.arrival_time = resources_.environment.get_loop().get_monotonic_time();
-  resources_.metrics.running_scans.Set(static_cast<double>(++read_count_));
-  if (read_count_ > kMaxReadCount) {
+  resources_.metrics.running_scans.Set(static_cast<double>(++running_count_));
+  if (running_count_ > kMaxReadCount) {
     return finish_read(read, make_error(ErrorCode::kResourceExhausted,
                                         "the server is running {} reads", kMaxReadCount));
   }
@@ -195,7 +196,7 @@ void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, c
 
 void ReadService::finish_read(const Read& read, const Result<std::string>& response) {
   TabletServerMetrics& metrics = resources_.metrics;
-  metrics.running_scans.Set(static_cast<double>(--read_count_));
+  metrics.running_scans.Set(static_cast<double>(--running_count_));
   metrics.scan_latency.Observe(convert_to_seconds(
       resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
   if (response) return read.responder.send_response(*response);

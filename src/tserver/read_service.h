@@ -22,6 +22,7 @@ class ReadService {
               TabletRegistry& registry, const MemoryBudget& budget, TabletServerMetrics& metrics);
 
   size_t get_memory_bytes() const { return resources_.memory_bytes; }
+  uint64_t get_started_count() const { return started_count_; }
 
  private:
   struct Read {
@@ -50,7 +51,8 @@ class ReadService {
   ReplicaHost& host_;
   TabletRegistry& registry_;
   ReadResources resources_;
-  size_t read_count_ = 0;
+  size_t running_count_ = 0;
+  uint64_t started_count_ = 0;
 };
 
 }  // namespace nyala

@@ -67,6 +67,7 @@ double TabletRegistry::get_write_pressure() const {
 }
 
 bool TabletRegistry::admit_apply() {
+  ++apply_count_;
   const double pressure = get_write_pressure();
   if (pressure >= kFlushPressure) callbacks_.on_write_pressure();
   if (pressure < kSuspendApplyPressure) return true;

@@ -42,6 +42,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   /// Recounts the retry records, and resumes suspended applies if the pressure allows it.
   void refresh_memory_usage();
   size_t get_retry_record_bytes() const { return retry_record_bytes_; }
+  /// The number of admit_apply calls.
+  uint64_t get_apply_count() const { return apply_count_; }
 
  private:
   Environment& environment_;
@@ -51,6 +53,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
+  uint64_t apply_count_ = 0;
   bool is_apply_suspended_ = false;
 };
 

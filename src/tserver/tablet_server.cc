@@ -12,6 +12,8 @@
 namespace nyala {
 namespace {
 
+constexpr int kIdlePollFactor = 4;
+
 Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Partition partition) {
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
   std::vector<Type> key_types = schema.get_key_types();
@@ -58,7 +60,7 @@ class TabletServer final : public Server, public TabletService {
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
                            metrics_);
     read_service_.emplace(environment_, rpc_server, host, registry_, budget_, metrics_);
-    schedule_poll();
+    poll_tablets();
   }
 
   Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
@@ -89,13 +91,15 @@ class TabletServer final : public Server, public TabletService {
   }
 
  private:
-  void schedule_poll() {
-    environment_.get_loop().start_timer(poll_interval_, [this] {
-      scheduler_.poll_tablets(host_->read_clock());
-      balance_memory();
-      update_tablet_metrics();
-      schedule_poll();
-    });
+  void poll_tablets() {
+    scheduler_.poll_tablets(host_->read_clock());
+    balance_memory();
+    update_tablet_metrics();
+    const uint64_t activity_count =
+        registry_.get_apply_count() + read_service_->get_started_count();
+    const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count;
+    environment_.get_loop().start_timer(is_idle ? kIdlePollFactor * poll_interval_ : poll_interval_,
+                                        [this] { poll_tablets(); });
   }
 
   void balance_memory() {
@@ -150,6 +154,7 @@ class TabletServer final : public Server, public TabletService {
   const std::unique_ptr<StorageContext> storage_;
   TabletRegistry registry_;
   MaintenanceScheduler scheduler_;
+  uint64_t last_activity_count_ = 0;
   /// These three are set by start_service.
   ReplicaHost* host_ = nullptr;
   std::optional<WriteService> write_service_;
