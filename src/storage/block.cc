@@ -4,6 +4,7 @@ namespace nyala::storage {
 
 void KeyCache::clear_cache() {
   index = {};
+  excess_probe_count = 0;
   std::string().swap(bloom_filter);
   update_charge();
 }

@@ -49,6 +49,14 @@ struct KeyCache {
 
   /// Call after changing `index` or `bloom_filter`.
   void update_charge() { charge.set_bytes(index.get_size_bytes() + bloom_filter.size()); }
+  /// Adds a new row to the index, if that is present. A full index is dropped.
+  void add_key(uint64_t hash, size_t position) {
+    if (index.get_free_key_count() > 0) {
+      index.add_key(hash, position);
+    } else if (index) {
+      clear_cache();
+    }
+  }
   void clear_cache();
   /// One step of the eviction policy.
   void age_cache();
@@ -56,6 +64,8 @@ struct KeyCache {
   KeyIndex index;
   std::string bloom_filter;
   UsageCounter usage;
+  /// For a rowset: the probes of blocks that its index would have saved since it was evicted.
+  size_t excess_probe_count = 0;
   /// Nothing is evicted while this is positive.
   uint32_t pin_count = 0;
   MemoryCharge charge;

@@ -34,6 +34,7 @@ void FileUsage::add_file(const std::shared_ptr<const DataFile>& file) { get_entr
 void FileUsage::add_history(const Extent& extent, Timestamp expires_at,
                             const TimestampSet& retained) {
   Entry& entry = get_entry(extent.file);
+  history_bytes_ += extent.size;
   if (expires_at <= retained.horizon) {
     entry.data_bytes += extent.size;
     leased_bytes_ += extent.size;
@@ -68,17 +69,21 @@ FileMap FileUsage::get_files() const {
   return files;
 }
 
-uint64_t FileUsage::get_disk_bytes() const {
-  uint64_t size_bytes = 0;
-  for (const auto& [number, entry] : files_) size_bytes += entry.file->size_bytes;
-  return size_bytes;
-}
-
-uint64_t FileUsage::get_history_bytes() const {
-  return leased_bytes_ + get_expired_bytes(kMaxTimestamp);
+void FileUsage::compute_totals() {
+  for (const auto& [number, entry] : files_) {
+    disk_bytes_ += entry.file->size_bytes;
+    if (entry.expiring_bytes != 0) next_expiry_ = std::min(next_expiry_, entry.expires_at);
+    // The newest file always holds the manifest, which is not counted as referenced.
+    if (entry.is_mostly_unreferenced() && number != files_.rbegin()->first) {
+      reclaimable_bytes_ += entry.file->size_bytes - entry.get_live_bytes();
+    }
+  }
+  // Moving extents replaces directories, which leaves new unreferenced bytes behind.
+  reclaimable_bytes_ -= std::min(reclaimable_bytes_, 2 * directory_bytes_);
 }
 
 uint64_t FileUsage::get_expired_bytes(Timestamp horizon) const {
+  if (horizon < next_expiry_) return 0;
   uint64_t size_bytes = 0;
   for (const auto& [number, entry] : files_) {
     if (entry.expires_at <= horizon) size_bytes += entry.expiring_bytes;
@@ -105,18 +110,6 @@ std::set<uint64_t> FileUsage::choose_files_to_empty() const {
     moved_bytes += entries[index]->get_live_bytes();
   }
   return numbers;
-}
-
-uint64_t FileUsage::get_reclaimable_bytes() const {
-  uint64_t size_bytes = 0;
-  for (const auto& [number, entry] : files_) {
-    // The newest file always holds the manifest, which is not counted as referenced.
-    if (entry.is_mostly_unreferenced() && number != files_.rbegin()->first) {
-      size_bytes += entry.file->size_bytes - entry.get_live_bytes();
-    }
-  }
-  // Moving extents replaces directories, which leaves new unreferenced bytes behind.
-  return size_bytes - std::min(size_bytes, 2 * directory_bytes_);
 }
 
 }  // namespace nyala::storage

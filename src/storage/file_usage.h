@@ -19,10 +19,13 @@ class FileUsage {
   void add_rowset(const RowsetEntry& rowset, const StoredBlockList& blocks,
                   const TimestampSet& retained);
 
+  /// Call after the last addition, once the size of every file is known.
+  void compute_totals();
+
   FileMap get_files() const;
   size_t get_file_count() const { return files_.size(); }
-  uint64_t get_disk_bytes() const;
-  uint64_t get_history_bytes() const;
+  uint64_t get_disk_bytes() const { return disk_bytes_; }
+  uint64_t get_history_bytes() const { return history_bytes_; }
   /// Returns the size of the history that is kept only for timestamps before the flush's horizon.
   uint64_t get_leased_bytes() const { return leased_bytes_; }
   /// Returns the size of other history that a flush with `horizon` would discard or thin, at least.
@@ -32,7 +35,7 @@ class FileUsage {
   /// because they are mostly unreferenced, or small and numerous.
   std::set<uint64_t> choose_files_to_empty() const;
   /// Returns how much space emptying the mostly unreferenced files would free, at least.
-  uint64_t get_reclaimable_bytes() const;
+  uint64_t get_reclaimable_bytes() const { return reclaimable_bytes_; }
 
  private:
   struct Entry {
@@ -52,6 +55,11 @@ class FileUsage {
   std::map<uint64_t, Entry> files_;
   uint64_t leased_bytes_ = 0;
   uint64_t directory_bytes_ = 0;
+  uint64_t history_bytes_ = 0;
+  uint64_t disk_bytes_ = 0;
+  uint64_t reclaimable_bytes_ = 0;
+  /// The least expires_at of a file with expiring history.
+  Timestamp next_expiry_ = kMaxTimestamp;
 };
 
 }  // namespace nyala::storage

@@ -142,6 +142,7 @@ void Flush::install_result() {
       block.complete_flush(flushed.blocks[index], *layout_, timestamp_);
     }
   }
+  result_.file_usage.compute_totals();
   const FileMap referenced_files = result_.file_usage.get_files();
   const StoreLock lock(state.mutex);
   state.unreferenced_files.merge(state.durable.file_usage.get_files());

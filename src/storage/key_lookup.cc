@@ -2,21 +2,23 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/key_encoding.h"
+#include <ranges>
 
 namespace nyala::storage {
 namespace {
 
-/// The index of a growing rowset has room for this multiple of its rows.
+/// The index of a growing block or rowset has room for this multiple of its rows.
 constexpr size_t kTailIndexGrowthFactor = 2;
-constexpr size_t kMinTailIndexKeyCount = 256;
+constexpr size_t kMinTailIndexKeyCount = 1024;
 /// This many keys are indexed without releasing the lock, so that a build overtakes the writer.
 constexpr size_t kMaxLockedKeyCount = 256;
 
-/// The key encoding of one kInt64 column, as a little-endian word.
-uint64_t encode_integer_key(int64_t value) {
-  return std::byteswap(static_cast<uint64_t>(value) ^ (uint64_t{1} << 63));
+/// The key encoding of one kInt64 column, as get_string_prefix reads it.
+uint64_t get_key_prefix(int64_t value) {
+  return static_cast<uint64_t>(value) ^ (uint64_t{1} << 63);
 }
+/// The same as a little-endian word.
+uint64_t encode_integer_key(int64_t value) { return std::byteswap(get_key_prefix(value)); }
 
 bool has_key(const ColumnLayout& layout, const Block& block, size_t row, std::string_view key) {
   for (const ColumnInfo* column : layout.get_key_columns()) {
@@ -43,8 +45,13 @@ Result<void> try_build_index(StoreState& state, StoreLock& lock, const ColumnLay
                              const KeySegment& segment) {
   const auto get_block_count = [&] { return segment.block ? 1 : segment.rowset->blocks.size(); };
   size_t key_count = segment.block ? segment.block->summary.row_count : segment.rowset->row_count;
-  if (segment.rowset == state.live->get_tail()) {
-    key_count = std::max(kMinTailIndexKeyCount, key_count * kTailIndexGrowthFactor);
+  if (const Rowset* tail = state.live->get_tail(); segment.rowset == tail) {
+    const size_t grown_count = std::max(kMinTailIndexKeyCount, key_count * kTailIndexGrowthFactor);
+    if (segment.block == nullptr) {
+      key_count = grown_count;
+    } else if (segment.block == tail->blocks.back().get()) {
+      key_count = std::max(key_count, std::min(grown_count, state.context.options.rows_per_block));
+    }
   }
   KeyIndex index = run_unlocked(lock, [&] {
     state.context.evict_excess();
@@ -102,6 +109,7 @@ Result<KeyReader> KeyReader::open_reader(StoreState& state, StoreLock& lock,
                                          const ColumnLayout& layout, Block& block) {
   RETURN_IF_ERROR(load_pages(state, lock, block, layout.get_key_columns()));
   KeyReader reader;
+  reader.is_sorted_ = block.summary.is_sorted;
   for (const ColumnInfo* column : layout.get_key_columns()) {
     reader.pages_.push_back(block.slots[column->slot].page);
   }
@@ -118,6 +126,49 @@ std::string_view KeyReader::read_key(size_t row) {
   key_.clear();
   for (const Page& page : pages_) append_key_column(key_, page.get_value(row));
   return key_;
+}
+
+void KeyReader::select_rows(std::span<const KeyRange> ranges, size_t row_count, uint64_t* bitmap) {
+  if (is_sorted_) {
+    const auto find_first_row = [&](std::string_view key) -> size_t {
+      const auto rows = std::views::iota(size_t{0}, row_count);
+      return std::ranges::partition_point(rows, [&](size_t row) { return read_key(row) < key; }) -
+             rows.begin();
+    };
+    for (const KeyRange& range : ranges) {
+      const size_t end = range.upper.empty() ? row_count : find_first_row(range.upper);
+      for (size_t row = find_first_row(range.lower); row < end; ++row) set_bit(bitmap, row);
+    }
+    return;
+  }
+  const auto is_selected = [&](size_t row) {
+    const std::string_view key = read_key(row);
+    const auto range = find_range_ending_after(ranges, key);
+    return range != ranges.end() && key >= range->lower;
+  };
+  // A leading integer is the key's prefix, which decides most rows without encoding the key.
+  const Page& page = pages_.front();
+  const bool has_integer_prefix = page.get_kind() == PageKind::kInteger;
+  const uint64_t min = get_string_prefix(ranges.front().lower);
+  const std::string& upper = ranges.back().upper;
+  const uint64_t width =
+      std::max(min, upper.empty() ? ~uint64_t{0} : get_string_prefix(upper)) - min;
+  for (size_t first_row = 0; first_row < row_count; first_row += 64) {
+    uint64_t inside_bits = 0;
+    uint64_t undecided_bits = 0;
+    for (size_t bit = 0; bit < std::min<size_t>(64, row_count - first_row); ++bit) {
+      const uint64_t offset =
+          has_integer_prefix ? get_key_prefix(page.get_int64(first_row + bit)) - min : 0;
+      inside_bits |= uint64_t{offset <= width} << bit;
+      undecided_bits |= (uint64_t{offset == 0} | uint64_t{offset == width}) << bit;
+    }
+    if (ranges.size() > 1) undecided_bits = inside_bits;
+    for (; undecided_bits != 0; undecided_bits &= undecided_bits - 1) {
+      const int bit = std::countr_zero(undecided_bits);
+      if (!is_selected(first_row + bit)) clear_bit(&inside_bits, bit);
+    }
+    bitmap[first_row / 64] = inside_bits;
+  }
 }
 
 Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/key_encoding.h"
 #include "storage/page_loader.h"
 
 namespace nyala::storage {
@@ -17,6 +18,12 @@ struct RowLocation {
   size_t row = 0;
 };
 
+/// Returns the first of the sorted, disjoint `ranges` whose upper bound is above `key`.
+inline auto find_range_ending_after(std::span<const KeyRange> ranges, std::string_view key) {
+  return std::ranges::partition_point(
+      ranges, [=](const KeyRange& range) { return !range.upper.empty() && range.upper <= key; });
+}
+
 /// The encoded keys of a block. They never change, so it needs neither the lock nor undo.
 class KeyReader {
  public:
@@ -27,9 +34,13 @@ class KeyReader {
   size_t get_row_count() const { return pages_.front().get_row_count(); }
   /// The result is valid until the next call.
   std::string_view read_key(size_t row);
+  /// Sets the bits of the rows below `row_count` whose keys are in `ranges`, which are sorted,
+  /// disjoint and not empty. Requires a clear `bitmap`.
+  void select_rows(std::span<const KeyRange> ranges, size_t row_count, uint64_t* bitmap);
 
  private:
   std::vector<Page> pages_;
+  bool is_sorted_ = false;
   std::string key_;
 };
 

@@ -112,6 +112,7 @@ void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const St
   writer.write_varint(summary.created_at.value);
   writer.write_varint(summary.appended_at.value);
   writer.write_varint(std::max<int64_t>(summary.string_bytes, 0));
+  writer.write_fixed(summary.is_sorted);
   writer.write_string(summary.min_key);
   writer.write_string(summary.max_key);
   write_extent(writer, block.bloom_filter);
@@ -135,6 +136,7 @@ StoredBlock read_stored_block(ByteReader& reader, const ColumnLayout& layout,
                                 .created_at = read_timestamp(reader),
                                 .appended_at = read_timestamp(reader),
                                 .string_bytes = static_cast<int64_t>(reader.read_varint()),
+                                .is_sorted = read_flag(reader),
                                 .min_key = std::string(reader.read_string()),
                                 .max_key = std::string(reader.read_string())}};
   block.bloom_filter = read_extent(reader, files);

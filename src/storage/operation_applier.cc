@@ -97,7 +97,6 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
       block.undo.prefetch_end();
     } else if (tail != nullptr && row.plan->may_insert()) {
       append_slots = tail->blocks.back()->slots;
-      if (tail->keys.index) tail->keys.index.prefetch_bucket(row.key.hash);
     }
   }
   for (const Slot& slot : append_slots) __builtin_prefetch(&slot);

@@ -93,6 +93,7 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
     state->durable.file_usage.add_file(file);
   }
   RETURN_IF_ERROR(restore_rowsets(*state, manifest));
+  state->durable.file_usage.compute_totals();
   update_merge_score(*state);
 
   // The process may have stopped between naming the newest file and syncing the directory.

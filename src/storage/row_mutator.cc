@@ -165,7 +165,8 @@ RowLocation RowMutator::append_row(const HashedKey& key) {
   Block* open_block = find_append_block();
   Block& block = open_block != nullptr ? *open_block : add_append_block();
   BlockSummary& summary = block.summary;
-  const RowLocation location{&block, summary.row_count++};
+  const RowLocation location{&block, summary.row_count};
+  state_.live->get_tail()->append_key(key);
   if (summary.appended_at != timestamp_) {
     summary.appended_at = timestamp_;
     scratch_.undo.add_cell(kAppendColumnId, {});
@@ -174,18 +175,6 @@ RowLocation RowMutator::append_row(const HashedKey& key) {
   const ValueView* const* value = scratch_.inserted_values.data();
   for (const ColumnInfo& column : layout_.get_columns()) block.append_cell(column, **value++);
   block.has_only_dirty_pages = true;
-
-  Rowset& tail = *state_.live->get_tail();
-  ++tail.row_count;
-  if (location.row == 0 || key.key < summary.min_key) {
-    tail.extend_key_bounds(summary.min_key = key.key);
-  }
-  if (key.key > summary.max_key) tail.extend_key_bounds(summary.max_key = key.key);
-  if (KeyIndex& index = tail.keys.index; index.get_free_key_count() > 0) {
-    index.add_key(key.hash, (tail.blocks.size() - 1) * kMaxBlockRows + location.row);
-  } else if (index) {
-    tail.keys.clear_cache();
-  }
   return location;
 }
 

@@ -36,17 +36,54 @@ size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) 
 
 Block& Rowset::add_block(std::unique_ptr<Block> block) {
   NYALA_CHECK(blocks.size() < KeyIndex::kMaxBlockCount);
-  if (block->summary.row_count != 0) {
-    extend_key_bounds(block->summary.min_key);
-    extend_key_bounds(block->summary.max_key);
-    row_count += block->summary.row_count;
-  }
-  return *blocks.emplace_back(std::move(block));
+  row_count += block->summary.row_count;
+  block_prefixes_.emplace_back();
+  if (blocks.emplace_back(std::move(block))->summary.row_count != 0) update_key_bounds();
+  return *blocks.back();
 }
 
-void Rowset::extend_key_bounds(std::string_view key) {
-  if (min_key.empty() || key < min_key) min_key = key;
-  if (key > max_key) max_key = key;
+void Rowset::update_key_bounds() {
+  const BlockSummary& summary = blocks.back()->summary;
+  if (min_key.empty() || summary.min_key < min_key) min_key = summary.min_key;
+  if (summary.max_key > max_key) max_key = summary.max_key;
+  block_prefixes_.back() = {get_string_prefix(summary.min_key), get_string_prefix(summary.max_key)};
+}
+
+void Rowset::append_key(const HashedKey& key) {
+  Block& block = *blocks.back();
+  BlockSummary& summary = block.summary;
+  const size_t row = summary.row_count++;
+  ++row_count;
+  const bool is_least = row == 0 || key.key < summary.min_key;
+  const bool is_greatest = key.key > summary.max_key;
+  summary.is_sorted &= is_greatest;
+  if (is_least) summary.min_key = key.key;
+  if (is_greatest) summary.max_key = key.key;
+  if (is_least || is_greatest) update_key_bounds();
+
+  block.keys.add_key(key.hash, row);
+  const bool had_index = static_cast<bool>(keys.index);
+  keys.add_key(key.hash, (blocks.size() - 1) * kMaxBlockRows + row);
+  // The index was dropped because it is full, so the next lookup builds a larger one.
+  if (had_index && !keys.index) keys.excess_probe_count = 2 * row_count;
+}
+
+void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& segments) {
+  // Probing a block costs about as much as indexing a row.
+  if (keys.index || keys.excess_probe_count > row_count) return segments.push_back({this});
+  const uint64_t prefix = get_string_prefix(key);
+  size_t probe_count = 0;
+  for (size_t index = 0; index < block_prefixes_.size(); ++index) {
+    const auto [min, max] = block_prefixes_[index];
+    if (prefix - min > max - min) continue;
+    ++probe_count;
+    Block& block = *blocks[index];
+    if ((prefix != min || key >= block.summary.min_key) &&
+        (prefix != max || key <= block.summary.max_key)) {
+      segments.push_back({this, &block});
+    }
+  }
+  keys.excess_probe_count += probe_count - std::min(probe_count, kMaxClusteredDepth);
 }
 
 bool Rowset::has_clustered_blocks() const {
@@ -91,9 +128,7 @@ void RowsetVersion::build_layers() {
 }
 
 void RowsetVersion::collect_segments(std::string_view key, std::vector<KeySegment>& segments) {
-  if (tail_ != nullptr && key >= tail_->min_key && key <= tail_->max_key) {
-    segments.push_back({tail_});
-  }
+  if (tail_ != nullptr) tail_->collect_segments(key, segments);
   if (!layers_) build_layers();
   const uint64_t prefix = get_string_prefix(key);
   for (const Layer& layer : *layers_) {
@@ -106,8 +141,11 @@ void RowsetVersion::collect_segments(std::string_view key, std::vector<KeySegmen
     }
     if (index == layer.segments.size() || prefix < layer.min_key_prefixes[index]) continue;
     const KeySegment& segment = layer.segments[index];
-    if (prefix > layer.min_key_prefixes[index] || key >= segment.get_min_key()) {
+    if (prefix == layer.min_key_prefixes[index] && key < segment.get_min_key()) continue;
+    if (segment.block != nullptr) {
       segments.push_back(segment);
+    } else {
+      segment.rowset->collect_segments(key, segments);
     }
   }
 }

@@ -10,6 +10,8 @@
 
 namespace nyala::storage {
 
+struct KeySegment;
+
 /// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
 /// Guarded by the mutex of its store.
 struct Rowset {
@@ -17,7 +19,11 @@ struct Rowset {
 
   /// Takes the row count and the key bounds of `block`.
   Block& add_block(std::unique_ptr<Block> block);
-  void extend_key_bounds(std::string_view key);
+  /// Counts a new row of the last block, and adds its key to the bounds and the cached indexes.
+  void append_key(const HashedKey& key);
+  /// Appends the blocks whose key bounds include `key`. Once that has cost as much as building one
+  /// index for the rowset would, and while that index is cached, it appends the whole rowset.
+  void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
   bool is_visible_at(Timestamp timestamp) const {
     return created_at <= timestamp && timestamp < retired_at;
   }
@@ -32,8 +38,7 @@ struct Rowset {
   size_t row_count = 0;
   std::string min_key;
   std::string max_key;
-  /// Keys are looked up in the index of each block if this is set, and otherwise in `keys`. It is
-  /// decided when the rowset stops growing.
+  /// The result of has_clustered_blocks when the rowset stopped growing.
   bool is_clustered = false;
   KeyCache keys;
   /// The rowset serves the snapshots in [created_at, retired_at). A merge retires its inputs, which
@@ -42,6 +47,18 @@ struct Rowset {
   Timestamp retired_at = kMaxTimestamp + 1;
   /// The saved list of blocks. Only the maintenance operation uses it.
   Extent directory;
+
+ private:
+  /// The first bytes of a block's key bounds.
+  struct PrefixRange {
+    uint64_t min = 0;
+    uint64_t max = 0;
+  };
+
+  void update_key_bounds();
+
+  /// By block.
+  std::vector<PrefixRange> block_prefixes_;
 };
 
 using RowsetList = std::vector<std::shared_ptr<Rowset>>;
@@ -75,7 +92,7 @@ class RowsetVersion {
   Rowset* get_tail() const { return tail_; }
   size_t get_row_count() const;
 
-  /// Appends the segments whose key bounds include `key`.
+  /// Appends the segments that may hold `key`.
   void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
 
  private:

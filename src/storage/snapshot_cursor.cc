@@ -8,10 +8,6 @@ namespace {
 /// How many blocks ahead a scan prefetches statistics. It prefetches block headers twice as far.
 constexpr size_t kPrefetchDistance = 4;
 
-bool is_below_upper(const KeyRange& range, std::string_view key) {
-  return range.upper.empty() || key < range.upper;
-}
-
 }  // namespace
 
 SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
@@ -87,8 +83,7 @@ Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
 std::span<const KeyRange> SnapshotCursor::get_overlapping_ranges(std::string_view min_key,
                                                                  std::string_view max_key) const {
   const std::span<const KeyRange> ranges = selection_.key_ranges;
-  const auto begin = std::ranges::partition_point(
-      ranges, [&](const KeyRange& range) { return !is_below_upper(range, min_key); });
+  const auto begin = find_range_ending_after(ranges, min_key);
   const auto end = std::partition_point(
       begin, ranges.end(), [&](const KeyRange& range) { return range.lower <= max_key; });
   return {begin, end};
@@ -101,11 +96,10 @@ Result<void> SnapshotCursor::select_rows_in_ranges(StoreLock& lock,
                    KeyReader::open_reader(state_, lock, layout_, reader_.get_block()));
   run_unlocked(lock, [&] {
     clear_selection();
-    for (size_t row = 0; row < row_count; ++row) {
-      const std::string_view key = keys.read_key(row);
-      const auto range = std::ranges::partition_point(
-          ranges, [&](const KeyRange& candidate) { return !is_below_upper(candidate, key); });
-      if (range != ranges.end() && key >= range->lower) select_row(row);
+    keys.select_rows(ranges, row_count, selected_rows_.data());
+    for (size_t word = 0; word < get_word_count(row_count); ++word) {
+      if (selected_rows_[word] != 0)
+        select_row(64 * word + std::bit_width(selected_rows_[word]) - 1);
     }
   });
   return {};

@@ -42,7 +42,9 @@ struct BlockSummary {
   Timestamp appended_at;
   /// The approximate total size of the kBytes values.
   int64_t string_bytes = 0;
-  /// Inclusive bounds on the encoded keys, which are in no particular order.
+  /// The rows are in key order.
+  bool is_sorted = true;
+  /// Inclusive bounds on the encoded keys.
   std::string min_key;
   std::string max_key;
 };

@@ -276,6 +276,19 @@ TEST_F(TabletStoreTest, merges_bound_the_overlap_of_random_keys) {
   EXPECT_LT(machine_.get_counter_value("page_loads"), 25);
 }
 
+TEST_F(FullSizeStoreTest, lookup_after_eviction_reads_one_block_of_the_tail) {
+  for (const bool is_shuffled : {false, true}) {
+    std::vector<int64_t> keys = make_keys(is_shuffled ? 50'000 : 0, is_shuffled ? 100'000 : 50'000);
+    if (is_shuffled) std::ranges::shuffle(keys, random_);
+    write_rows(kInsert, keys);
+    flush_store();
+    check_ok(restart_store());
+    write_rows(kUpdate, {keys[100]});
+    // The row's four pages, and the keys of the last block, which has no Bloom filter.
+    EXPECT_LE(machine_.get_counter_value("page_loads"), 6);
+  }
+}
+
 TEST_F(TabletStoreTest, chunks_have_about_the_requested_size) {
   std::vector<int64_t> keys = make_keys(0, 20'000);
   std::shuffle(keys.begin() + 10'000, keys.end(), random_);
