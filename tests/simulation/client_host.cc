@@ -19,14 +19,15 @@ void ClientHost::start_process() {
   });
   process_.emplace(workload_, environment, options_);
   writers_.emplace_back(*process_, nullptr);
-  writers_.emplace_back(*process_, &producer_log_);
+  // A truncation discards the retry records with the rows, so a resent write would apply again.
+  writers_.emplace_back(*process_, workload_.scenario.has_truncation ? nullptr : &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
   if (workload_.scenario.has_schema_changes) refresh_table();
 }
 
 void ClientHost::refresh_table() {
-  process_->schedule_task(1500ms, [this] {
+  process_->schedule_task(1500ms * workload_.scenario.time_scale, [this] {
     if (workload_.is_stopped) return;
     process_->client.open_table(process_->table->id, [this](const Result<TableHandle>& table) {
       if (table) {

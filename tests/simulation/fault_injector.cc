@@ -255,7 +255,8 @@ std::string FaultInjector::draw_host_name() {
 }
 
 Duration FaultInjector::draw_fault_duration() {
-  return draw_duration(random_, draw_element<Duration>(random_, {10ms, 300ms, 1500ms, 1500ms, 4s}));
+  const auto mean = draw_element<Duration>(random_, {10ms, 300ms, 1500ms, 1500ms, 4s});
+  return draw_duration(random_, mean * workload_.scenario.time_scale);
 }
 
 void FaultInjector::crash_machine(const std::string& host_name, bool is_power_loss) {

@@ -68,6 +68,8 @@ struct History {
   std::deque<WriteRecord> writes;
   std::deque<ReadRecord> reads;
   std::vector<Outage> outages;
+  /// If set, the table was truncated directly before this timestamp.
+  Timestamp truncation_timestamp;
 };
 
 }  // namespace nyala::simulation

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kReportedEventCount = 12;
 
-/// A write with a known outcome, or a read, of one key.
+/// A write with a known outcome, a read, or otherwise the truncation, as it affects one key.
 struct Event {
   Timestamp timestamp;
   MonotonicTime start_time;
@@ -56,6 +56,11 @@ double get_seconds(MonotonicTime time) {
 
 std::vector<Timeline> build_timelines(const History& history) {
   std::vector<Timeline> timelines(history.key_count);
+  if (history.truncation_timestamp) {
+    const Event truncation{history.truncation_timestamp, MonotonicTime::min(),
+                           MonotonicTime::max()};
+    for (Timeline& timeline : timelines) timeline.events.push_back(truncation);
+  }
   for (size_t index = 0; index < history.writes.size(); ++index) {
     const WriteRecord& write = history.writes[index];
     if (write.commit_timestamp) {
@@ -200,6 +205,10 @@ class KeyChecker {
       possibilities_ = std::move(survivors);
       return {};
     }
+    if (!event.read) {
+      for (Possibility& possibility : possibilities_) possibility.row = {};
+      return {};
+    }
     if (event.read->aggregate) {
       widen_bounds(*event.read, bounds_[event.index]);
       return {};
@@ -233,6 +242,7 @@ class KeyChecker {
   }
 
   std::string describe_event(const Event& event) const {
+    if (!event.write && !event.read) return fmt::format("T={} truncation", event.timestamp);
     std::string text = fmt::format("T={} [{:.6f}, {:.6f}] ", event.timestamp,
                                    get_seconds(event.start_time), get_seconds(event.end_time));
     if (event.write) return text + describe_write(*event.write);

@@ -94,6 +94,15 @@ TEST_F(HistoryCheckerTest, rejects_a_commit_below_a_snapshot_that_was_read) {
   EXPECT_THAT(find_violation(), StartsWith("P3: a write committed"));
 }
 
+TEST_F(HistoryCheckerTest, rejects_a_row_that_survives_a_truncation) {
+  add_increment(RowOutcome::kInserted, 10);
+  add_read(20, 1);
+  history_.truncation_timestamp = {21};
+  EXPECT_EQ(find_violation(), "");
+  history_.truncation_timestamp = {20};
+  EXPECT_THAT(find_violation(), StartsWith("P1, P3 or P5"));
+}
+
 TEST_F(HistoryCheckerTest, rejects_a_wrong_aggregate) {
   add_increment(RowOutcome::kInserted, 10);
   ReadRecord& read = add_read(10, std::nullopt);

@@ -45,6 +45,8 @@ void draw_workload(Random& random, Scenario& scenario) {
   scenario.history_window = draw_element<Duration>(random, {2s, 4s, 60s});
   scenario.has_schema_changes = scenario.range_count > 0 || random.draw_bool(0.4);
 
+  scenario.has_truncation = scenario.has_schema_changes && random.draw_bool(0.2);
+
   scenario.client_count = 2 + random.draw_below(2);
   scenario.client.default_timeout = draw_element<Duration>(random, {2s, 10s});
   scenario.client.max_tablet_write_bytes = draw_element<size_t>(random, {200, 1 << 20});
@@ -67,6 +69,15 @@ void draw_faults(Random& random, Scenario& scenario) {
   scenario.simulation.injects_faults = probability > 0 && random.draw_bool(0.7);
   scenario.fault_interval = draw_element<Duration>(random, {150ms, 500ms, 1500ms});
   scenario.fault_phase_duration = draw_element<Duration>(random, {4s, 8s, 8s, 16s});
+}
+
+void stretch_time(Random& random, Scenario& scenario) {
+  scenario.time_scale = 40;
+  scenario.write_interval *= scenario.time_scale;
+  scenario.read_interval *= scenario.time_scale;
+  scenario.fault_interval *= scenario.time_scale;
+  scenario.fault_phase_duration = 8s * scenario.time_scale;
+  scenario.client.default_timeout = draw_element<Duration>(random, {30s, 10min});
 }
 
 }  // namespace
@@ -102,6 +113,7 @@ Scenario draw_scenario(uint64_t seed) {
   draw_servers(random, scenario);
   draw_workload(random, scenario);
   draw_faults(random, scenario);
+  if (random.draw_bool(0.04)) stretch_time(random, scenario);
   return scenario;
 }
 
@@ -111,12 +123,13 @@ std::string describe_scenario(const Scenario& scenario) {
   using std::chrono::milliseconds;
   return fmt::format(
       "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
-      "schema_changes={} network_delay={} disk_delay={} segment_bytes={} flush_threshold_bytes={} "
+      "schema_changes={} truncation={} network_delay={} disk_delay={} segment_bytes={} "
+      "flush_threshold_bytes={} "
       "injects_faults={} fault_phase={} faults=[{}]",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
       duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
-      duration_cast<microseconds>(scenario.simulation.max_network_delay),
+      scenario.has_truncation, duration_cast<microseconds>(scenario.simulation.max_network_delay),
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
       scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,

@@ -57,6 +57,8 @@ struct Scenario {
   uint32_t key_count = 1;
   Duration history_window{};
   bool has_schema_changes = false;
+  /// One of the schema changes truncates the table.
+  bool has_truncation = false;
 
   size_t client_count = 1;
   ClientOptions client;
@@ -70,6 +72,9 @@ struct Scenario {
   std::vector<FaultKind> faults;
   Duration fault_interval{};
   Duration fault_phase_duration{};
+  /// Multiplies the intervals above and the duration of faults. A few seeds use it to outlast the
+  /// retry window and the other long timeouts.
+  int time_scale = 1;
 };
 
 Scenario draw_scenario(uint64_t seed);

@@ -14,7 +14,7 @@ SchemaChanger::SchemaChanger(ClientProcess& process) : process_(process) {
 }
 
 void SchemaChanger::schedule_change() {
-  process_.schedule_task(1s, [this] {
+  process_.schedule_task(1s * process_.workload.scenario.time_scale, [this] {
     if (process_.workload.is_stopped) return;
     is_busy_ = true;
     pb::ChangeCatalogRequest request;
@@ -44,6 +44,9 @@ pb::TableChange SchemaChanger::draw_change() {
   change.set_table_id(process_.table->id.value);
   if (range_count_ < scenario.range_count && random.draw_bool(0.6)) {
     *change.mutable_add_range() = convert_to_message(make_range(scenario, range_count_++));
+  } else if (scenario.has_truncation && !has_truncated_ && random.draw_bool(0.4)) {
+    has_truncated_ = true;
+    change.mutable_truncate_table();
   } else if (column_names_.empty() || random.draw_bool(0.5)) {
     const ColumnSchema column{.type = draw_type(random)};
     pb::AddColumn& addition = *change.mutable_add_column();

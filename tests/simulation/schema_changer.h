@@ -1,4 +1,4 @@
-// Adds, renames and drops columns and adds ranges while the workload runs.
+// Adds, renames and drops columns, adds ranges and truncates the table while the workload runs.
 #pragma once
 
 #include <string>
@@ -21,6 +21,7 @@ class SchemaChanger {
 
   ClientProcess& process_;
   bool is_busy_ = false;
+  bool has_truncated_ = false;
   uint32_t range_count_ = 1;
   uint32_t last_name_index_ = 0;
   /// The columns that may have been added and not dropped.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "client/cluster_check.h"
 #include "simulation/fault_injector.h"
@@ -19,6 +20,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kConvergenceTimeout = 2min;
 constexpr Duration kOperationTimeout = 1min;
+
+/// Read from the processes that run at the end, so their totals are lower bounds.
+constexpr std::array kReportedMetrics = {
+    "nyala_copy_sent_bytes_total", "nyala_raft_elections_won_total", "nyala_storage_flushes_total",
+    "nyala_storage_merges_total", "nyala_storage_page_loads_total"};
 
 /// Redirects the default logger for its lifetime.
 class LogRedirection {
@@ -78,6 +84,11 @@ class Simulator {
     for (const auto& [site, count] : simulation_.get_fault_counts()) {
       workload_.statistics["site." + site] = count;
     }
+    for (const SimulatedNode& node : cluster_.get_tservers()) {
+      for (const std::string name : kReportedMetrics) {
+        workload_.statistics["metric." + name] += static_cast<uint64_t>(node.get_metric(name));
+      }
+    }
     workload_.statistics["virtual_ms"] = (simulation_.get_time() - start_time) / 1ms;
     return {workload_.violation, simulation_.get_trace_hash(), std::move(workload_.statistics)};
   }
@@ -105,6 +116,8 @@ class Simulator {
     // A wrong answer is reported in preference to the failure to converge that it may cause.
     const Result<void> convergence =
         wait_for_convergence().and_then([&] { return verify_service(); });
+    if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
+    workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     RETURN_IF_ERROR(check_history(workload_.history));
     return convergence;
   }

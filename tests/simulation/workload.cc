@@ -18,14 +18,15 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return true;
       case ErrorCode::kTimedOut:
       case ErrorCode::kUnavailable:
-      case ErrorCode::kSnapshotTooOld:
         return has_faults;
+      case ErrorCode::kSnapshotTooOld:
+        return has_faults || scenario.has_truncation;
       case ErrorCode::kSchemaMismatch:
       case ErrorCode::kSnapshotNotConfirmed:
         return scenario.has_schema_changes;
-      case ErrorCode::kOutcomeUnknown:
-      case ErrorCode::kInvalidArgument:
-        // Cluster time can pass the retry window, or differ so much that a server refuses it.
+      case ErrorCode::kOutcomeUnknown:  // Cluster time has passed the retry window.
+        return scenario.has_fault(FaultKind::kClockJump) || (has_faults && scenario.time_scale > 1);
+      case ErrorCode::kInvalidArgument:  // The snapshot is far ahead of a server's clock.
         return scenario.has_fault(FaultKind::kClockJump);
       case ErrorCode::kDiskFull:
         return scenario.has_fault(FaultKind::kFullDisk);
