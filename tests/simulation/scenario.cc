@@ -29,8 +29,9 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.master.repair_grace_period =
       scenario.master.liveness_timeout + draw_element<Duration>(random, {0s, 0s, 30s});
   scenario.master.balance_delay = draw_element<Duration>(random, {500ms, 5s});
-  scenario.tablet_server.storage.rows_per_block = draw_element<size_t>(random, {64, 64, 256});
-  scenario.tablet_server.storage.max_rowset_row_count = draw_element<size_t>(random, {256, 4096});
+  scenario.tablet_server.storage.rows_per_block = draw_element<size_t>(random, {64, 64, 64, 256});
+  scenario.tablet_server.storage.max_rowset_row_count =
+      draw_element<size_t>(random, {1, 1, 4, 64}) * scenario.tablet_server.storage.rows_per_block;
   scenario.tablet_server.maintenance.flush_threshold_bytes =
       draw_element<size_t>(random, {4 << 10, 32 << 10, 1 << 20});
   scenario.tablet_server.maintenance.max_unflushed_age = draw_element<Duration>(random, {1s, 2min});
@@ -41,7 +42,7 @@ void draw_workload(Random& random, Scenario& scenario) {
   if (scenario.bucket_count <= 2 && random.draw_bool(0.3)) scenario.range_count = 3;
   scenario.key_layout =
       draw_element(random, {KeyLayout::kId, KeyLayout::kZoneThenId, KeyLayout::kIdThenZone});
-  scenario.key_count = draw_element<uint32_t>(random, {12, 60, 60, 400});
+  scenario.key_count = draw_element<uint32_t>(random, {12, 60, 60, 400, 800});
   scenario.history_window = draw_element<Duration>(random, {2s, 4s, 60s});
   scenario.has_schema_changes = scenario.range_count > 0 || random.draw_bool(0.4);
 
@@ -58,6 +59,9 @@ void draw_workload(Random& random, Scenario& scenario) {
   scenario.read_interval = draw_element<Duration>(random, {40ms, 150ms, 400ms});
   scenario.max_batch_row_count =
       std::min(draw_element<uint32_t>(random, {1, 4, 40}), scenario.key_count / 4);
+  // Many keys are there to cause merges, which need enough rows.
+  if (scenario.key_count > 400) scenario.max_batch_row_count = 40;
+  scenario.delete_probability = draw_element(random, {0.1, 0.1, 0.45});
   scenario.max_text_bytes = draw_element<uint32_t>(random, {4, 40, 600});
 }
 

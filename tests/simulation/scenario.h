@@ -67,6 +67,7 @@ struct Scenario {
   Duration read_interval{};
   uint32_t max_batch_row_count = 1;
   uint32_t max_text_bytes = 0;
+  double delete_probability = 0;
 
   /// Each seed enables a subset, so that rare combinations are not drowned by the other faults.
   std::vector<FaultKind> faults;

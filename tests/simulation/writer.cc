@@ -91,9 +91,8 @@ std::vector<RowKey> Writer::draw_keys(const ReadRecord* source_read) {
 
 WriteSpec Writer::draw_spec() {
   using enum OperationKind;
-  WriteSpec spec{.kind = draw_element(random_, {kInsert, kUpsert, kUpsert, kUpsert, kUpsert,
-                                                kUpdate, kUpdate, kDelete})};
-  if (spec.kind == kDelete) return spec;
+  if (random_.draw_bool(workload_.scenario.delete_probability)) return {kDelete};
+  WriteSpec spec{draw_element(random_, {kInsert, kUpsert, kUpsert, kUpsert, kUpdate})};
   const bool can_update = spec.kind != kInsert;
   const bool increments = can_update && random_.draw_bool(0.7);
   spec.assignments.push_back(
