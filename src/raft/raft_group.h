@@ -6,7 +6,7 @@
 // dissertation, "Consensus: Bridging Theory and Practice".
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <variant>
 #include <vector>
 
@@ -40,7 +40,7 @@ class RaftDriver {
   /// Makes the hard state and the log's base durable, in order with persist_entry.
   virtual void persist_state() = 0;
   /// Replaces the entries from entry.index on. The driver later calls set_durable_index.
-  virtual void persist_entry(const LogEntry& entry) = 0;
+  virtual void persist_entry(const LogEntry& entry, bool is_deferrable) = 0;
   /// Asks for entries that are not cached. The driver later calls send_fetched_entries.
   virtual void fetch_entries(ServerId target, LogIndex first_index) = 0;
   /// Returns a timestamp above that of every entry and of every message received.
@@ -72,6 +72,8 @@ struct Progress {
   bool is_voter = false;
   Mode mode = Mode::kProbing;
   bool is_fetching = false;
+  /// A majority forms without this member. See RaftMessage::is_deferrable.
+  bool is_deferred = false;
   LogIndex match_index;
   LogIndex next_index;
   LogIndex sent_commit_index;
@@ -161,6 +163,10 @@ class RaftGroup {
   /// If a majority of the voters stays down, the driver calls step_down (section 6.2).
   bool has_quorum() const { return is_majority_up(get_configuration()); }
   void step_down() { become_follower(); }
+  /// Picks the followers that form a majority with this leader, by descending `get_priority`, and
+  /// defers the traffic of the others. Defers none while a chosen follower is behind another one.
+  /// This affects only latency: every acknowledgement counts.
+  void choose_quorum(const std::function<uint64_t(ServerId)>& get_priority);
   /// Sends the commit index to the followers that have not got it with an append.
   void send_commit_index();
   void send_commit_index(ServerId target);
@@ -228,6 +234,7 @@ class RaftGroup {
   void become_leader();
   Progress* find_progress(ServerId server_id);
   void update_members();
+  void clear_deferrals();
   LogPosition append_own_entry(EntryKind kind, SharedBytes payload);
   void handle_follower_message(Progress& progress, const RaftMessage& message);
   void handle_append_ack(Progress& progress, LogIndex index);
@@ -236,7 +243,7 @@ class RaftGroup {
   void resynchronize_member(Progress& progress);
   void send_entries(Progress& progress, std::span<const LogEntry> entries);
   void replicate_entries(Progress& progress);
-  void send_heartbeat(Progress& progress, uint64_t round);
+  void send_heartbeat(Progress& progress, uint64_t round, bool is_deferrable);
   void flush_leader_messages();
   void advance_commit_index();
   bool is_majority_up(const Configuration& configuration) const;
@@ -258,6 +265,8 @@ class RaftGroup {
   LogIndex matched_index_;
   LogIndex acknowledged_index_;
   bool is_ack_requested_ = false;
+  /// An append that was not deferrable is not yet fully acknowledged.
+  bool is_ack_urgent_ = false;
 };
 
 }  // namespace nyala

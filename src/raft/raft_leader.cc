@@ -31,6 +31,7 @@ Value get_majority_value(std::span<const Progress> members, Value Progress::* fi
 
 void set_mode(Progress& progress, Progress::Mode mode) {
   progress.mode = mode;
+  progress.is_deferred = false;
   progress.unacknowledged_bytes = progress.marked_bytes = 0;
   progress.marked_index = {};
 }
@@ -63,13 +64,44 @@ void RaftGroup::update_members() {
   }
   get_leader().progress = std::move(members);
   find_progress(server_id_)->match_index = durable_index_;
+  clear_deferrals();
+}
+
+void RaftGroup::clear_deferrals() {
+  for (Progress& progress : get_leader().progress) progress.is_deferred = false;
+}
+
+void RaftGroup::choose_quorum(const std::function<uint64_t(ServerId)>& get_priority) {
+  clear_deferrals();
+  if (get_transfer_target()) return;
+  std::array<Progress*, kMaxMemberCount> storage;
+  size_t follower_count = 0;
+  for (Progress& progress : get_leader().progress) {
+    if (progress.is_voter && progress.server_id != server_id_ && is_caught_up(progress)) {
+      storage[follower_count++] = &progress;
+    }
+  }
+  const std::span<Progress*> followers = std::span(storage).first(follower_count);
+  std::ranges::sort(followers, std::greater(),
+                    [&](const Progress* follower) { return get_priority(follower->server_id); });
+  const size_t needed_count = get_configuration().count_voters() / 2;
+  if (followers.size() <= needed_count) return;
+  for (const Progress* chosen : followers.first(needed_count)) {
+    for (const Progress* other : followers.subspan(needed_count)) {
+      if (chosen->match_index < other->match_index ||
+          chosen->acknowledged_round < other->acknowledged_round) {
+        return;
+      }
+    }
+  }
+  for (Progress* other : followers.subspan(needed_count)) other->is_deferred = true;
 }
 
 LogPosition RaftGroup::append_own_entry(EntryKind kind, SharedBytes payload) {
   const LogPosition position{get_term(), log_.get_last_index() + 1, driver_.issue_timestamp()};
   LogEntry entry{position.term, position.index, position.timestamp, kind, std::move(payload)};
   get_leader().last_timestamp = position.timestamp;
-  driver_.persist_entry(entry);
+  driver_.persist_entry(entry, /*is_deferrable=*/false);
   log_.append_entry(std::move(entry));
   return position;
 }
@@ -141,7 +173,7 @@ void RaftGroup::resynchronize_member(Progress& progress) {
   probe_member(progress, log_.get_last_index());
   Leader& leader = get_leader();
   if (progress.is_voter && get_confirmed_round() < leader.round) {
-    send_heartbeat(progress, leader.round);
+    send_heartbeat(progress, leader.round, progress.is_deferred);
   }
 }
 
@@ -151,7 +183,8 @@ void RaftGroup::send_entries(Progress& progress, std::span<const LogEntry> entri
   send_in_term(progress.server_id, {.kind = kAppend,
                                     .id = {log_.get_term(previous_index), previous_index},
                                     .index = commit_index_,
-                                    .entries = entries});
+                                    .entries = entries,
+                                    .is_deferrable = progress.is_deferred});
   progress.next_index = progress.next_index + entries.size();
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
 }
@@ -184,8 +217,10 @@ void RaftGroup::send_fetched_entries(ServerId target, std::span<const LogEntry> 
   }
 }
 
-void RaftGroup::send_heartbeat(Progress& progress, uint64_t round) {
-  send_in_term(progress.server_id, {.kind = kHeartbeat, .index = commit_index_, .round = round});
+void RaftGroup::send_heartbeat(Progress& progress, uint64_t round, bool is_deferrable) {
+  send_in_term(
+      progress.server_id,
+      {.kind = kHeartbeat, .index = commit_index_, .round = round, .is_deferrable = is_deferrable});
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
 }
 
@@ -199,7 +234,9 @@ void RaftGroup::flush_leader_messages() {
       continue;
     }
     replicate_entries(progress);
-    if (starts_round && progress.is_voter) send_heartbeat(progress, leader.round);
+    if (starts_round && progress.is_voter) {
+      send_heartbeat(progress, leader.round, progress.is_deferred);
+    }
     if (progress.server_id == leader.transfer_target && !leader.has_sent_campaign_now &&
         std::min(progress.match_index, commit_index_) == log_.get_last_index()) {
       leader.has_sent_campaign_now = true;
@@ -223,13 +260,15 @@ void RaftGroup::send_commit_index() {
   for (Progress& progress : get_leader().progress) {
     if (progress.server_id != server_id_ && progress.mode == Progress::Mode::kReplicating &&
         progress.sent_commit_index < std::min(commit_index_, progress.next_index - 1)) {
-      send_heartbeat(progress, 0);
+      send_heartbeat(progress, 0, /*is_deferrable=*/true);
     }
   }
 }
 
 void RaftGroup::send_commit_index(ServerId target) {
-  if (Progress* progress = find_progress(target)) send_heartbeat(*progress, 0);
+  if (Progress* progress = find_progress(target)) {
+    send_heartbeat(*progress, 0, /*is_deferrable=*/false);
+  }
 }
 
 void RaftGroup::send_copy_offers() {
@@ -334,6 +373,7 @@ Result<void> RaftGroup::start_transfer(ServerId target) {
   }
   get_leader().transfer_target = best->server_id;
   get_leader().has_sent_campaign_now = false;
+  clear_deferrals();
   return {};
 }
 

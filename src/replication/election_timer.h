@@ -22,8 +22,10 @@ class ElectionTimer {
     if (timer_ && group_.get_leader_id()) cancel_timer();
   }
 
- private:
+  /// Returns the number of voters that are up and precede this one.
   size_t compute_rank() const;
+
+ private:
   /// The interval between the campaigns of successive ranks.
   Duration get_rank_interval() const { return context_.options.failure_timeout / 20; }
   void start_timer(MonotonicTime deadline);

@@ -87,6 +87,8 @@ class HostContext {
   bool is_resigning = false;
   /// A configuration has changed, so the set of peers may have.
   bool are_members_changed = false;
+  /// Of the groups that this server led at the last tick, the number in which each peer votes.
+  absl::flat_hash_map<ServerId, uint32_t> followed_group_counts;
   // Sums over the replicas.
   size_t cached_bytes = 0;
   size_t proposed_bytes = 0;
@@ -100,9 +102,11 @@ class HostContext {
   void flush_work();
   void handle_wal_write(Duration write_time);
   void retry_sends();
+  void start_deferral_timer();
 
   std::function<void()> before_send_;
   bool is_flush_scheduled_ = false;
+  bool is_deferral_timer_running_ = false;
   std::vector<BatchedWorker*> scheduled_workers_;
   std::vector<BatchedWorker*> workers_awaiting_sync_;
   std::vector<BatchedWorker*> workers_awaiting_send_capacity_;

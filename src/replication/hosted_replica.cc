@@ -149,9 +149,8 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
 }
 
 void HostedReplica::handle_peer_down(ServerId server_id) {
-  if (group_.get_leader_id() != server_id) return;
+  if (group_.get_leader_id() == server_id) context_.schedule_worker(*this);
   group_.handle_peer_down(server_id);
-  context_.schedule_worker(*this);
 }
 
 void HostedReplica::handle_peer_up(ServerId server_id) {
@@ -160,10 +159,16 @@ void HostedReplica::handle_peer_up(ServerId server_id) {
   context_.schedule_worker(*this);
 }
 
-void HostedReplica::process_work() {
+void HostedReplica::update_durable_index() {
   const LogIndex durable_index = store_.get_durable_index();
   if (durable_index != group_.get_durable_index()) group_.set_durable_index(durable_index);
-  if (durable_index < group_.get_log().get_last_index()) context_.schedule_after_sync(*this);
+  if (durable_index == group_.get_log().get_last_index()) return;
+  context_.schedule_after_sync(*this);
+  if (read_waiters_ && read_waiters_->has_waiters()) context_.wal->expedite_records();
+}
+
+void HostedReplica::process_work() {
+  if (group_.get_durable_index() < group_.get_log().get_last_index()) update_durable_index();
   if (is_running()) applier_->process_entries();
   group_.flush_messages();
   if (is_running()) read_waiters_->process_waiters();
@@ -192,6 +197,11 @@ void HostedReplica::evict_entries() {
 }
 
 void HostedReplica::report_status_change() {
+  if (std::exchange(reported_leader_epoch_, group_.get_leader_epoch()) ==
+          group_.get_leader_epoch() &&
+      is_membership_settled_ && get_state() == reported_status_.state) {
+    return;
+  }
   const auto is_caught_up_learner = [&](const Progress& progress) {
     return !progress.is_voter && group_.is_caught_up(progress);
   };
@@ -202,6 +212,9 @@ void HostedReplica::report_status_change() {
       group_.get_log().get_configuration_at(group_.get_commit_index()).index,
       group_.get_configuration().index,
       is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner)};
+  is_membership_settled_ =
+      status.committed_configuration_index == status.latest_configuration_index &&
+      std::ranges::all_of(group_.get_configuration().members, &Member::is_voter);
   if (status == reported_status_) return;
   const StatusSummary previous = std::exchange(reported_status_, status);
   if (status.latest_configuration_index != previous.latest_configuration_index ||
@@ -234,6 +247,7 @@ void HostedReplica::handle_leader_tick() {
     group_.abort_transfer();
     transfer_tick_count_ = 0;
   }
+  choose_quorum();
   group_.send_commit_index();
   if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
   if (context_.wal->is_disk_full() && context_.tick_count >= next_transfer_tick_) {
@@ -247,10 +261,20 @@ void HostedReplica::handle_leader_tick() {
   }
 }
 
+void HostedReplica::choose_quorum() {
+  if (context_.options.max_deferral == Duration()) return;
+  // All groups that this server leads choose from one order, so that few peers get urgent frames.
+  group_.choose_quorum([&](ServerId server_id) {
+    const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
+    return uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
+  });
+}
+
 bool HostedReplica::request_preferred_leadership() {
-  if (group_.get_configuration().preferred_leader != context_.options.server_id || is_leader() ||
+  const ServerId preferred_leader = group_.get_configuration().preferred_leader;
+  if (!preferred_leader || preferred_leader == group_.get_leader_id() || is_leader() ||
       !is_running() || !group_.get_leader_id() || applier_->is_replaying() ||
-      context_.tick_count < next_transfer_tick_) {
+      context_.tick_count < next_transfer_tick_ || election_timer_.compute_rank() != 0) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
@@ -291,6 +315,7 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
 }
 
 void HostedReplica::persist_state() {
+  is_membership_settled_ = false;
   const RaftLog& log = group_.get_log();
   record_position_ = context_.wal->append_record(encode_replica_record(
       {tablet_id_, stored_state_, directory_id_, group_.get_hard_state(), log.get_base(),
@@ -298,7 +323,10 @@ void HostedReplica::persist_state() {
   context_.schedule_flush();
 }
 
-void HostedReplica::persist_entry(const LogEntry& entry) { store_.append_entry(entry); }
+void HostedReplica::persist_entry(const LogEntry& entry, bool is_deferrable) {
+  if (entry.kind == EntryKind::kConfiguration) is_membership_settled_ = false;
+  store_.append_entry(entry, is_deferrable);
+}
 
 void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
   store_.fetch_entries(first_index, group_.get_log().get_first_cached_index() - 1,

@@ -46,7 +46,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_peer_up(ServerId server_id);
   void handle_tick();
   void process_work() override;
-  /// Asks for leadership if this is the preferred leader and is ready. Returns whether it asked.
+  /// Asks for leadership if this replica is ready, and is the preferred leader or, while that is
+  /// down,
+  /// its first successor. Returns whether it asked.
   bool request_preferred_leadership();
   /// Starts a transfer to any suitable voter. Returns false if it leads no longer, or if no other
   /// voter is up.
@@ -84,7 +86,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   void send_message(ServerId target, const RaftMessage& message) override;
   void persist_state() override;
-  void persist_entry(const LogEntry& entry) override;
+  void persist_entry(const LogEntry& entry, bool is_deferrable) override;
   void fetch_entries(ServerId target, LogIndex first_index) override;
   Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
   bool is_peer_up(ServerId server_id) const override;
@@ -96,6 +98,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> check_leadership() const;
   void start_campaign();
   void handle_leader_tick();
+  void choose_quorum();
+  void update_durable_index();
   void evict_entries();
   void report_status_change();
   /// Returns the index after which other replicas need this one's entries.
@@ -136,6 +140,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t start_count_ = 0;
   size_t accounted_cached_bytes_ = 0;
   StatusSummary reported_status_;
+  /// While true, only a change of state or of this leader epoch can change the status.
+  bool is_membership_settled_ = false;
+  uint64_t reported_leader_epoch_ = 0;
   size_t quorumless_tick_count_ = 0;
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;

@@ -253,6 +253,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->wal->handle_tick();
     if (!context_->transport->is_started()) return;
     context_->transport->handle_tick();
+    count_followed_groups();
     for (const auto& replica : get_replicas()) replica->handle_tick();
     request_preferred_leaderships();
     log_trimmer_.handle_tick();
@@ -260,6 +261,16 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
     copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
     context_->schedule_flush();
+  }
+
+  void count_followed_groups() {
+    context_->followed_group_counts.clear();
+    for (const auto& replica : get_replicas()) {
+      if (!replica->is_leader()) continue;
+      for (const Progress& progress : replica->get_group().get_progress()) {
+        context_->followed_group_counts[progress.server_id] += progress.is_voter;
+      }
+    }
   }
 
   void request_preferred_leaderships() {

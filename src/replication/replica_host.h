@@ -149,6 +149,9 @@ struct ReplicaHostOptions {
   Duration failure_timeout = std::chrono::milliseconds(1000);
   /// A server gives up its leaderships when one WAL write has taken this long.
   Duration disk_hang_timeout = std::chrono::seconds(5);
+  /// How long the traffic of a follower that no majority waits for may be held, to share frames and
+  /// syncs. Zero sends everything at once. See journal/deferred-follower.md.
+  Duration max_deferral = std::chrono::milliseconds(10);
   /// A client's timestamp is refused if it is this far ahead of the local clock.
   Duration max_client_clock_lead = std::chrono::milliseconds(500);
 

@@ -97,9 +97,9 @@ void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
   on_ready_();
 }
 
-void SegmentPool::recycle_file(std::shared_ptr<LogFile> log_file, uint64_t min_bytes) {
-  if (log_file.use_count() > 1 || log_file->size_bytes < min_bytes ||
-      spare_files_.size() >= kMaxSpareFileCount) {
+void SegmentPool::recycle_file(std::shared_ptr<LogFile> log_file, uint64_t size_bytes) {
+  if (log_file.use_count() > 1 || log_file->size_bytes < size_bytes ||
+      log_file->size_bytes >= 4 * size_bytes || spare_files_.size() >= kMaxSpareFileCount) {
     return remove_file(std::move(log_file));
   }
   spare_files_.push_back(std::move(log_file));

@@ -22,9 +22,9 @@ class SegmentPool {
   /// progress. With `is_zero_filled`, the first pass of writes costs as little as later ones,
   /// because they change no file metadata.
   void prepare_file(uint64_t size_bytes, bool is_zero_filled);
-  /// Keeps a released segment as a spare if it has at least `min_bytes` and no reader; else removes
-  /// it.
-  void recycle_file(std::shared_ptr<LogFile> log_file, uint64_t min_bytes);
+  /// Keeps a released segment as a spare if it has `size_bytes` or somewhat more, and no reader.
+  /// Otherwise removes it.
+  void recycle_file(std::shared_ptr<LogFile> log_file, uint64_t size_bytes);
   void remove_file(std::shared_ptr<LogFile> log_file);
   /// True from a creation that failed for lack of space until a spare file is available.
   bool is_disk_full() const { return is_disk_full_; }

@@ -9,9 +9,13 @@ namespace {
 
 /// A larger batch would gain no throughput, and delay its first records.
 constexpr size_t kMaxBatchBytes = 4 << 20;
-/// Segments grow by kGrowthFactor while they fill in less than kTargetFillTime.
-constexpr uint64_t kGrowthFactor = 4;
-constexpr Duration kTargetFillTime = std::chrono::seconds(4);
+/// Beyond this, deferred records would noticeably delay the write that carries them.
+constexpr size_t kMaxDeferredBytes = 128 << 10;
+/// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
+/// than the factor, so that a steady load keeps one size and recycles its segments.
+constexpr uint64_t kSizeFactor = 4;
+constexpr Duration kMinFillTime = std::chrono::milliseconds(1500);
+constexpr Duration kMaxFillTime = std::chrono::seconds(12);
 /// With larger writes, filling a segment with zeros first costs more than it saves.
 constexpr uint64_t kMaxZeroFilledWriteBytes = 64 << 10;
 constexpr size_t kIdleTicksBeforeEmptyBatch = 3;
@@ -49,21 +53,25 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
   }
 }
 
-WriteAheadLog::Batch& WriteAheadLog::get_open_batch() {
+WriteAheadLog::Batch& WriteAheadLog::get_open_batch(bool is_deferrable) {
   WalPosition position = submitted_position_;
   if (!queued_batches_.empty()) {
     Batch& last = queued_batches_.back();
+    last.is_deferrable =
+        last.is_deferrable && is_deferrable && last.bytes.size() < kMaxDeferredBytes;
     if (last.bytes.size() < kMaxBatchBytes) return last;
     position = last.position + round_to_blocks(last.bytes.size());
   }
-  Batch& batch = queued_batches_.emplace_back(position, std::string(), start_position_);
+  Batch& batch =
+      queued_batches_.emplace_back(position, std::string(), start_position_, is_deferrable);
   batch.bytes.reserve(round_to_blocks(std::min(2 * last_batch_bytes_, kMaxBatchBytes) + 1));
   batch.bytes.resize(sizeof(BatchHeader));
   return batch;
 }
 
-WalPosition WriteAheadLog::append_record(std::string_view prefix, std::string_view suffix) {
-  Batch& batch = get_open_batch();
+WalPosition WriteAheadLog::append_record(std::string_view prefix, std::string_view suffix,
+                                         bool is_deferrable) {
+  Batch& batch = get_open_batch(is_deferrable && suffix.size() < kMaxDeferredBytes);
   const WalPosition position = batch.position + batch.bytes.size();
   write_record(batch.bytes, get_record_seed(salt_, position), prefix, suffix);
   return position;
@@ -79,10 +87,14 @@ void WriteAheadLog::adapt_segment_size(const Segment& full_segment) {
   const uint64_t used_bytes = full_segment.end_position - full_segment.begin_position;
   are_segments_zero_filled_ = used_bytes < segment_write_count_ * kMaxZeroFilledWriteBytes;
   // The next segment is already allocated, so this sizes the one after it.
-  if (fill_time < kTargetFillTime) {
-    const uint64_t grown_bytes = kGrowthFactor * full_segment.log_file->size_bytes;
-    segment_bytes_ = std::min(std::max(segment_bytes_, grown_bytes), options_.max_segment_bytes);
+  const uint64_t size_bytes = full_segment.log_file->size_bytes;
+  if (fill_time < kMinFillTime) {
+    segment_bytes_ = std::max(segment_bytes_, size_bytes * kSizeFactor);
+  } else if (fill_time > kMaxFillTime) {
+    segment_bytes_ = std::min(segment_bytes_, round_to_blocks(size_bytes / kSizeFactor));
   }
+  segment_bytes_ =
+      std::min(std::max(segment_bytes_, options_.min_segment_bytes), options_.max_segment_bytes);
 }
 
 bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
@@ -108,7 +120,8 @@ bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
 }
 
 void WriteAheadLog::submit_records() {
-  if (queued_batches_.empty() || submitted_position_ != durable_position_ ||
+  if (queued_batches_.empty() || queued_batches_.front().is_deferrable ||
+      submitted_position_ != durable_position_ ||
       !reserve_segment_space(round_to_blocks(queued_batches_.front().bytes.size()))) {
     return;
   }

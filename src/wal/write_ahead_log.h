@@ -12,7 +12,7 @@ namespace nyala {
 
 struct WalOptions {
   std::string directory;
-  /// The first segment has min_segment_bytes. Segments grow while they fill quickly.
+  /// The first segment has min_segment_bytes. Later sizes follow the write rate.
   uint64_t min_segment_bytes = 256 << 10;
   uint64_t max_segment_bytes = 64 << 20;
   /// Runs after each write, with the time that the write took.
@@ -34,7 +34,15 @@ class WriteAheadLog {
 
   /// Queues a record that holds the concatenation of `prefix` and `suffix`, and returns its
   /// position.
-  WalPosition append_record(std::string_view prefix, std::string_view suffix = {});
+  /// A deferrable record causes no write until expedite_records is called or many are queued.
+  WalPosition append_record(std::string_view prefix, std::string_view suffix = {},
+                            bool is_deferrable = false);
+  bool has_deferred_records() const {
+    return !queued_batches_.empty() && queued_batches_.back().is_deferrable;
+  }
+  void expedite_records() {
+    if (!queued_batches_.empty()) queued_batches_.back().is_deferrable = false;
+  }
   /// Starts to write the queued records, unless a write is in progress. The owner calls it after a
   /// series of appends, and again after WalOptions::on_durable.
   void submit_records();
@@ -73,11 +81,12 @@ class WriteAheadLog {
     /// Starts with space for the header.
     std::string bytes;
     WalPosition start_position;
+    bool is_deferrable = true;
     std::vector<std::shared_ptr<LogFile>> released_segments;
     std::vector<std::shared_ptr<LogFile>> released_spill_files;
   };
 
-  Batch& get_open_batch();
+  Batch& get_open_batch(bool is_deferrable = false);
   /// Returns false if a batch of `size_bytes` has to wait for a segment.
   bool reserve_segment_space(uint64_t size_bytes);
   void adapt_segment_size(const Segment& full_segment);
