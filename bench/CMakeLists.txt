@@ -4,6 +4,6 @@ file(GLOB benchmark_sources CONFIGURE_DEPENDS micro/*.cc experiments/*.cc)
 foreach(source IN LISTS benchmark_sources)
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
-  target_link_libraries(${name} PRIVATE nyala_allocator nyala_client nyala_sim nyala_tablet
+  target_link_libraries(${name} PRIVATE nyala_allocator nyala_client nyala_master nyala_sim nyala_tablet
                                         benchmark::benchmark_main nyala_workload)
 endforeach()

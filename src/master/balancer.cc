@@ -18,8 +18,13 @@ class Distribution {
  public:
   Distribution(ClusterLoad& load, int ReplicaCounts::* count)
       : servers_(load.list_assignable_servers()), count_(count) {
-    for (const ServerLoad* server : servers_) mean_ += get_count(*server);
-    mean_ /= static_cast<double>(std::max<size_t>(1, servers_.size()));
+    rack_means_.resize(load.get_servers().size() + 1);
+    for (const ServerLoad* server : servers_) {
+      for (Mean* mean : {&mean_, &rack_means_[server->rack_index]}) {
+        mean->sum += get_count(*server);
+        ++mean->count;
+      }
+    }
   }
 
   int get_count(const ServerLoad& server) const { return server.total.*count_; }
@@ -31,17 +36,35 @@ class Distribution {
     return servers;
   }
 
-  /// The tolerance is below the promised 10%, so that the result is safely within it.
+  /// Racks of different sizes have different means, so each rack is also balanced by itself.
   bool should_move(const ServerLoad& source, const ServerLoad& target) const {
-    return source.is_assignable() && target.is_assignable() && get_count(source) > mean_ &&
-           get_count(target) < mean_ &&
-           get_count(source) - get_count(target) > std::max(1.0, 0.08 * mean_);
+    return is_improvement(source, target, mean_) ||
+           (source.rack_index == target.rack_index &&
+            is_improvement(source, target, rack_means_[source.rack_index]));
+  }
+
+  /// False if neither these servers nor any with counts between theirs need a move.
+  bool has_gap(const ServerLoad& source, const ServerLoad& target) const {
+    return get_count(source) - get_count(target) > 1;
   }
 
  private:
+  struct Mean {
+    double sum = 0;
+    double count = 0;
+  };
+
+  /// The tolerance is below the promised 10%, so that the result is safely within it.
+  bool is_improvement(const ServerLoad& source, const ServerLoad& target, Mean total) const {
+    const double mean = total.sum / total.count;
+    return has_gap(source, target) && get_count(source) > mean && get_count(target) < mean &&
+           get_count(source) - get_count(target) > 0.08 * mean;
+  }
   std::vector<ServerLoad*> servers_;
   int ReplicaCounts::* count_;
-  double mean_ = 0;
+  Mean mean_;
+  /// By rack index.
+  std::vector<Mean> rack_means_;
 };
 
 class ReplicaBalancer {
@@ -54,7 +77,7 @@ class ReplicaBalancer {
   bool plan_move(uint32_t max_copies_per_server, PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
     for (ServerLoad* target : servers | std::views::reverse) {
-      if (!distribution_.should_move(*servers.front(), *target)) break;
+      if (!distribution_.has_gap(*servers.front(), *target)) break;
       if (target->incoming_copy_count >= max_copies_per_server) continue;
       const std::optional<Candidate> candidate = find_candidate(servers, *target);
       if (!candidate) continue;
@@ -84,7 +107,8 @@ class ReplicaBalancer {
                                           const ServerLoad& target) {
     std::optional<Candidate> best;
     for (ServerLoad* source : servers) {
-      if (!distribution_.should_move(*source, target)) break;
+      if (!distribution_.has_gap(*source, target)) break;
+      if (!distribution_.should_move(*source, target)) continue;
       const std::pair racks(source->rack_index, target.rack_index);
       if (best ? !target.peer_ids.contains(source->server_id) : blocked_racks_.contains(racks)) {
         continue;
@@ -130,7 +154,7 @@ class LeaderBalancer {
 
   bool plan_chain(PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
-    // Shared by the searches: what a more loaded source cannot use, a less loaded one cannot.
+    // Shared by the searches, which bounds their total cost: the more loaded source goes first.
     std::map<ServerId, Step> steps;
     for (ServerLoad* source : servers) {
       if (!distribution_.should_move(*source, *servers.back())) break;

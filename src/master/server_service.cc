@@ -4,6 +4,7 @@
 
 #include "master/cluster_report.h"
 #include "master/master_group.h"
+#include "server/membership_conversion.h"
 
 namespace nyala {
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/membership_conversion.h"
+
 namespace nyala {
 namespace {
 
@@ -12,27 +14,6 @@ Result<const pb::TableDefinition*> find_table(const pb::ExecuteCommandsRequest& 
   }
   return make_error(ErrorCode::kInvalidArgument, "table_index={} table_count={}", table_index,
                     request.tables_size());
-}
-
-Result<ConfigurationChange> convert_from_message(const pb::ChangeMembership& message) {
-  using enum ConfigurationChange::Kind;
-  const LogIndex index{message.expected_index()};
-  switch (message.change_case()) {
-    case pb::ChangeMembership::kAddLearner:
-      return ConfigurationChange{
-          kAddLearner, {message.add_learner().server_id()}, message.add_learner().address(), index};
-    case pb::ChangeMembership::kPromoteLearner:
-      return ConfigurationChange{kPromoteLearner, {message.promote_learner()}, {}, index};
-    case pb::ChangeMembership::kRemoveMember:
-      return ConfigurationChange{kRemoveMember, {message.remove_member()}, {}, index};
-    case pb::ChangeMembership::kSetPreferredLeader:
-      return ConfigurationChange{kSetPreferredLeader, {message.set_preferred_leader()}, {}, index};
-    case pb::ChangeMembership::kSetAddress:
-      return ConfigurationChange{
-          kSetAddress, {message.set_address().server_id()}, message.set_address().address(), index};
-    default:
-      return make_error(ErrorCode::kUnsupported, "unknown membership change");
-  }
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/membership_conversion.h"
+
 namespace nyala {
 namespace {
 

@@ -77,26 +77,4 @@ std::vector<Address> ServerCore::list_peer_addresses() const {
   return {addresses.begin(), addresses.end()};
 }
 
-pb::Membership convert_to_message(const Configuration& configuration) {
-  pb::Membership membership;
-  membership.set_index(configuration.index.value);
-  membership.set_preferred_leader(configuration.preferred_leader.value);
-  for (const Member& member : configuration.members) {
-    pb::Member& message = *membership.add_members();
-    message.set_server_id(member.server_id.value);
-    message.set_address(member.address);
-    message.set_is_learner(!member.is_voter);
-  }
-  return membership;
-}
-
-Configuration convert_from_message(const pb::Membership& membership) {
-  Configuration configuration{.index = {membership.index()},
-                              .preferred_leader = {membership.preferred_leader()}};
-  for (const pb::Member& member : membership.members()) {
-    configuration.members.push_back({{member.server_id()}, member.address(), !member.is_learner()});
-  }
-  return configuration;
-}
-
 }  // namespace nyala

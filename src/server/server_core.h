@@ -51,7 +51,4 @@ class ServerCore {
   Witness witness_;
 };
 
-pb::Membership convert_to_message(const Configuration& configuration);
-Configuration convert_from_message(const pb::Membership& membership);
-
 }  // namespace nyala
