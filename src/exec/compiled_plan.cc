@@ -42,8 +42,8 @@ class NodeBuilder {
       // Storage counts its dictionary IDs up from the other end.
       node.lookup_table = std::make_unique<LookupTable>(expression, ~uint64_t{index});
     } else if (expression.kind == kLike) {
-      node.like_pattern =
-          std::make_unique<LikePattern>(std::get<std::string>(expression.values[0]));
+      node.like_pattern = std::make_unique<LikePattern>(std::get<std::string>(expression.values[0]),
+                                                        std::span(expression.values).subspan(1));
     }
     nodes_.push_back(std::move(node));
     return index;

@@ -118,6 +118,7 @@ class ConstraintFinder {
       case ExpressionKind::kIn:
         return constrain_column(arguments[0], [&] { return make_points(filter.values); });
       case ExpressionKind::kLike:
+        if (filter.values.size() != 1) return std::nullopt;
         return constrain_column(arguments[0], [&] {
           return make_prefix_interval(std::get<std::string>(filter.values[0]));
         });

@@ -1,11 +1,13 @@
 #include "exec/like_pattern.h"
 
+#include <numeric>
 #include <ranges>
 #include <span>
 
 namespace nyala::exec {
 namespace {
 
+bool is_ascii(char byte) { return (byte & 0x80) == 0; }
 bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
 
 /// Requires non-empty `text`.
@@ -58,7 +60,17 @@ bool remove_through_match(std::span<const std::string> literals, std::string_vie
 
 }  // namespace
 
-LikePattern::LikePattern(std::string_view pattern) : segments_{Segment(1)} {
+LikePattern::LikePattern(std::string_view pattern, std::span<const Value> replacements)
+    : segments_{Segment(1)} {
+  std::iota(ascii_replacements_.begin(), ascii_replacements_.end(), 0);
+  for (size_t index = 0; index < replacements.size(); index += 2) {
+    const auto& source = std::get<std::string>(replacements[index]);
+    const auto& target = std::get<std::string>(replacements[index + 1]);
+    replacements_[source] = target;
+    if (source.size() == 1 && is_ascii(source[0])) {
+      ascii_replacements_[source[0]] = target.size() == 1 ? target[0] : '\0';
+    }
+  }
   for (size_t offset = 0; offset < pattern.size(); ++offset) {
     if (pattern[offset] == '%') {
       segments_.emplace_back(1);
@@ -71,7 +83,12 @@ LikePattern::LikePattern(std::string_view pattern) : segments_{Segment(1)} {
   }
 }
 
+std::string_view LikePattern::get_literal_prefix() const {
+  return replacements_.empty() ? segments_.front().front() : std::string_view();
+}
+
 std::string_view LikePattern::find_inner_literal() const {
+  if (!replacements_.empty()) return {};
   std::string_view longest;
   for (size_t index = 1; index + 1 < segments_.size(); ++index) {
     for (const std::string& literal : segments_[index]) {
@@ -81,7 +98,29 @@ std::string_view LikePattern::find_inner_literal() const {
   return longest;
 }
 
+std::string_view LikePattern::replace_characters(std::string_view text, std::string& buffer) const {
+  buffer.clear();
+  while (!text.empty()) {
+    if (is_ascii(text[0]) && ascii_replacements_[text[0]] != '\0') {
+      buffer.push_back(ascii_replacements_[text[0]]);
+      text.remove_prefix(1);
+      continue;
+    }
+    std::string_view character = text;
+    remove_first_character(text);
+    character.remove_suffix(text.size());
+    const auto replacement = replacements_.find(character);
+    buffer.append(replacement != replacements_.end() ? replacement->second : character);
+  }
+  return buffer;
+}
+
 bool LikePattern::is_match(std::string_view text) const {
+  thread_local std::string buffer;
+  return is_replaced_text_match(replacements_.empty() ? text : replace_characters(text, buffer));
+}
+
+bool LikePattern::is_replaced_text_match(std::string_view text) const {
   if (!remove_matching_prefix(segments_.front(), text)) return false;
   if (segments_.size() == 1) return text.empty();
   for (size_t index = 1; index + 1 < segments_.size(); ++index) {

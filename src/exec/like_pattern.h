@@ -1,9 +1,14 @@
 // SQL LIKE patterns.
 #pragma once
 
+#include <array>
+#include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "common/types.h"
 
 namespace nyala::exec {
 
@@ -11,11 +16,12 @@ namespace nyala::exec {
 /// Matching takes at most text size * pattern size steps.
 class LikePattern {
  public:
-  explicit LikePattern(std::string_view pattern);
+  /// `replacements` are pairs of characters, as kLike describes.
+  explicit LikePattern(std::string_view pattern, std::span<const Value> replacements = {});
 
   bool is_match(std::string_view text) const;
   /// Every match starts with it.
-  std::string_view get_literal_prefix() const { return segments_.front().front(); }
+  std::string_view get_literal_prefix() const;
 
   /// Returns the longest literal between two `%`, which every match contains. It may be empty.
   std::string_view find_inner_literal() const;
@@ -24,7 +30,13 @@ class LikePattern {
   /// The part between two `%`: literals, possibly empty, with one `_` between neighbors.
   using Segment = std::vector<std::string>;
 
+  bool is_replaced_text_match(std::string_view text) const;
+  std::string_view replace_characters(std::string_view text, std::string& buffer) const;
+
   std::vector<Segment> segments_;
+  std::map<std::string, std::string, std::less<>> replacements_;
+  /// The replacement of each ASCII character, or 0 if that is in replacements_ only.
+  std::array<char, 128> ascii_replacements_{};
 };
 
 }  // namespace nyala::exec

@@ -35,6 +35,12 @@ bool is_int64_between(const Value& value, int64_t min, int64_t max) {
   return integer != nullptr && *integer >= min && *integer <= max;
 }
 
+bool is_character(const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr && !text->empty() &&
+         validate_value({.kind = TypeKind::kVarchar, .max_length = 1}, *text).has_value();
+}
+
 bool is_valid_like_pattern(const Value& value) {
   const auto* pattern = std::get_if<std::string>(&value);
   if (pattern == nullptr) return false;
@@ -108,8 +114,9 @@ bool is_valid_unary_operation(const Expression& expression) {
                return is_null(value) || has_physical_type(value, operand);
              });
     case kLike:
-      return is_boolean(type) && is_text(operand) && values.size() == 1 &&
-             is_valid_like_pattern(values[0]);
+      return is_boolean(type) && is_text(operand) && values.size() % 2 == 1 &&
+             is_valid_like_pattern(values[0]) &&
+             std::all_of(values.begin() + 1, values.end(), is_character);
     case kNegate:
       return values.empty() && is_subtype(operand, type) &&
              (is_exact(type) || is_float(type) || is_interval(type));

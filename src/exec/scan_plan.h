@@ -27,9 +27,11 @@ enum class ExpressionKind : uint8_t {
   kOr,
   kNot,
   kIsNull,
-  kIn,    ///< arguments[0] IN (values). `values` may contain NULL.
-  kLike,  ///< arguments[0] LIKE values[0], with backslash as the escape character.
-  kAdd,   ///< Also timestamp + interval and date + integer; the range checked is that of `type`.
+  kIn,  ///< arguments[0] IN (values). `values` may contain NULL.
+  /// arguments[0] LIKE values[0], with backslash as the escape character. Any further values are
+  /// pairs of characters: the first is replaced by the second in arguments[0], to ignore case.
+  kLike,
+  kAdd,  ///< Also timestamp + interval and date + integer; the range checked is that of `type`.
   kSubtract,  ///< Also timestamp - timestamp, timestamp - interval, date - date, date - integer.
   kMultiply,  ///< For decimals, the scale of `type` is the sum of the operands' scales.
   kDivide,    ///< Integers (truncating) and floating point.

@@ -29,6 +29,7 @@ GRAMMAR = {
             "<decimal> - <integer>",
             "<decimal> * <decimal>",
             "<decimal> % 1.5",
+            "price / 7",
             "-(<decimal>)",
             "abs(<decimal>)",
             "round(<decimal>, 1)",
@@ -104,6 +105,8 @@ GRAMMAR = {
             "<decimal> NOT IN (0, 0.125, 2.5)",
             "<text> IN ('a', 'A', NULL)",
             "<text> LIKE '%a_%'",
+            "<text> ILIKE '%É_'",
+            "<text> ~ '^[aA]'",
             "<decimal> IS DISTINCT FROM <integer>",
             "<instant> IS NULL",
             "(<integer>, <text>) > (<integer>, <text>)",
@@ -182,8 +185,9 @@ class QueryGenerator:
 
     def generate_row_query(self):
         value = self.generate_expression(self.random.choice(VALUE_KINDS), 2)
+        source = self.random.choice(SOURCES)
         query = self.expand_template(
-            f"SELECT {value}, id FROM samples s WHERE <boolean> AND <boolean>", 3
+            f"SELECT {value}, id FROM {source} WHERE <boolean> AND <boolean>", 3
         )
         return query + (self.generate_limit([1, 2]) if self.random.random() < 0.4 else "")
 
@@ -202,7 +206,10 @@ class QueryGenerator:
         if not keys:
             return query
         positions = list(range(1, len(keys) + 1))
-        query += f" GROUP BY {', '.join(map(str, positions))}"
+        grouping = ", ".join(map(str, positions))
+        if self.random.random() < 0.15:
+            return f"{query} GROUP BY ROLLUP ({grouping})"
+        query += f" GROUP BY {grouping}"
         if self.random.random() < 0.2:
             query += " HAVING count(*) > 1"
         if self.random.random() < 0.4:

@@ -19,6 +19,8 @@ SAMPLE_COLUMNS = """
     local_time timestamp, started timestamptz, finished timestamptz, depot_id integer"""
 
 LABELS = ["", "a", "A", "ab", "a_b", "a%b", "a\\b", "delivered", "Zebra", "é", "éa", "日本", " b "]
+# The Kelvin sign and the dotted I have ASCII letters as their lower case.
+LABELS += ["\u212a\u0130", "ki", "Éa"]
 TOKENS = [uuid.UUID(int=value) for value in (0, 1, 255 << 120, 2**127 - 1, 2**128 - 1)]
 # Instants near changes of the UTC offset in the zones that the tests use.
 TRANSITIONS = [

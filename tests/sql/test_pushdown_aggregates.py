@@ -124,12 +124,18 @@ def test_pushes_grouping(sample_tables, query):
         " FROM samples WHERE to_char(started, 'MI') > '10' GROUP BY 1, 2",
         "SELECT started, to_char(started, 'Dy'), count(*) FROM samples GROUP BY 1, 2",
         "SELECT coalesce(rate, 9), count(*) FROM samples GROUP BY 1",
-        "SELECT count(*), sum(price), now() > '2000-01-01' FROM samples WHERE label ILIKE 'A%'",
+        "SELECT count(*), sum(price), now() > '2000-01-01' FROM samples WHERE label ~* '^A'",
         "SELECT count(*), avg(price) FROM samples WHERE label ~ 'no match'",
         "SELECT upper(code), count(*) FROM samples WHERE upper(code) = 'A' GROUP BY 1",
         "SELECT flag, sum(DISTINCT small), count(DISTINCT lower(label)), count(*) FROM samples"
         " GROUP BY 1 HAVING max(upper(code)) > 'A'",
         "SELECT string_agg(DISTINCT code, ',' ORDER BY code), sum(price) FROM samples",
+        "SELECT flag, sum(length(label)), avg(length(label)), count(upper(code)), sum(price / 3),"
+        " avg(medium / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
+        "SELECT count(*) FILTER (WHERE code ~ 'b'), min(price) FILTER (WHERE code ~ 'b'),"
+        " avg(finished - started) FILTER (WHERE code ~ 'b') FROM samples",
+        "SELECT avg(price / rate) FILTER (WHERE rate <> 0),"
+        " count(DISTINCT 1 / rate) FILTER (WHERE rate <> 0) FROM samples",
         "SELECT DISTINCT lower(label), flag FROM samples",
         "SELECT label, small % 2, grouping(label), count(*), avg(price) FROM samples"
         " GROUP BY ROLLUP (label, small % 2)",
@@ -151,7 +157,7 @@ def test_aggregates_in_two_levels(sample_tables, query):
         "SELECT stddev(medium), count(*) FROM samples",
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY price) FROM samples",
         "SELECT to_char(started, 'YYYY SS'), count(*) FROM samples GROUP BY 1",
-        "SELECT sum(length(label)) FROM samples",
+        "SELECT small + 1, count(DISTINCT small + 1) FROM samples GROUP BY ROLLUP (small)",
         "SELECT count(*) FROM samples WHERE random() < 2",
         "SELECT count(*) FROM samples WHERE small NOT IN (SELECT generate_series(1, 3))",
         "SELECT DISTINCT ON (small) small, id FROM samples ORDER BY small, id",
@@ -168,6 +174,9 @@ def test_aggregates_other_queries_in_postgres(sample_tables, query):
         f"SELECT d.country, sum(s.price * d.fee), max(d.depot_id) FROM {JOINED} GROUP BY 1",
         f"SELECT count(*) FROM {JOINED} WHERE d.country ~ '^[A-F]' AND s.price > d.fee",
         f"SELECT count(*), max(d.fee) FROM {JOINED} WHERE d.country = 'none'",
+        f"SELECT d.country, count(*) FROM {JOINED} WHERE depot_id = 3 GROUP BY 1",
+        "SELECT d.country, count(*) FROM samples s LEFT JOIN depots d USING (depot_id)"
+        " WHERE s.depot_id = 22 GROUP BY 1",
         f"SELECT DISTINCT d.country, s.flag FROM {JOINED}",
         "SELECT coalesce(d.country, '?'), count(d.depot_id), count(*)"
         " FROM samples s LEFT JOIN depots d ON d.depot_id = s.depot_id AND d.fee > 3 GROUP BY 1",
@@ -236,6 +245,31 @@ def test_rescan_alternates_between_pushdown_and_fallback(sample_tables):
 def test_receives_only_the_rows_within_the_limit(sample_tables, query, expected_row_count):
     sample_tables.assert_same_outcome(query)
     assert get_received_row_count(sample_tables, query) == expected_row_count
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT s.id, d.country FROM {JOINED} WHERE d.fee > 2 ORDER BY s.started, s.id LIMIT 5",
+        f"SELECT s.id FROM {JOINED} WHERE d.fee > s.small ORDER BY d.country DESC, s.id LIMIT 5",
+        "SELECT s.id, d.fee FROM samples s LEFT JOIN depots d USING (depot_id) ORDER BY 1 LIMIT 5",
+        "SELECT id FROM samples s WHERE NOT EXISTS (SELECT FROM depots d WHERE d.depot_id = s.small)"
+        " ORDER BY id LIMIT 5",
+    ],
+)
+@pytest.mark.parametrize("disabled_join", ["enable_nestloop", "enable_hashjoin"])
+def test_pushes_limit_below_join_to_small_input(sample_tables, query, disabled_join):
+    with sample_tables.use_setting(disabled_join, "off"):
+        sample_tables.assert_same_outcome(query)
+        nodes = sample_tables.explain_query(query)
+    assert [node["Rows Received"] for node in nodes if "Pushed Limit" in node] == [5]
+
+
+def test_ignores_limit_below_join_with_duplicate_keys(sample_tables):
+    sample_tables.assert_same_outcome(
+        "SELECT id FROM samples JOIN (VALUES (1), (1), (2)) AS keys (value) ON small = value"
+        " ORDER BY id LIMIT 9"
+    )
 
 
 def test_setting_disables_pushdown_for_prepared_statements_too(sample_tables):

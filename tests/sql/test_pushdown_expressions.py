@@ -37,6 +37,14 @@ PREDICATES = [
     "label LIKE 'a#%b' ESCAPE '#'",
     "label LIKE ANY (ARRAY['%b', 'é%'])",
     "starts_with(label, 'a_') OR code ^@ 'a\\'",
+    "label ILIKE 'A_B'",
+    "label NOT ILIKE '%É%'",
+    "label ILIKE ANY (ARRAY['k%', '%I'])",
+    "lower(label) LIKE '%a'",
+    "lower(label) = 'Zebra'",
+    "lower(code) IN ('a', 'a%b')",
+    "upper(label) <> 'ÉA'",
+    "starts_with(upper(label), 'K')",
     "payload > '\\x00'",
     "token >= '80000000-0000-0000-0000-000000000000'",
     "small IN (1, 2.5, 70000)",
@@ -222,7 +230,7 @@ def test_converts_times_in_every_named_zone(sample_tables):
 @pytest.mark.parametrize(
     "predicate",
     [
-        "label ILIKE 'A%'",
+        "label ILIKE 'A%' COLLATE \"C\"",
         "label ~ '^a.b'",
         "label > 'a' COLLATE \"und-x-icu\"",
         "price / 3 > 10",

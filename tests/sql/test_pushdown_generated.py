@@ -28,4 +28,4 @@ def test_generated_queries_agree_with_heap_tables(sample_tables, seed):
                 continue
             sample_tables.assert_same_outcome(query)
             executions[sample_tables.classify_execution(query)] += 1
-    assert executions["pushed"] > QUERY_COUNT / 2, executions
+    assert executions["pushed"] + executions["regrouped"] > QUERY_COUNT / 2, executions

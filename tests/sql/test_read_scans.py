@@ -90,6 +90,63 @@ def test_refuses_heap_features(sample_tables, query):
         sample_tables.connection.execute(query)
 
 
+@pytest.mark.parametrize("depth", [*range(194, 203), 1000])
+def test_evaluates_expression_of_any_depth(sample_tables, depth):
+    predicate = f"id < 9 AND medium{' + small' * depth} > 0"
+    for outputs in ("id", "count(*)"):
+        outcome = sample_tables.assert_same_outcome(
+            f"SELECT {outputs} FROM samples WHERE {predicate}"
+        )
+        assert not isinstance(outcome, str)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT id FROM samples WHERE medium IN ({', '.join(map(str, range(0, 200_000, 3)))})",
+        f"SELECT id FROM samples WHERE {' OR '.join(f'medium = id + {n}' for n in range(3000))}",
+        f"SELECT {', '.join(f'avg(medium + {n})' for n in range(1500))} FROM samples",
+        f"SELECT id FROM samples WHERE {'abs(' * 40}medium{' - 9)' * 40} > 5",
+    ],
+    ids=["long list", "long disjunction", "many aggregates", "repeated operands"],
+)
+def test_evaluates_large_query(sample_tables, query):
+    assert not isinstance(sample_tables.assert_same_outcome(query), str)
+
+
+def test_reads_table_with_dropped_and_added_columns(reference_tables):
+    columns = "id integer PRIMARY KEY, obsolete text, kept text"
+    reference_tables.create_table("altered", columns, [(1, "a", "b"), (2, "c", None)])
+    for schema in ("pg_temp", reference_tables.schema):
+        reference_tables.connection.execute(f"ALTER TABLE {schema}.altered DROP obsolete")
+        reference_tables.connection.execute(f"ALTER TABLE {schema}.altered ADD extra int DEFAULT 7")
+    reference_tables.assert_execution("SELECT *, altered::text FROM altered")
+    reference_tables.assert_execution("SELECT kept, sum(extra) FROM altered GROUP BY 1")
+
+
+def test_updates_temporary_table_from_nyala_table(sample_tables):
+    connection = sample_tables.connection
+    connection.execute("CREATE TEMPORARY TABLE copies AS SELECT 2 AS depot_id, '' AS country")
+    cursor = connection.execute(
+        "UPDATE copies SET country = depots.country FROM depots"
+        " WHERE depots.depot_id = copies.depot_id RETURNING copies.country"
+    )
+    assert cursor.fetchall() == [("France",)]
+
+
+def test_discards_speculative_scan_with_large_result(reference_tables):
+    connection = reference_tables.connection
+    connection.execute("CREATE TABLE documents (id integer PRIMARY KEY, day date, body text)")
+    connection.execute(
+        "INSERT INTO documents SELECT id, '2024-01-01'::date + id, repeat('x', 1 << 20)"
+        " FROM generate_series(0, 79) AS id"
+    )
+    query = "SELECT id, length(body) FROM documents WHERE extract(day FROM day) > 1"
+    assert len(set(connection.execute(query))) == 77
+    assert reference_tables.classify_execution(query) == "fallback"
+    connection.execute("DROP TABLE documents")
+
+
 def test_interleaved_cursors_stream_every_row_once(event_tables):
     connection = event_tables.connection
     with connection.transaction():

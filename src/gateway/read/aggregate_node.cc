@@ -7,6 +7,7 @@
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/joined_input.h"
 #include "gateway/read/remote_scan.h"
+#include "gateway/read/scan_node.h"
 
 extern "C" {
 #include <commands/explain_format.h>
@@ -91,11 +92,7 @@ bool AggregateScan::load_groups() {
 std::optional<ScanPlan> AggregateScan::make_plan() try {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
-  std::vector<Expression> join_filters;
-  for (int index = 0; index < list_length(description_.join_types); ++index) {
-    auto& input = *static_cast<PlanState*>(list_nth(node_.custom_ps, index));
-    join_filters.push_back(translate_joined_input(description_, index, input, translator));
-  }
+  std::vector<Expression> join_filters = translate_joined_inputs(node_, description_, translator);
   std::vector<Expression> conjuncts;
   foreach_ptr(Node, filter, description_.filters) {
     conjuncts.push_back(translator.translate_expression(filter).value);
@@ -173,20 +170,13 @@ Index get_relation_index(const CustomScan& plan) {
   return description.relation_index + get_range_table_offset(plan, description);
 }
 
-PlanState* initialize_child(AggregateScanState& state, void* plan) {
-  PlanState* child =
-      ExecInitNode(static_cast<Plan*>(plan), state.base.ss.ps.state, state.executor_flags);
-  state.base.custom_ps = lappend(state.base.custom_ps, child);
-  return child;
-}
-
 void begin_aggregate_scan(CustomScanState* node, EState* statement, int flags) {
   AggregateScanState& state = get_state(node);
   const CustomScan& plan = *castNode(CustomScan, node->ss.ps.plan);
   const ScanDescription description = unpack_description(plan);
-  state.executor_flags = flags & ~(EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD | EXEC_FLAG_MARK);
+  state.executor_flags = flags;
   for (int index = 1; index < list_length(plan.custom_plans); ++index) {
-    initialize_child(state, list_nth(plan.custom_plans, index));
+    initialize_child(*node, list_nth(plan.custom_plans, index), flags);
   }
   if (description.is_regrouped)
     state.second_level = static_cast<PlanState*>(llast(node->custom_ps));
@@ -221,7 +211,8 @@ TupleTableSlot* fetch_final_group(ScanState* node) {
 void initialize_fallback(AggregateScanState& state) {
   PlanState& node = state.base.ss.ps;
   const MemoryContext caller_context = MemoryContextSwitchTo(node.state->es_query_cxt);
-  state.fallback = initialize_child(state, linitial(castNode(CustomScan, node.plan)->custom_plans));
+  state.fallback = initialize_child(
+      state.base, linitial(castNode(CustomScan, node.plan)->custom_plans), state.executor_flags);
   state.fallback_slot =
       ExecInitExtraTupleSlot(node.state, ExecGetResultType(&node), &TTSOpsVirtual);
   MemoryContextSwitchTo(caller_context);
@@ -232,7 +223,6 @@ TupleTableSlot* execute_aggregate_scan(CustomScanState* node) {
   if (state.source == RowSource::kUndecided) {
     const bool is_pushed = cpp_call([&] { return state.scan->load_groups(); });
     state.source = is_pushed ? RowSource::kGroups : RowSource::kFallback;
-    state.cursor = {};
     if (!is_pushed && state.fallback == nullptr) initialize_fallback(state);
   }
   if (state.source == RowSource::kFallback) {
@@ -243,22 +233,15 @@ TupleTableSlot* execute_aggregate_scan(CustomScanState* node) {
 
 void restart_aggregate_scan(CustomScanState* node) {
   AggregateScanState& state = get_state(node);
-  state.source = RowSource::kUndecided;
   Bitmapset* changed_parameters = node->ss.ps.chgParam;
+  if (changed_parameters != nullptr) state.source = RowSource::kUndecided;
+  state.cursor = {};
   // The second level does not know that its input depends on the parameters.
   for (PlanState* child = state.second_level; child != nullptr; child = outerPlanState(child)) {
     child->chgParam = bms_add_members(child->chgParam, changed_parameters);
   }
-  foreach_ptr(PlanState, child, node->custom_ps) {
-    if (changed_parameters != nullptr) UpdateChangedParamSet(child, changed_parameters);
-    // A child with changed parameters restarts when it is next called.
-    if (child->chgParam == nullptr) ExecReScan(child);
-  }
+  restart_children(*node);
   ExecScanReScan(&node->ss);
-}
-
-void end_aggregate_scan(CustomScanState* node) {
-  foreach_ptr(PlanState, child, node->custom_ps) ExecEndNode(child);
 }
 
 void explain_aggregate_scan(CustomScanState* node, List* ancestors, ExplainState* output) {
@@ -272,7 +255,7 @@ void explain_aggregate_scan(CustomScanState* node, List* ancestors, ExplainState
 const CustomExecMethods kAggregateExecutorMethods = {.CustomName = "NyalaAggregate",
                                                      .BeginCustomScan = begin_aggregate_scan,
                                                      .ExecCustomScan = execute_aggregate_scan,
-                                                     .EndCustomScan = end_aggregate_scan,
+                                                     .EndCustomScan = end_children,
                                                      .ReScanCustomScan = restart_aggregate_scan,
                                                      .ExplainCustomScan = explain_aggregate_scan};
 

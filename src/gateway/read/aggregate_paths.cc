@@ -22,7 +22,7 @@ struct InputSearch {
   bool has_grouping_function = false;
 };
 
-/// Fills in Grouping::aggregates and other_columns. Returns true for an unsupported node.
+/// Classifies the subexpressions of an output. Returns true for an unsupported node.
 bool find_grouping_inputs(Node* node, InputSearch* search) {
   Grouping& grouping = *search->grouping;
   if (node == nullptr || list_member(grouping.keys, node)) return false;
@@ -34,6 +34,7 @@ bool find_grouping_inputs(Node* node, InputSearch* search) {
     grouping.other_columns = list_append_unique(grouping.other_columns, node);
     return false;
   }
+  grouping.computed_outputs = lappend(grouping.computed_outputs, node);
   if (IsA(node, GroupingFunc)) search->has_grouping_function = true;
   return IsA(node, PlaceHolderVar) || expression_tree_walker(node, find_grouping_inputs, search);
 }
@@ -101,15 +102,7 @@ List* describe_source(const ScanSource& source, ScanPath& scan) {
       local_conditions = lappend(local_conditions, condition->clause);
     }
   }
-  foreach_ptr(JoinedInput, input, source.joins) {
-    Path* path = input->relation->cheapest_total_path;
-    scan.base.custom_paths = lappend(scan.base.custom_paths, path);
-    scan.base.path.startup_cost += path->total_cost;
-    description.join_types = lappend_int(description.join_types, input->type);
-    description.join_keys = lappend(description.join_keys, input->key);
-    description.joined_keys = lappend(description.joined_keys, input->joined_key);
-    description.joined_outputs = lappend(description.joined_outputs, path->pathtarget->exprs);
-  }
+  add_joined_inputs(source, scan);
   return local_conditions;
 }
 
@@ -157,12 +150,13 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
   output->consider_parallel = false;
 }
 
-Plan* create_aggregate_plan(PlannerInfo* /*root*/, RelOptInfo* parent, CustomPath* path,
+Plan* create_aggregate_plan(PlannerInfo* /*root*/, RelOptInfo* /*parent*/, CustomPath* path,
                             List* target_list, List* /*conditions*/, List* children) {
   const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
   CustomScan* plan = create_expression_scan(scan, target_list, kAggregateScanMethods);
   plan->custom_plans = children;
-  plan->custom_private = pack_description(scan.description, parent->relids, &plan->custom_exprs);
+  plan->custom_private =
+      pack_description(scan.description, scan.scanned_relations, &plan->custom_exprs);
   return &plan->scan.plan;
 }
 

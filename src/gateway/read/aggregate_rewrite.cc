@@ -7,6 +7,7 @@
 
 extern "C" {
 #include <catalog/pg_aggregate.h>
+#include <parser/parse_coerce.h>
 #include <utils/fmgroids.h>
 }
 
@@ -26,13 +27,15 @@ constexpr std::array<SumFunction, 7> kSumFunctions = {{{INT2OID, F_SUM_INT2},
                                                        {FLOAT8OID, F_SUM_FLOAT8},
                                                        {INTERVALOID, F_SUM_INTERVAL}}};
 
-Node* make_call(Oid function, List* arguments, CoercionForm form) {
-  return reinterpret_cast<Node*>(
-      makeFuncExpr(function, get_func_rettype(function), arguments, InvalidOid, InvalidOid, form));
+Node* make_call(Oid function, Node* left, Node* right) {
+  return reinterpret_cast<Node*>(makeFuncExpr(function, get_func_rettype(function),
+                                              lappend(lappend(NIL, left), right), InvalidOid,
+                                              InvalidOid, COERCE_EXPLICIT_CALL));
 }
 
-Node* make_cast(Oid function, Node* argument) {
-  return make_call(function, lappend(NIL, argument), COERCE_EXPLICIT_CAST);
+Node* make_cast(Node* argument, Oid type) {
+  return coerce_to_target_type(nullptr, argument, exprType(argument), type, -1, COERCION_EXPLICIT,
+                               COERCE_EXPLICIT_CAST, -1);
 }
 
 Oid get_sum_function(const Node* argument) {
@@ -47,50 +50,135 @@ Node* number_call(Node* node, AggregateRewrite& rewrite) {
   return node;
 }
 
-Node* combine_pushed_call(Oid function, Node* pushed_call, AggregateRewrite& rewrite) {
-  rewrite.pushed_calls = list_append_unique(rewrite.pushed_calls, pushed_call);
-  return number_call(make_aggregate_call(function, pushed_call), rewrite);
+void add_local_argument(void* expression, AggregateRewrite& rewrite) {
+  rewrite.local_arguments = list_append_unique(rewrite.local_arguments, expression);
 }
 
-/// The sum of bigint values is numeric.
-Node* add_pushed_values(Node* pushed_call, AggregateRewrite& rewrite) {
-  return combine_pushed_call(get_sum_function(pushed_call), pushed_call, rewrite);
-}
-
-Node* rewrite_count(Node* call, AggregateRewrite& rewrite) {
-  CoalesceExpr* count = makeNode(CoalesceExpr);
-  count->coalescetype = INT8OID;
-  count->args =
-      lappend(lappend(NIL, make_cast(F_INT8_NUMERIC, add_pushed_values(call, rewrite))),
-              makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
-  count->location = -1;
-  return reinterpret_cast<Node*>(count);
-}
-
-Node* rewrite_average(const Aggref& call, AggregateRewrite& rewrite) {
-  auto* argument = reinterpret_cast<Node*>(linitial_node(TargetEntry, call.args)->expr);
-  if (exprType(argument) == FLOAT4OID) argument = make_cast(F_FLOAT8_FLOAT4, argument);
-  Node* sum = add_pushed_values(
-      make_aggregate_call(get_sum_function(argument), argument, call.aggfilter), rewrite);
-  Node* count =
-      add_pushed_values(make_aggregate_call(F_COUNT_ANY, argument, call.aggfilter), rewrite);
-  Oid division = F_NUMERIC_DIV;
-  if (call.aggtype != NUMERICOID) {
-    division = call.aggtype == INTERVALOID ? F_INTERVAL_DIV : F_FLOAT8DIV;
-    count = make_cast(F_FLOAT8_NUMERIC, count);
+/// Divides one call between the levels.
+class CallRewrite {
+ public:
+  /// If the argument is not pushed, it is computed once per group and weighted by the group's rows.
+  CallRewrite(const Aggref& call, bool is_argument_pushed, AggregateRewrite& rewrite)
+      : rewrite_(rewrite), is_argument_pushed_(is_argument_pushed) {
+    if (!call.aggstar)
+      argument_ = reinterpret_cast<Node*>(linitial_node(TargetEntry, call.args)->expr);
+    if (!is_argument_pushed) add_local_argument(argument_, rewrite);
+    if (call.aggfilter == nullptr) return;
+    if (is_argument_pushed && rewrite.scope->can_push_expression(call.aggfilter)) {
+      pushed_filter_ = call.aggfilter;
+    } else {
+      local_filter_ = call.aggfilter;
+      add_local_argument(local_filter_, rewrite);
+    }
   }
-  return make_call(division, lappend(lappend(NIL, sum), count), COERCE_EXPLICIT_CALL);
+
+  Node* make_count() {
+    CoalesceExpr* count = makeNode(CoalesceExpr);
+    count->coalescetype = INT8OID;
+    count->args =
+        lappend(lappend(NIL, make_cast(count_values(), INT8OID)),
+                makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
+    count->location = -1;
+    return reinterpret_cast<Node*>(count);
+  }
+
+  /// The result's type may be wider than that of the original call.
+  Node* make_sum() {
+    if (is_argument_pushed_) return add_values(push_call(get_sum_function(argument_), argument_));
+    const bool is_double = exprType(argument_) == FLOAT8OID;
+    const Oid type = is_double ? FLOAT8OID : NUMERICOID;
+    return add_values(make_call(is_double ? F_FLOAT8MUL : F_NUMERIC_MUL, make_cast(argument_, type),
+                                make_cast(push_call(F_COUNT_, nullptr), type)));
+  }
+
+  Node* make_average(Oid type) {
+    if (exprType(argument_) == FLOAT4OID) argument_ = make_cast(argument_, FLOAT8OID);
+    Node* sum = make_sum();
+    if (type == NUMERICOID) return make_call(F_NUMERIC_DIV, sum, count_values());
+    return make_call(type == INTERVALOID ? F_INTERVAL_DIV : F_FLOAT8DIV, sum,
+                     make_cast(count_values(), FLOAT8OID));
+  }
+
+  /// Requires a pushed argument.
+  Node* make_extremum(Oid function) {
+    return make_second_level_call(function, push_call(function, argument_), local_filter_);
+  }
+
+ private:
+  Node* push_call(Oid function, Node* argument) {
+    Node* call = make_aggregate_call(function, argument, pushed_filter_);
+    rewrite_.pushed_calls = list_append_unique(rewrite_.pushed_calls, call);
+    return call;
+  }
+
+  Node* make_second_level_call(Oid function, Node* argument, Expr* filter) {
+    return number_call(make_aggregate_call(function, argument, filter), rewrite_);
+  }
+
+  Node* add_values(Node* value) {
+    return make_second_level_call(get_sum_function(value), value, local_filter_);
+  }
+
+  /// Returns a numeric, which is NULL if there are no groups.
+  Node* count_values() {
+    if (is_argument_pushed_) {
+      return add_values(push_call(argument_ != nullptr ? F_COUNT_ANY : F_COUNT_, argument_));
+    }
+    NullTest* is_counted = makeNode(NullTest);
+    is_counted->arg = reinterpret_cast<Expr*>(argument_);
+    is_counted->nulltesttype = IS_NOT_NULL;
+    is_counted->location = -1;
+    Node* filter =
+        make_and_qual(reinterpret_cast<Node*>(local_filter_), reinterpret_cast<Node*>(is_counted));
+    return make_second_level_call(F_SUM_INT8, push_call(F_COUNT_, nullptr),
+                                  reinterpret_cast<Expr*>(filter));
+  }
+
+  AggregateRewrite& rewrite_;
+  const bool is_argument_pushed_;
+  /// Null for count(*).
+  Node* argument_ = nullptr;
+  Expr* pushed_filter_ = nullptr;
+  Expr* local_filter_ = nullptr;
+};
+
+/// For a call that ignores duplicates.
+Node* keep_call(const Aggref& call, AggregateRewrite& rewrite) {
+  foreach_node(TargetEntry, argument, call.args) {
+    add_local_argument(argument->expr, rewrite);
+    if (call.aggpresorted)
+      rewrite.sorted_arguments = lappend(rewrite.sorted_arguments, argument->expr);
+  }
+  if (call.aggfilter != nullptr) add_local_argument(call.aggfilter, rewrite);
+  return number_call(static_cast<Node*>(copyObjectImpl(&call)), rewrite);
 }
 
-Node* keep_call(Node* node, AggregateRewrite& rewrite) {
-  const Aggref* call = castNode(Aggref, node);
-  foreach_node(TargetEntry, argument, call->args) {
-    rewrite.local_arguments = list_append_unique(rewrite.local_arguments, argument->expr);
+/// True if a row count can stand for repeated values, with at most the rounding of a double.
+bool can_weight_argument(AggregateFunction function, const Aggref& call) {
+  const Oid type = linitial_oid(call.aggargtypes);
+  if (function == AggregateFunction::kCount) return !type_is_rowtype(type);
+  return type == INT2OID || type == INT4OID || type == INT8OID || type == NUMERICOID ||
+         type == FLOAT8OID;
+}
+
+Node* rewrite_call(const Aggref& call, AggregateRewrite& rewrite) {
+  using enum AggregateFunction;
+  if (call.aggdistinct != NIL) return keep_call(call, rewrite);
+  const AggregateFunction function = classify_aggregate(call);
+  Aggref unfiltered_call = call;
+  unfiltered_call.aggfilter = nullptr;
+  const bool is_pushed = rewrite.scope->can_push_aggregate(&unfiltered_call);
+  const bool is_extremum = function == kMin || function == kMax;
+  if (!is_pushed && (function == kOther || is_extremum || call.aggorder != NIL ||
+                     !can_weight_argument(function, call))) {
+    rewrite.has_failed |= !is_extremum;
+    return keep_call(call, rewrite);
   }
-  if (call->aggfilter != nullptr) {
-    rewrite.local_arguments = list_append_unique(rewrite.local_arguments, call->aggfilter);
-  }
-  return number_call(static_cast<Node*>(copyObjectImpl(node)), rewrite);
+  CallRewrite divided_call(call, is_pushed, rewrite);
+  if (is_extremum) return divided_call.make_extremum(call.aggfnoid);
+  if (function == kCount) return divided_call.make_count();
+  if (function == kAverage) return divided_call.make_average(call.aggtype);
+  return make_cast(divided_call.make_sum(), call.aggtype);
 }
 
 }  // namespace
@@ -103,8 +191,12 @@ Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
   call->aggcollid = type_is_collatable(call->aggtype) ? call->inputcollid : InvalidOid;
   call->aggtranstype =
       GetSysCacheOid1(AGGFNOID, Anum_pg_aggregate_aggtranstype, ObjectIdGetDatum(function));
-  call->aggargtypes = lappend_oid(NIL, exprType(argument));
-  call->args = lappend(NIL, makeTargetEntry(reinterpret_cast<Expr*>(argument), 1, nullptr, false));
+  call->aggstar = argument == nullptr;
+  if (argument != nullptr) {
+    call->aggargtypes = lappend_oid(NIL, exprType(argument));
+    call->args =
+        lappend(NIL, makeTargetEntry(reinterpret_cast<Expr*>(argument), 1, nullptr, false));
+  }
   call->aggfilter = filter;
   call->aggkind = AGGKIND_NORMAL;
   call->aggsplit = AGGSPLIT_SIMPLE;
@@ -114,23 +206,8 @@ Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
 
 Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite) {
   if (expression == nullptr) return nullptr;
-  if (!IsA(expression, Aggref)) {
-    return expression_tree_mutator(expression, rewrite_aggregates, rewrite);
-  }
-  Aggref* call = castNode(Aggref, expression);
-  if (call->aggdistinct != NIL) return keep_call(expression, *rewrite);
-  const AggregateFunction function = classify_aggregate(*call);
-  const bool is_extremum =
-      function == AggregateFunction::kMin || function == AggregateFunction::kMax;
-  if (!rewrite->scope->can_push_aggregate(call)) {
-    rewrite->has_failed |= !is_extremum;
-    return keep_call(expression, *rewrite);
-  }
-  if (is_extremum) return combine_pushed_call(call->aggfnoid, expression, *rewrite);
-  if (function == AggregateFunction::kCount) return rewrite_count(expression, *rewrite);
-  if (function == AggregateFunction::kAverage) return rewrite_average(*call, *rewrite);
-  Node* sum = add_pushed_values(expression, *rewrite);
-  return call->aggtype == INT8OID ? make_cast(F_INT8_NUMERIC, sum) : sum;
+  if (IsA(expression, Aggref)) return rewrite_call(*castNode(Aggref, expression), *rewrite);
+  return expression_tree_mutator(expression, rewrite_aggregates, rewrite);
 }
 
 }  // namespace nyala

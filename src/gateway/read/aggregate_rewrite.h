@@ -9,13 +9,16 @@ struct AggregateRewrite {
   const PushdownScope* scope = nullptr;
   /// The Aggrefs that the tablet servers compute.
   List* pushed_calls = NIL;
-  /// The arguments and filters of the calls that ignore duplicates and stay in the second level.
+  /// The arguments and filters that the second level evaluates.
   List* local_arguments = NIL;
+  /// Those among them by which its input must be sorted.
+  List* sorted_arguments = NIL;
   int second_level_call_count = 0;
   bool has_failed = false;
 };
 
-/// Returns a call of a one-argument aggregate whose state and result are not polymorphic.
+/// Returns a call of an aggregate whose state and result are not polymorphic. A null `argument` is
+/// *.
 Node* make_aggregate_call(Oid function, Node* argument, Expr* filter = nullptr);
 
 /// Returns `expression` with each Aggref replaced by its computation from pushed calls.

@@ -50,7 +50,7 @@ bool match_join_key(const RestrictInfo* condition, const ScanSource& source, Joi
     return false;
   }
   input.key = key;
-  input.joined_key = castNode(Var, column);
+  input.joined_key = column;
   return true;
 }
 
@@ -74,10 +74,10 @@ bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
 void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
                   JoinType type, const JoinPathExtraData& details) {
   const Query* query = root->parse;
-  const bool is_aggregated =
-      query->hasAggs || query->groupClause != NIL || query->distinctClause != NIL;
+  const bool can_benefit = query->hasAggs || query->groupClause != NIL ||
+                           query->distinctClause != NIL || query->limitCount != nullptr;
   const bool has_columns = type == JOIN_INNER || type == JOIN_LEFT;
-  if (!is_aggregated || join->reloptkind != RELOPT_JOINREL ||
+  if (!can_benefit || join->reloptkind != RELOPT_JOINREL ||
       !(has_columns || type == JOIN_SEMI || type == JOIN_ANTI) ||
       inner->lateral_relids != nullptr || inner->rows > kMaxJoinedRowCount ||
       !can_plan_twice(root, inner)) {
@@ -94,12 +94,17 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
   input->relation = inner;
   source.conditions = list_copy(source.conditions);
   foreach_node(RestrictInfo, condition, details.restrictlist) {
+    if (equal(condition->clause, makeBoolConst(true, false))) continue;
     const bool is_filter = IS_OUTER_JOIN(type) && RINFO_IS_PUSHED_DOWN(condition, join->relids);
     if (!is_filter && input->key == nullptr && match_join_key(condition, source, *input)) continue;
     if (!is_filter && type != JOIN_INNER) return;
     source.conditions = lappend(source.conditions, condition);
   }
-  if (input->key == nullptr) return;
+  if (input->key == nullptr) {
+    // The planner drops the join condition when it can equate both of its sides with a constant.
+    if (inner->rows > 1) return;
+    input->key = input->joined_key = makeBoolConst(true, false);
+  }
   source.joins = lappend(list_copy(source.joins), input);
   source.scope.relations = join->relids;
   if (has_columns) {
@@ -122,6 +127,20 @@ const ScanSource* find_scan_source(PlannerInfo* root, RelOptInfo* relation) {
       .scope = {.relation_index = static_cast<int>(relation->relid), .relations = relation->relids},
       .has_unique_keys = true};
   return source;
+}
+
+void add_joined_inputs(const ScanSource& source, ScanPath& scan) {
+  ScanDescription& description = scan.description;
+  scan.scanned_relations = source.scope.relations;
+  foreach_ptr(JoinedInput, input, source.joins) {
+    Path* path = input->relation->cheapest_total_path;
+    scan.base.custom_paths = lappend(scan.base.custom_paths, path);
+    scan.base.path.startup_cost += path->total_cost;
+    description.join_types = lappend_int(description.join_types, input->type);
+    description.join_keys = lappend(description.join_keys, input->key);
+    description.joined_keys = lappend(description.joined_keys, input->joined_key);
+    description.joined_outputs = lappend(description.joined_outputs, path->pathtarget->exprs);
+  }
 }
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/read/pushdown_scope.h"
+#include "gateway/read/scan_path.h"
 
 extern "C" {
 #include <nodes/pathnodes.h>
@@ -18,8 +19,9 @@ struct JoinedInput {
   JoinType type;
   RelOptInfo* relation;
   /// The join condition: `key`, over the table and earlier inputs, equals `joined_key`.
+  /// That is a Var, or else both are TRUE and the input is expected to have one row at most.
   Node* key;
-  Var* joined_key;
+  Node* joined_key;
 };
 
 /// A base or join relation as a Nyala table and its joined inputs.
@@ -40,5 +42,8 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
 
 /// Returns nullptr if `relation` is no such base or join relation.
 const ScanSource* find_scan_source(PlannerInfo* root, RelOptInfo* relation);
+
+/// Adds the joins of `source` to the description of `scan`, and their inputs to its children.
+void add_joined_inputs(const ScanSource& source, ScanPath& scan);
 
 }  // namespace nyala

@@ -24,18 +24,19 @@ struct LookupColumn {
 
 class JoinedRows {
  public:
-  JoinedRows(const List* outputs, const Var& key_column, Type key_type, bool has_columns);
+  JoinedRows(const List* outputs, const Node* joined_key, Type key_type, bool has_columns);
 
   void add_row(const TupleTableSlot& slot);
   Expression make_key_filter(const Expression& key) const;
   void add_lookups(const Expression& key, ExpressionTranslator& translator);
 
  private:
+  std::optional<Value> read_key(const TupleTableSlot& slot) const;
   void append_value(std::vector<Value>& values, Value value);
 
   Type key_type_;
-  Oid key_column_type_;
-  int key_slot_index_ = 0;
+  /// Absent if the key is the constant TRUE.
+  std::optional<int> key_slot_index_;
   bool has_columns_;
   std::vector<LookupColumn> columns_;
   std::vector<Value> keys_;
@@ -43,13 +44,16 @@ class JoinedRows {
   size_t size_bytes_ = 0;
 };
 
-JoinedRows::JoinedRows(const List* outputs, const Var& key_column, Type key_type, bool has_columns)
-    : key_type_(key_type), key_column_type_(key_column.vartype), has_columns_(has_columns) {
+JoinedRows::JoinedRows(const List* outputs, const Node* joined_key, Type key_type, bool has_columns)
+    : key_type_(key_type), has_columns_(has_columns) {
+  const auto* key_column =
+      IsA(joined_key, Var) ? reinterpret_cast<const Var*>(joined_key) : nullptr;
   foreach_ptr(Node, output, outputs) {
     if (!IsA(output, Var)) continue;
     const Var* variable = castNode(Var, output);
     const int slot_index = foreach_current_index(output);
-    if (variable->varno == key_column.varno && variable->varattno == key_column.varattno) {
+    if (key_column != nullptr && variable->varno == key_column->varno &&
+        variable->varattno == key_column->varattno) {
       key_slot_index_ = slot_index;
     }
     const std::optional<Type> type = find_type(variable->vartype, variable->vartypmod);
@@ -57,10 +61,17 @@ JoinedRows::JoinedRows(const List* outputs, const Var& key_column, Type key_type
   }
 }
 
+/// Returns nothing if no scanned row can match.
+std::optional<Value> JoinedRows::read_key(const TupleTableSlot& slot) const {
+  if (!key_slot_index_) return make_boolean(true).values[0];
+  if (slot.tts_isnull[*key_slot_index_]) return std::nullopt;
+  const Oid type = TupleDescAttr(slot.tts_tupleDescriptor, *key_slot_index_)->atttypid;
+  return find_equal_value(key_type_,
+                          translate_constant({type, {slot.tts_values[*key_slot_index_]}}));
+}
+
 void JoinedRows::add_row(const TupleTableSlot& slot) {
-  if (slot.tts_isnull[key_slot_index_]) return;
-  std::optional<Value> key = find_equal_value(
-      key_type_, translate_constant({key_column_type_, {slot.tts_values[key_slot_index_]}}));
+  std::optional<Value> key = read_key(slot);
   if (!key) return;
   if (!distinct_keys_.insert(*key).second) {
     require_support(!has_columns_);
@@ -100,15 +111,13 @@ void JoinedRows::add_lookups(const Expression& key, ExpressionTranslator& transl
   }
 }
 
-}  // namespace
-
 Expression translate_joined_input(const ScanDescription& description, int join_index,
                                   PlanState& input, ExpressionTranslator& translator) {
   const int type = list_nth_int(description.join_types, join_index);
   const Expression key = remove_lossless_casts(
       translator.translate_expression(list_nth(description.join_keys, join_index)).value);
   JoinedRows rows(list_nth_node(List, description.joined_outputs, join_index),
-                  *list_nth_node(Var, description.joined_keys, join_index), key.type,
+                  static_cast<Node*>(list_nth(description.joined_keys, join_index)), key.type,
                   type == JOIN_INNER || type == JOIN_LEFT);
   const auto read_row = [&]() -> const TupleTableSlot* {
     // Executor nodes expect their caller's memory context to last for the query.
@@ -123,6 +132,19 @@ Expression translate_joined_input(const ScanDescription& description, int join_i
   if (type == JOIN_LEFT) return make_boolean(true);
   if (type != JOIN_ANTI) return rows.make_key_filter(key);
   return replace_null_predicate(negate_predicate(rows.make_key_filter(key)), true);
+}
+
+}  // namespace
+
+std::vector<Expression> translate_joined_inputs(const CustomScanState& node,
+                                                const ScanDescription& description,
+                                                ExpressionTranslator& translator) {
+  std::vector<Expression> filters;
+  for (int index = 0; index < list_length(description.join_types); ++index) {
+    auto& input = *static_cast<PlanState*>(list_nth(node.custom_ps, index));
+    filters.push_back(translate_joined_input(description, index, input, translator));
+  }
+  return filters;
 }
 
 }  // namespace nyala

@@ -1,7 +1,7 @@
 #include "gateway/read/limit_pushdown.h"
 
 #include "gateway/read/aggregate_translation.h"
-#include "gateway/read/pushdown_scope.h"
+#include "gateway/read/join_analysis.h"
 #include "gateway/read/scan_path.h"
 
 extern "C" {
@@ -18,7 +18,7 @@ Path* skip_projections(Path* path) {
 
 /// Returns `path` if it is a scan all of whose rows are output rows.
 ScanPath* find_limitable_scan(Path* path) {
-  if (!IsA(path, CustomPath)) return nullptr;
+  if (path == nullptr || !IsA(path, CustomPath)) return nullptr;
   const CustomPathMethods* methods = castNode(CustomPath, path)->methods;
   if (methods != &kRowPathMethods && methods != &kAggregatePathMethods) return nullptr;
   auto* scan = reinterpret_cast<ScanPath*>(path);
@@ -36,9 +36,25 @@ int find_sortable_output(const ScanPath& scan, const Node* key) {
   return -1;
 }
 
-bool add_sort_keys(PlannerInfo* root, const ScanPath& scan, ScanDescription& description) {
-  const PushdownScope scope{.relation_index = description.relation_index,
-                            .relations = scan.base.path.parent->relids};
+/// Returns the scan of `table` that a join reads without parameters, if there is one.
+Path* find_joined_scan(Path* path, const RelOptInfo* table) {
+  switch (nodeTag(path)) {
+    case T_NestPath:
+    case T_HashPath:
+    case T_MergePath: {
+      const auto* join = reinterpret_cast<JoinPath*>(path);
+      const bool is_outer = bms_is_subset(table->relids, join->outerjoinpath->parent->relids);
+      return find_joined_scan(is_outer ? join->outerjoinpath : join->innerjoinpath, table);
+    }
+    case T_MaterialPath:
+      return find_joined_scan(castNode(MaterialPath, path)->subpath, table);
+    default:
+      return path->parent == table && path->param_info == nullptr ? path : nullptr;
+  }
+}
+
+bool add_sort_keys(PlannerInfo* root, const PushdownScope& scope, ScanPath& scan) {
+  ScanDescription& description = scan.description;
   foreach_node(SortGroupClause, clause, root->parse->sortClause) {
     Node* key = get_sortgroupclause_expr(clause, root->processed_tlist);
     if (is_runtime_value(key, scope.relations)) continue;
@@ -59,6 +75,35 @@ bool add_sort_keys(PlannerInfo* root, const ScanPath& scan, ScanDescription& des
   return true;
 }
 
+/// Makes `scan` select the rows that the join above it would keep.
+bool add_join(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
+  // The joined inputs are read twice, and must give the same rows.
+  if (contain_volatile_functions(reinterpret_cast<Node*>(root->parse))) return false;
+  foreach_node(RestrictInfo, condition, source.conditions) {
+    if (!source.scope.can_push_expression(condition->clause)) return false;
+    scan.description.join_filters = lappend(scan.description.join_filters, condition->clause);
+  }
+  add_joined_inputs(source, scan);
+  return true;
+}
+
+void limit_input(PlannerInfo* root, Path* input, List* limits) {
+  const ScanSource* join =
+      IS_JOIN_REL(input->parent) ? find_scan_source(root, input->parent) : nullptr;
+  ScanPath* scan =
+      find_limitable_scan(join != nullptr ? find_joined_scan(input, join->table) : input);
+  if (scan == nullptr || scan->description.limits != NIL) return;
+  const PushdownScope scope =
+      join != nullptr ? join->scope
+                      : PushdownScope{.relation_index = scan->description.relation_index,
+                                      .relations = scan->scanned_relations};
+  ScanPath limited_scan = *scan;
+  limited_scan.description.limits = limits;
+  // Without pathkeys, the planner has proved that any ORDER BY keys are constant.
+  if (root->sort_pathkeys != NIL && !add_sort_keys(root, scope, limited_scan)) return;
+  if (join == nullptr || add_join(root, *join, limited_scan)) *scan = limited_scan;
+}
+
 }  // namespace
 
 void push_limit(PlannerInfo* root, RelOptInfo* final_relation) {
@@ -71,14 +116,8 @@ void push_limit(PlannerInfo* root, RelOptInfo* final_relation) {
   foreach_ptr(Path, path, final_relation->pathlist) {
     if (!IsA(path, LimitPath)) continue;
     Path* input = skip_projections(castNode(LimitPath, path)->subpath);
-    // Without a Sort, the planner has proved that any ORDER BY keys are constant.
-    const bool is_sorted = IsA(input, SortPath);
-    if (is_sorted) input = skip_projections(castNode(SortPath, input)->subpath);
-    ScanPath* scan = find_limitable_scan(input);
-    if (scan == nullptr || scan->description.limits != NIL) continue;
-    ScanDescription description = scan->description;
-    description.limits = limits;
-    if (!is_sorted || add_sort_keys(root, *scan, description)) scan->description = description;
+    if (IsA(input, SortPath)) input = skip_projections(castNode(SortPath, input)->subpath);
+    limit_input(root, input, limits);
   }
 }
 

@@ -6,6 +6,11 @@
 #include "gateway/read/comparisons.h"
 #include "gateway/read/datetime_functions.h"
 #include "gateway/read/expression_translator.h"
+#include "gateway/read/text_matching.h"
+
+extern "C" {
+#include <utils/fmgroids.h>
+}
 
 namespace nyala {
 namespace {
@@ -24,37 +29,31 @@ constexpr std::array<std::pair<std::string_view, ExpressionKind>, 6> kComparison
     {">=", kGreaterOrEqual},
 }};
 
-std::string make_prefix_pattern(std::string_view prefix) {
-  std::string pattern;
-  for (const char character : prefix) {
-    if (character == '%' || character == '_' || character == '\\') pattern.push_back('\\');
-    pattern.push_back(character);
-  }
-  return pattern + '%';
-}
+struct ConvertedText {
+  CaseConversion conversion = CaseConversion::kNone;
+  const void* text = nullptr;
+};
 
-Expression make_pattern_match(std::string_view name, Expression operand, Expression pattern) {
-  require_support((name == "~~" || name == "!~~" || name == "^@") && is_text(operand.type) &&
-                  is_constant(pattern));
-  if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
-  if (name == "^@")
-    pattern.values[0] = make_prefix_pattern(std::get<std::string>(pattern.values[0]));
-  Expression match =
-      make_predicate(kLike, make_arguments(std::move(operand)), std::move(pattern.values));
-  return name == "!~~" ? negate_predicate(std::move(match)) : match;
+/// Recognizes lower(text) and upper(text) with the given collation.
+ConvertedText find_case_conversion(const void* expression, Oid collation) {
+  const auto* call = static_cast<const FuncExpr*>(expression);
+  if (!IsA(expression, FuncExpr) || call->inputcollid != collation) return {.text = expression};
+  if (call->funcid == F_LOWER_TEXT) return {CaseConversion::kLower, linitial(call->args)};
+  if (call->funcid == F_UPPER_TEXT) return {CaseConversion::kUpper, linitial(call->args)};
+  return {.text = expression};
 }
 
 bool needs_time_zone(Type left, Type right) {
   return (left.kind == TypeKind::kTimestampTz) != (right.kind == TypeKind::kTimestampTz);
 }
 
-Expression apply_predicate(std::string_view name, Oid collation, Expression left,
-                           Expression right) {
+Expression apply_predicate(std::string_view name, Oid collation, Expression left, Expression right,
+                           CaseConversion conversion = CaseConversion::kNone) {
   require_bytewise_equality(collation);
   const auto* comparison =
       std::ranges::find(kComparisons, name, &std::pair<std::string_view, ExpressionKind>::first);
-  if (comparison == kComparisons.end()) {
-    return make_pattern_match(name, std::move(left), std::move(right));
+  if (comparison == kComparisons.end() || conversion != CaseConversion::kNone) {
+    return make_text_match(name, collation, conversion, std::move(left), right);
   }
   const ExpressionKind kind = comparison->second;
   if (kind != kEqual && kind != kNotEqual) require_bytewise_order(collation);
@@ -74,8 +73,9 @@ Expression ExpressionTranslator::translate_compared_value(const void* expression
 
 Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid collation,
                                                      const void* left, const void* right) {
-  return apply_predicate(name, collation, translate_compared_value(left),
-                         translate_compared_value(right));
+  const auto [conversion, operand] = find_case_conversion(left, collation);
+  return apply_predicate(name, collation, translate_compared_value(operand),
+                         translate_compared_value(right), conversion);
 }
 
 Expression ExpressionTranslator::translate_boolean_operation(const BoolExpr& operation) {
@@ -116,7 +116,9 @@ Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& tes
 
 Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpExpr& predicate) {
   const std::string_view name = get_builtin_operator_name(predicate.opno);
-  Expression operand = translate_compared_value(linitial(predicate.args));
+  const auto [conversion, operand_node] =
+      find_case_conversion(linitial(predicate.args), predicate.inputcollid);
+  Expression operand = translate_compared_value(operand_node);
   const auto* array_node = static_cast<const Node*>(lsecond(predicate.args));
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {
@@ -124,7 +126,8 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
     for (const TypedDatum& element : get_array_elements(*array)) {
       elements.push_back(translate_compared_constant(element));
     }
-    const bool is_membership_test = name == (predicate.useOr ? "=" : "<>");
+    const bool is_membership_test =
+        name == (predicate.useOr ? "=" : "<>") && conversion == CaseConversion::kNone;
     if (is_membership_test && !elements.empty() &&
         !needs_time_zone(operand.type, elements[0].type)) {
       require_bytewise_equality(predicate.inputcollid);
@@ -139,7 +142,7 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
   }
   require_support(elements.size() <= kMaxExpandedElementCount);
   for (Expression& element : elements) {
-    element = apply_predicate(name, predicate.inputcollid, operand, std::move(element));
+    element = apply_predicate(name, predicate.inputcollid, operand, std::move(element), conversion);
   }
   return combine_predicates(predicate.useOr ? kOr : kAnd, std::move(elements));
 }

@@ -87,8 +87,8 @@ Path* make_group_path(const Grouping& grouping, const AggregateRewrite& rewrite,
         clause->tleSortGroupRef);
   }
   add_new_columns_to_pathtarget(target, grouping.other_columns);
-  add_new_columns_to_pathtarget(target, rewrite.local_arguments);
-  add_new_columns_to_pathtarget(target, rewrite.pushed_calls);
+  add_new_columns_to_pathtarget(target, rewrite.sorted_arguments);
+  add_new_columns_to_pathtarget(target, scan_expressions);
   ScanPath* groups = make_scan_path(kGroupPathMethods, parent, target);
   groups->base.path.rows = grouping.fallback->rows;
   groups->scan_expressions = scan_expressions;
@@ -132,7 +132,7 @@ bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const Pushdown
   PathTarget* target = create_empty_pathtarget();
   foreach_ptr(Node, output, grouping.target->exprs) {
     // The planner would take a runtime value that equals such an output from the scan tuple.
-    if (pull_var_clause(output, PVC_INCLUDE_AGGREGATES) == NIL) continue;
+    if (pull_var_clause(output, PVC_INCLUDE_AGGREGATES | PVC_INCLUDE_PLACEHOLDERS) == NIL) continue;
     scan.scan_expressions = lappend(scan.scan_expressions, output);
     add_column_to_pathtarget(
         target, reinterpret_cast<Expr*>(rewrite_aggregates(output, &rewrite)),
@@ -144,6 +144,12 @@ bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const Pushdown
   if (rewrite.has_failed ||
       !find_first_level_keys(list_concat_copy(grouping.keys, rewrite.local_arguments),
                              list_concat_copy(grouping.other_columns, local_conditions), search)) {
+    return false;
+  }
+  // The planner would take such an output from the input row, where no grouping set makes it NULL.
+  if (root->parse->groupingSets != NIL &&
+      list_intersection(grouping.computed_outputs,
+                        list_concat_copy(search.keys, rewrite.sorted_arguments)) != NIL) {
     return false;
   }
   scan.description.group_keys = search.keys;

@@ -1,7 +1,7 @@
 // Plans an aggregation in two levels, for queries that the tablet servers cannot finish.
 //
 // The servers group by the largest pushable parts of the group keys, of the conditions that are not
-// pushed, and of the arguments of aggregates that ignore duplicates. PostgreSQL evaluates the rest
+// pushed, and of the aggregate arguments that are not pushed. PostgreSQL evaluates the rest
 // once per such group, and aggregates again. Requires PostgreSQL mode.
 #pragma once
 
@@ -23,6 +23,8 @@ struct Grouping {
   /// What `target` and `having_conditions` need besides `keys`: Aggrefs, and other Vars.
   List* aggregates = NIL;
   List* other_columns = NIL;
+  /// Their subexpressions that are computed from those.
+  List* computed_outputs = NIL;
   /// PostgreSQL's plan.
   Path* fallback = nullptr;
 };

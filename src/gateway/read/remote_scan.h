@@ -57,28 +57,6 @@ std::optional<uint64_t> find_row_limit(const ScanDescription& description,
                                        const ExpressionTranslator& translator);
 SortKey make_sort_key(uint32_t output_index, int options);
 
-/// Makes the node's per-tuple memory current until the end of the scope.
-class TupleMemoryScope {
- public:
-  explicit TupleMemoryScope(const CustomScanState& node)
-      : previous_(MemoryContextSwitchTo(node.ss.ps.ps_ExprContext->ecxt_per_tuple_memory)) {}
-  ~TupleMemoryScope() { MemoryContextSwitchTo(previous_); }
-
- private:
-  MemoryContext previous_;
-};
-
-/// The CreateCustomScanState callback for a State that begins with a CustomScanState.
-template <class State, const CustomExecMethods& kMethods>
-Node* create_scan_state(CustomScan* /*plan*/) {
-  Node* node = newNode(sizeof(State), T_CustomScanState);
-  castNode(CustomScanState, node)->methods = &kMethods;
-  return node;
-}
-
-/// The recheck callback of ExecScan. A row of a snapshot cannot have changed.
-inline bool accept_rechecked_row(ScanState* /*node*/, TupleTableSlot* /*slot*/) { return true; }
-
 /// Adds the properties of EXPLAIN ANALYZE. Requires PostgreSQL mode.
 void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainState* output);
 

@@ -5,8 +5,10 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
+#include "gateway/read/joined_input.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_buffer.h"
+#include "gateway/read/scan_node.h"
 #include "gateway/relation_table.h"
 
 extern "C" {
@@ -53,7 +55,8 @@ class RowScan {
 
  private:
   RowRequest make_request(ExpressionTranslator& translator, bool allows_speculation);
-  void add_limit(ExpressionTranslator& translator, RowRequest& request) const;
+  void add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
+                 RowRequest& request) const;
   void select_columns(List* local_conditions, ScanPlan& plan);
   void send_request(RowRequest request);
   bool buffer_all_batches();
@@ -107,30 +110,40 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
       request.has_all_filters = false;
     }
   }
-  set_filter(request.plan, std::move(conjuncts), remote_.get_schema());
   const bool needs_all_conditions = !request.has_all_filters || !allows_speculation;
   select_columns(needs_all_conditions ? get_all_conditions() : plan_.scan.plan.qual, request.plan);
-  if (!needs_all_conditions) add_limit(translator, request);
+  if (!needs_all_conditions) add_limit(translator, conjuncts, request);
+  set_filter(request.plan, std::move(conjuncts), remote_.get_schema());
   return request;
 }
 
-void RowScan::add_limit(ExpressionTranslator& translator, RowRequest& request) const {
-  ScanPlan& plan = request.plan;
-  plan.limit = find_row_limit(description_, translator);
-  if (!plan.limit) return;
+/// Changes nothing if a part of the limit cannot be pushed.
+void RowScan::add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
+                        RowRequest& request) const {
+  const std::optional<uint64_t> limit = find_row_limit(description_, translator);
+  if (!limit) return;
+  std::vector<Expression> join_filters;
+  std::vector<Expression> sort_keys;
   try {
-    foreach_int(options, description_.sort_options) {
-      const void* key = list_nth(description_.sort_keys, foreach_current_index(options));
-      const uint32_t output_index =
-          add_distinct_element(plan.projections, translator.translate_expression(key).value);
-      plan.sort_keys.push_back(make_sort_key(output_index, options));
-      // A sort can also fail for lack of memory, and then has returned nothing.
-      request.is_speculative = true;
+    join_filters = translate_joined_inputs(node_, description_, translator);
+    foreach_ptr(Node, filter, description_.join_filters) {
+      join_filters.push_back(translator.translate_expression(filter).value);
+    }
+    foreach_ptr(Node, key, description_.sort_keys) {
+      sort_keys.push_back(translator.translate_expression(key).value);
     }
   } catch (const UnsupportedExpression&) {
-    plan.projections.resize(slot_indexes_.size());
-    plan.sort_keys.clear();
-    plan.limit.reset();
+    return;
+  }
+  ScanPlan& plan = request.plan;
+  plan.limit = limit;
+  // A sort can also fail for lack of memory.
+  request.is_speculative |= !sort_keys.empty() || !join_filters.empty();
+  std::ranges::move(join_filters, std::back_inserter(conjuncts));
+  foreach_int(options, description_.sort_options) {
+    Expression& key = sort_keys[foreach_current_index(options)];
+    plan.sort_keys.push_back(
+        make_sort_key(add_distinct_element(plan.projections, std::move(key)), options));
   }
 }
 
@@ -217,6 +230,9 @@ struct RowScanState {
 RowScan*& get_row_scan(void* node) { return static_cast<RowScanState*>(node)->scan; }
 
 void begin_row_scan(CustomScanState* node, EState* statement, int flags) {
+  foreach_ptr(Plan, joined_input, castNode(CustomScan, node->ss.ps.plan)->custom_plans) {
+    initialize_child(*node, joined_input, flags);
+  }
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
   node->ss.ss_ScanTupleSlot->tts_tableOid = RelationGetRelid(node->ss.ss_currentRelation);
   const MemoryContext row_memory =
@@ -245,7 +261,13 @@ void stop_row_scan(CustomScanState* node) {
 
 void restart_row_scan(CustomScanState* node) {
   stop_row_scan(node);
+  restart_children(*node);
   ExecScanReScan(&node->ss);
+}
+
+void end_row_scan(CustomScanState* node) {
+  stop_row_scan(node);
+  end_children(node);
 }
 
 void explain_row_scan(CustomScanState* node, List* ancestors, ExplainState* output) {
@@ -257,7 +279,7 @@ void explain_row_scan(CustomScanState* node, List* ancestors, ExplainState* outp
 const CustomExecMethods kRowExecutorMethods = {.CustomName = "NyalaScan",
                                                .BeginCustomScan = begin_row_scan,
                                                .ExecCustomScan = execute_row_scan,
-                                               .EndCustomScan = stop_row_scan,
+                                               .EndCustomScan = end_row_scan,
                                                .ReScanCustomScan = restart_row_scan,
                                                .ExplainCustomScan = explain_row_scan};
 

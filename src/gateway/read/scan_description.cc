@@ -20,8 +20,9 @@ constexpr std::array kIntegerFields = {
     &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
     &ScanDescription::is_regrouped};
 constexpr std::array kExpressionFields = {
-    &ScanDescription::filters,   &ScanDescription::group_keys, &ScanDescription::aggregates,
-    &ScanDescription::join_keys, &ScanDescription::limits,     &ScanDescription::sort_keys};
+    &ScanDescription::filters,     &ScanDescription::group_keys, &ScanDescription::aggregates,
+    &ScanDescription::join_keys,   &ScanDescription::limits,     &ScanDescription::sort_keys,
+    &ScanDescription::join_filters};
 constexpr std::array kOtherListFields = {
     &ScanDescription::columns,      &ScanDescription::join_types,
     &ScanDescription::joined_keys,  &ScanDescription::joined_outputs,
@@ -174,7 +175,6 @@ int get_placeholder_index(const Node* node) {
 
 List* pack_description(ScanDescription description, const Bitmapset* scanned,
                        List** runtime_values) {
-  description.first_relation_index = bms_next_member(scanned, -1);
   List* integers = NIL;
   for (const auto field : kIntegerFields) integers = lappend_int(integers, description.*field);
   List* packed = lappend(NIL, integers);
@@ -214,9 +214,9 @@ void explain_description(CustomScan& plan, List* runtime_values, List* ancestors
       .range_table_offset = get_range_table_offset(plan, description),
       .has_table_prefixes = output->verbose || description.join_types != NIL};
   explain_list("Pushed Join", format_joins(description, printer), output);
-  if (description.filters != NIL) {
-    ExplainPropertyText("Pushed Filter",
-                        printer.format_expression(make_ands_explicit(description.filters)), output);
+  if (List* filters = list_concat_copy(description.filters, description.join_filters)) {
+    ExplainPropertyText("Pushed Filter", printer.format_expression(make_ands_explicit(filters)),
+                        output);
   }
   explain_list("Pushed Group Key", printer.format_expressions(description.group_keys), output);
   explain_list("Pushed Aggregates", printer.format_expressions(description.aggregates), output);

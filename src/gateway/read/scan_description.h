@@ -37,11 +37,14 @@ struct ScanDescription {
   int is_regrouped = 0;
 
   /// One element each per joined input, which is a child plan: the JoinType, the expression that is
-  /// looked up, the Var that it must equal, and the List of the child's output expressions.
+  /// looked up, the expression that it must equal, and the List of the child's output expressions.
   List* join_types = NIL;
   List* join_keys = NIL;
   List* joined_keys = NIL;
   List* joined_outputs = NIL;
+  /// A row scan applies joins, and these conditions on the joined rows, only to apply its limit.
+  /// PostgreSQL's own join remains above it.
+  List* join_filters = NIL;
 
   /// LIMIT and, optionally, OFFSET. PostgreSQL's own Sort and Limit nodes remain above the scan, so
   /// an execution may ignore these fields.

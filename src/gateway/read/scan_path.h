@@ -17,6 +17,8 @@ inline constexpr Cost kRemoteRowCost = 0.0001;
 struct ScanPath {
   CustomPath base;
   ScanDescription description;
+  /// The Nyala relation and its joined inputs.
+  const Bitmapset* scanned_relations;
   /// For an aggregation: the expressions of the scan tuple, and the conditions checked on it.
   List* scan_expressions;
   List* local_conditions;
@@ -32,6 +34,8 @@ inline ScanPath* make_scan_path(const CustomPathMethods& methods, RelOptInfo* pa
   path->base.path.parent = parent;
   path->base.path.pathtarget = target;
   path->base.methods = &methods;
+  path->scanned_relations = parent->relids;
+  path->description.first_relation_index = bms_next_member(parent->relids, -1);
   return path;
 }
 

@@ -217,19 +217,6 @@ void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   last_timestamp = timestamp;
 }
 
-Timestamp get_snapshot_timestamp(EState* statement) {
-  const StatementState* state = find_statement(statement);
-  return state != nullptr && state->shared->snapshot ? state->shared->snapshot->timestamp
-                                                     : Timestamp{};
-}
-
-void refresh_snapshot(EState* statement) {
-  StatementState& state = get_statement(statement);
-  state.shared = std::make_shared<SharedSnapshot>();
-  state.is_nested = false;
-  state.needs_all_tables = can_run_nested_statements(statement);
-}
-
 std::optional<Snapshot> get_transaction_snapshot() {
   if (!IsolationUsesXactSnapshot()) return std::nullopt;
   SharedSnapshot& shared = *get_shared_transaction_snapshot();

@@ -27,13 +27,6 @@ void register_scan(EState* statement, const TableHandle& table, bool is_paramete
 std::optional<Snapshot> get_scan_snapshot(EState* statement);
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp);
 
-/// Returns the timestamp at which the statement's scans read, or zero if none has read yet.
-Timestamp get_snapshot_timestamp(EState* statement);
-
-/// Makes the statement's later scans and rescans read a new latest snapshot. Requires READ
-/// COMMITTED.
-void refresh_snapshot(EState* statement);
-
 /// Returns the transaction's snapshot, taking it if necessary, or nothing under READ COMMITTED.
 std::optional<Snapshot> get_transaction_snapshot();
 

@@ -25,6 +25,9 @@ namespace {
 /// Statistics lag by seconds, so a table that seems empty may just have been loaded.
 constexpr double kMinRowCountEstimate = 1000;
 constexpr double kRowsPerPageEstimate = 100;
+/// Without column statistics, a few conditions reduce any estimate to one row, and the planner then
+/// repeats a remote scan for every row of what may be a large result.
+constexpr double kMinFilteredRowEstimate = 100;
 
 const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
   return table->indexlist != NIL ? linitial_node(IndexOptInfo, table->indexlist) : nullptr;
@@ -161,8 +164,9 @@ List* find_lookup_sources(PlannerInfo* root, RelOptInfo* table) {
 
 /// `conditions` are in the order of evaluation, which puts security conditions first.
 Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path, List* target_list,
-                      List* conditions, List* /*children*/) {
-  ScanDescription description = reinterpret_cast<ScanPath*>(path)->description;
+                      List* conditions, List* children) {
+  const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
+  ScanDescription description = scan.description;
   List* const pushable = std::exchange(description.filters, NIL);
   CustomScan* plan = makeNode(CustomScan);
   List* all_conditions = NIL;
@@ -184,8 +188,9 @@ Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path
   plan->scan.plan.targetlist = target_list;
   plan->scan.scanrelid = table->relid;
   plan->flags = path->flags;
+  plan->custom_plans = children;
   plan->methods = &kRowScanMethods;
-  plan->custom_private = pack_description(description, table->relids, &runtime_values);
+  plan->custom_private = pack_description(description, scan.scanned_relations, &runtime_values);
   plan->custom_exprs = lappend(lappend(NIL, runtime_values), all_conditions);
   return &plan->scan.plan;
 }
@@ -223,6 +228,10 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_
   }
   table->pathlist = table->partial_pathlist = NIL;
   table->consider_parallel = false;
+  const double examined_rows =
+      table->tuples * estimate_key_selectivity(root, table, table->baserestrictinfo);
+  table->rows =
+      std::max(table->rows, clamp_row_est(std::min(examined_rows, kMinFilteredRowEstimate)));
   List* const columns = find_output_columns(root, table);
   add_row_path(root, table, columns, table->lateral_relids, is_pushdown_enabled);
   if (!is_pushdown_enabled) return;
