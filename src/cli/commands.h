@@ -17,6 +17,7 @@ void set_command_action(CLI::App& command, std::function<Result<void>()> action)
 void add_cluster_command(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 void add_credentials_command(CLI::App& app);
+void add_gateway_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 
 }  // namespace nyala

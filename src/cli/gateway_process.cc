@@ -33,6 +33,7 @@ using namespace std::chrono_literals;
 
 constexpr char kDataDirectoryName[] = "data";
 constexpr char kLogFileName[] = "gateway.log";
+constexpr char kCertificateDirectoryName[] = "tls";
 constexpr char kCustomSettingsFileName[] = "custom.conf";
 constexpr std::array kCredentialFileNames = {"ca.pem", "certificate.pem", "key.pem"};
 constexpr auto kStartTimeout = 300s;
@@ -204,8 +205,18 @@ bool is_loopback_host(const std::string& host) {
          (inet_pton(AF_INET, host.c_str(), &address) == 1 && ntohl(address.s_addr) >> 24 == 127);
 }
 
-bool has_tls(const GatewayOptions& options) {
-  return !is_loopback_host(options.listen_host) && !options.credentials_directory.empty();
+/// Returns the directory with the certificate for SQL clients, or an empty path if TLS is off.
+fs::path find_certificate_directory(const GatewayOptions& options) {
+  if (fs::exists(options.directory / kCertificateDirectoryName))
+    return options.directory / kCertificateDirectoryName;
+  return is_loopback_host(options.listen_host) ? fs::path() : options.credentials_directory;
+}
+
+bool has_tls(const GatewayOptions& options) { return !find_certificate_directory(options).empty(); }
+
+void copy_private_file(const fs::path& source, const fs::path& target) {
+  fs::copy_file(source, target);
+  fs::permissions(target, fs::perms::owner_read);
 }
 
 std::string make_settings(const GatewayOptions& options) {
@@ -218,12 +229,7 @@ std::string make_settings(const GatewayOptions& options) {
   add_setting("shared_preload_libraries",
               fs::path(kDataDirectoryAlias) / gateway_files::kExtension);
   add_setting("nyala.master_addresses", fmt::to_string(fmt::join(options.master_addresses, ",")));
-  if (has_tls(options)) {
-    add_setting("ssl", "on");
-    add_setting("ssl_cert_file",
-                fs::path(gateway_files::kCredentialsDirectory) / "certificate.pem");
-    add_setting("ssl_key_file", fs::path(gateway_files::kCredentialsDirectory) / "key.pem");
-  }
+  add_setting("ssl", has_tls(options) ? "on" : "off");
   return settings + read_whole_file(options.directory / kCustomSettingsFileName);
 }
 
@@ -261,9 +267,12 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
     const fs::path target = data_directory / gateway_files::kCredentialsDirectory;
     fs::create_directory(target);
     for (const char* name : kCredentialFileNames) {
-      fs::copy_file(options.credentials_directory / name, target / name);
-      fs::permissions(target / name, fs::perms::owner_read);
+      copy_private_file(options.credentials_directory / name, target / name);
     }
+  }
+  if (const fs::path source = find_certificate_directory(options); !source.empty()) {
+    copy_private_file(source / "certificate.pem", data_directory / "server.crt");
+    copy_private_file(source / "key.pem", data_directory / "server.key");
   }
   change_owner(data_directory, accounts.server_user_id);
   return {};

@@ -15,7 +15,8 @@
 namespace nyala {
 
 struct GatewayOptions {
-  /// Created if absent. Holds gateway.log and nothing that the masters cannot restore.
+  /// Created if absent. Holds gateway.log and nothing that the masters cannot restore, apart from
+  /// the operator's optional custom.conf and tls/{certificate,key}.pem.
   std::filesystem::path directory;
   /// Any address other than loopback requires `credentials_directory` or `is_insecure`.
   std::string listen_host = "127.0.0.1";

@@ -80,6 +80,22 @@ decltype(auto) cpp_call(Function&& function) {
   error_bridge_internal::raise_converted_exception(error);
 }
 
+/// Adds an error context callback while it exists. Requires C++ mode. The callback sees the errors
+/// that PostgreSQL raises, but no SqlError.
+class ErrorContextScope {
+ public:
+  ErrorContextScope(void (*add_context)(void*), void* argument)
+      : callback_{error_context_stack, add_context, argument} {
+    error_context_stack = &callback_;
+  }
+  ~ErrorContextScope() { error_context_stack = callback_.previous; }
+  ErrorContextScope(const ErrorContextScope&) = delete;
+  ErrorContextScope& operator=(const ErrorContextScope&) = delete;
+
+ private:
+  ErrorContextCallback callback_;
+};
+
 /// Creates an object that is destroyed when `context` is reset or deleted, which PostgreSQL also
 /// does after an error. The destructor must not throw or raise an error. Requires C++ mode.
 template <class T, class... Arguments>

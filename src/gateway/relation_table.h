@@ -3,6 +3,7 @@
 // Invariant: a column's ColumnId equals its attribute number, on every gateway.
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <vector>
 
@@ -56,7 +57,10 @@ std::vector<TableHandle> open_all_tables();
 class OpenRelation {
  public:
   OpenRelation(Oid relation_id, LOCKMODE lock_mode);
-  ~OpenRelation() { RelationClose(relation_); }
+  /// After an error, the resource owner may have changed, and the abort closes the relation.
+  ~OpenRelation() {
+    if (std::uncaught_exceptions() == 0) RelationClose(relation_);
+  }
   OpenRelation(const OpenRelation&) = delete;
   OpenRelation& operator=(const OpenRelation&) = delete;
 

@@ -1,5 +1,7 @@
 """COPY to and from Nyala tables."""
 
+import random
+
 import psycopg
 import pytest
 from sql.write_comparison import fetch_rows, fetch_value
@@ -29,7 +31,10 @@ def read_copy_output(connection, statement):
 @pytest.mark.parametrize(
     ("clause", "data"),
     [
-        ("FROM STDIN", "2\ta\\tb\t1.005\t2026-01-02 03:04:05.678+02\t1e-3\n3\t\\N\t\\N\t\\N\tNaN\n"),
+        (
+            "FROM STDIN",
+            "2\ta\\tb\t1.005\t2026-01-02 03:04:05.678+02\t1e-3\n3\t\\N\t\\N\t\\N\tNaN\n",
+        ),
         ("(amount, id) FROM STDIN (FORMAT csv, HEADER)", 'amount,id\r\n"1.5",2\r\n,3\r\n'),
         ("(id, name) FROM STDIN (FORMAT csv, DEFAULT '?')", '2,"a\n""b"""\n3,?\n4,""\n'),
         ("(id, name) FROM STDIN (ENCODING 'LATIN1')", b"2\t\xe9\n"),
@@ -67,11 +72,41 @@ def test_copy_round_trips(session, format_name):
     assert len(read_copy_output(session, "COPY target (id) TO STDOUT").split()) == 500
 
 
-def test_error_names_the_line(session):
+@pytest.mark.parametrize(
+    ("last_line", "expected_message"),
+    [("x\t1", "line 3, column id"), ("3\t0", "line 3"), ("1\t1", r"Key \(id\)=\(1\)")],
+)
+def test_error_identifies_the_row(session, last_line, expected_message):
     session.execute(f"CREATE TABLE t ({COLUMNS})")
-    with pytest.raises(psycopg.errors.UniqueViolation, match=r"(?s)\(id\)=\(1\).*line 3"):
-        with session.cursor().copy("COPY t (id) FROM STDIN") as copy:
-            copy.write("1\n2\n1\n")
+    with pytest.raises(psycopg.Error, match=expected_message):
+        with session.cursor().copy("COPY t (id, amount) FROM STDIN") as copy:
+            copy.write(f"1\t1\n2\t1\n{last_line}\n")
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "-3", "Europe/Berlin"])
+def test_copy_parses_numbers_and_times_as_postgresql_does(comparison, time_zone):
+    generator = random.Random(time_zone)
+
+    def mutate_text(text):
+        index = generator.randrange(len(text))
+        replacement = generator.choice(["", *"0123456789-+:. TZe"])
+        return text[:index] + replacement + text[index + generator.randrange(2) :]
+
+    times = ["2024-02-29 23:59:59", "0001-10-30T02:30:00.123456Z", "2026-03-29 02:00:07.5-15:30"]
+    samples = {
+        "double precision": ["-12.5e-3", "1.7e308", "4.9e-324", "0.1234567890123456789"],
+        "timestamp": times,
+        "timestamptz": times,
+        "timestamptz(1)": times,
+    }
+    comparison.compare_statement(f"SET timezone = '{time_zone}'")
+    for number, (type_name, texts) in enumerate(samples.items()):
+        comparison.create_table(f"t{number}", f"id int PRIMARY KEY, value {type_name}")
+        data = "".join(f"{key}\t{mutate_text(generator.choice(texts))}\n" for key in range(3000))
+        statement = f"COPY t{number} FROM STDIN (ON_ERROR ignore)"
+        expected_count = observe_copy(comparison.reference_connection, statement, data)
+        assert observe_copy(comparison.connection, statement, data) == expected_count > 300
+        comparison.compare_statement(f"SELECT id, value::text FROM t{number}")
 
 
 def test_transaction_larger_than_the_memory_buffer(session):

@@ -2,13 +2,15 @@
 
 import importlib
 import os
+import shutil
 import signal
+import socket
 from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pytest
-from cluster_control import BUILD_DIRECTORY, wait_until
+from cluster_control import BUILD_DIRECTORY, run_nyala, wait_until
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 SETUP_STATEMENTS = [
@@ -25,10 +27,15 @@ SETUP_STATEMENTS = [
     "GRANT USAGE ON SCHEMA sales TO reader; GRANT SELECT ON doubled TO reader",
     "RESET ALL; RESET ROLE",
     "ALTER ROLE reader SET search_path = sales",
+    "ALTER ROLE owner VALID UNTIL 'now' PASSWORD 'plain too'",
+    # Other gateways cannot replay this one.
+    "GRANT SELECT ON ALL TABLES IN SCHEMA pg_temp TO owner; COMMENT ON VIEW sales.kept IS 'kept'",
 ]
 CATALOG_QUERY = """
     SELECT relname, relowner::regrole::text, relacl::text, attname, attnum,
-        pg_get_expr(adbin, adrelid), (SELECT rolpassword FROM pg_authid WHERE rolname = 'reader')
+        pg_get_expr(adbin, adrelid), obj_description(attrelid, 'pg_class'),
+        ARRAY(SELECT concat(rolpassword, rolvaliduntil) FROM pg_authid
+            WHERE rolname IN ('owner', 'reader') ORDER BY rolname)
     FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid AND attnum > 0
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     WHERE relnamespace = 'sales'::regnamespace ORDER BY relname, attnum
@@ -130,6 +137,40 @@ def test_restart_ends_the_backends_of_a_killed_gateway(create_cluster):
         with pytest.raises(psycopg.OperationalError):
             connection.execute("SELECT")
     assert query_gateway(cluster, None, "TABLE t") == [(1,)]
+
+
+def test_separate_gateway_serves_tls(cluster, session, schema_name, tmp_path):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    credentials = cluster.directory / "credentials"
+    shutil.copytree(credentials / "server", tmp_path / "tls")
+    (tmp_path / "custom.conf").write_text("work_mem = 7MB\n")
+    (tmp_path / "password").write_text("chosen password\n")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    masters = ",".join(
+        cluster.get_node(name)["address"] for name in cluster.list_node_names("master")
+    )
+    try:
+        run_nyala(
+            *("gateway", "start", f"--data-directory={tmp_path}", f"--masters={masters}"),
+            *(f"--credentials={credentials}/admin", f"--password-file={tmp_path}/password"),
+            f"--port={port}",
+        )
+        options = {"sslmode": "verify-ca", "sslrootcert": str(credentials / "admin" / "ca.pem")}
+        statement = f"SELECT id, current_setting('work_mem') FROM {schema_name}.t"
+        rows = query_gateway(
+            cluster, None, statement, port=port, password="chosen password", **options
+        )
+        assert rows == [(1, "7MB")]
+    finally:
+        run_nyala("gateway", "stop", f"--data-directory={tmp_path}")
+
+
+def test_gateway_accepts_500_connections(session, open_session):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)")
+    for number, connection in enumerate([open_session() for _ in range(500)]):
+        connection.execute("INSERT INTO t VALUES (%s)", (number,))
+    assert fetch_value(session, "SELECT count(*) FROM t") == 500
 
 
 def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, monkeypatch):

@@ -219,6 +219,35 @@ def test_prepared_statements_use_current_parameters(tables):
     tables.compare_tables()
 
 
+@pytest.mark.parametrize(
+    "last_row",
+    [
+        "(30, DEFAULT, NULL, 1.005)",
+        "(30, 'x'::text, '7', 2::bigint)",
+        "(30, current_user::name::varchar(3), 1 + 1, 0)",
+        "(30, 'more than 8', 0, 0)",
+        "(30, '', 32768, 0)",
+        "(NULL, '', 0, 0)",
+        "(1, '', 0, 0)",
+    ],
+)
+def test_long_values_lists_match_postgresql(tables, last_row):
+    insert = "INSERT INTO items (id, label, quantity, price) VALUES "
+    rows = "".join(f"({key}, 'n{key}', -{key}, {key}.555), " for key in range(10, 20))
+    tables.compare_statement(f"{insert}{rows}{last_row} RETURNING *")
+    for offset in range(8):
+        parameters = [value for key in range(10) for value in (key + offset, None, offset, key / 8)]
+        statement = insert + ", ".join(["(%s, %s, %s, %s)"] * 10)
+        statement += " ON CONFLICT (id) DO UPDATE SET quantity = excluded.quantity"
+        tables.compare_statement(statement, parameters, prepare=True)
+    tables.compare_tables()
+
+
+def test_long_values_list_evaluates_defaults_for_each_row(session):
+    session.execute("CREATE TABLE t (id uuid PRIMARY KEY DEFAULT uuidv7(), value int)")
+    assert session.execute("INSERT INTO t (value) VALUES " + ", ".join(["(1)"] * 20)).rowcount == 20
+
+
 def test_writes_through_views_and_functions(tables):
     for connection, scope in ((tables.connection, ""), (tables.reference_connection, "TEMP")):
         connection.execute(f"CREATE {scope} VIEW recent AS SELECT * FROM items WHERE version > 15")

@@ -57,19 +57,29 @@ void terminate_temporary_schema_owners() {
       "AND oid IN (SELECT relnamespace FROM pg_class)");
 }
 
+// A statement can fail here after it succeeded on its own gateway only if it named something of its
+// session, such as the temporary schema. To retry it would stop every gateway for good.
+void replay_statements(const pb::DdlEntry& entry) {
+  bool has_skipped_statement = false;
+  for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
+    has_skipped_statement |=
+        !try_definition(fmt::format("skipped a statement at DDL log position {}", entry.position()),
+                        [&] { replay_statement(statement); });
+    restore_worker_role();
+  }
+  mark_entry_applied(entry);
+  if (has_skipped_statement) drop_mismatched_relations(entry);
+  discard_ddl(TopSubTransactionId);
+}
+
 void apply_entry(const pb::DdlEntry& entry) {
   // The entry is present if it came from this gateway, once its transaction releases the lock.
   if (read_applied_position() >= entry.position()) return;
   acquire_ddl_lock();
   if (read_applied_position() >= entry.position()) return;
-  if (entry.sql_payload().empty()) {
-    apply_native_changes(entry);
-    discard_ddl(TopSubTransactionId);
-  } else {
-    for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
-      replay_statement(statement);
-    }
-  }
+  if (!entry.sql_payload().empty()) return replay_statements(entry);
+  apply_native_changes(entry);
+  discard_ddl(TopSubTransactionId);
   mark_entry_applied(entry);
 }
 

@@ -12,7 +12,7 @@ class DdlEntry;
 /// Runs `function` in a transaction of its own.
 void run_transaction(const std::function<void()>& function);
 
-/// Returns once the local catalog includes `entry`, retrying after any error.
+/// Returns once the local catalog includes `entry`, retrying after a transient error.
 ///
 /// Queries queue behind a waiting lock request, so each attempt waits only briefly. After 30 s, the
 /// sessions that still block the entry are terminated, as on a PostgreSQL standby. That bounds how

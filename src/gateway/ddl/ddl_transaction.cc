@@ -125,6 +125,14 @@ void acquire_ddl_lock() {
   });
 }
 
+void release_idle_ddl_lock() {
+  if (has_pending_ddl()) return;
+  pg_call([] {
+    const ObjectAddress address = get_catalog_address();
+    UnlockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
+  });
+}
+
 void begin_ddl() {
   if (has_pending_ddl()) return;
   while (true) {
@@ -132,10 +140,7 @@ void begin_ddl() {
     const uint64_t applied_position = read_applied_position();
     const uint64_t last_position = fetch_last_position(applied_position);
     if (last_position <= applied_position) return;
-    pg_call([] {
-      const ObjectAddress address = get_catalog_address();
-      UnlockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
-    });
+    release_idle_ddl_lock();
     wait_for_replay(last_position);
   }
 }
@@ -145,6 +150,7 @@ void record_statement(LoggedStatement statement) {
 }
 
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
+  change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
   pending_changes.append_element({relation_id, std::move(change)});
 }
@@ -189,9 +195,11 @@ void mark_entry_applied(const pb::DdlEntry& entry) {
   auto applied = entry.changes().begin();
   for (const PendingChange& pending : pending_changes.elements) {
     if (!pending.change.has_create_table()) continue;
-    while (applied != entry.changes().end() && !applied->change().has_create_table()) ++applied;
-    if (applied == entry.changes().end() ||
-        applied->change().table_name() != pending.change.table_name()) {
+    applied = std::find_if(applied, entry.changes().end(), [&](const auto& candidate) {
+      return candidate.change().has_create_table() &&
+             candidate.change().table_name() == pending.change.table_name();
+    });
+    if (applied == entry.changes().end()) {
       throw SqlError{.message = fmt::format("DDL log position {} does not create table \"{}\"",
                                             entry.position(), pending.change.table_name())};
     }

@@ -23,6 +23,8 @@ class TableChange;
 void begin_ddl();
 /// Takes the lock without catching up.
 void acquire_ddl_lock();
+/// Undoes begin_ddl if the transaction has recorded nothing.
+void release_idle_ddl_lock();
 
 /// Raises no error.
 bool has_pending_ddl();

@@ -11,6 +11,7 @@ extern "C" {
 #include <libpq/crypt.h>
 #include <parser/scanner.h>
 #include <utils/acl.h>
+#include <utils/timestamp.h>
 }
 
 namespace nyala {
@@ -50,15 +51,28 @@ TextRange find_string_literal(const char* text, int offset) {
   while (token >= kFirstKeywordToken) token = core_yylex(&value, &range.begin, scanner);
   if (token != kStringLiteralToken) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("a password with Unicode escapes is not supported"));
+            errmsg("a role option with Unicode escapes is not supported"));
   }
   if (core_yylex(&value, &range.end, scanner) == 0) range.end = strlen(text + offset);
   scanner_finish(scanner);
   return {range.begin + offset, range.end + offset};
 }
 
+/// Returns the string that replaces the argument of a role option, or nullptr.
+char* resolve_role_option(const DefElem* option, const char* role_name) {
+  if (option->arg == nullptr || !IsA(option->arg, String) || *strVal(option->arg) == '\0')
+    return nullptr;
+  const std::string_view name = option->defname;
+  if (name == "password")
+    return encrypt_password(PASSWORD_TYPE_SCRAM_SHA_256, role_name, strVal(option->arg));
+  if (name != "validUntil") return nullptr;
+  const Datum time = DirectFunctionCall3(timestamptz_in, CStringGetDatum(strVal(option->arg)),
+                                         ObjectIdGetDatum(InvalidOid), Int32GetDatum(-1));
+  return pstrdup(timestamptz_to_str(DatumGetTimestampTz(time)));
+}
+
 /// `text_offset` is the position of `text` in the string that was parsed.
-void replace_password(Node* statement, std::string& text, int text_offset) {
+void resolve_role_options(Node* statement, std::string& text, int text_offset) {
   List* options = NIL;
   const char* role_name = nullptr;
   if (IsA(statement, CreateRoleStmt)) {
@@ -69,19 +83,16 @@ void replace_password(Node* statement, std::string& text, int text_offset) {
     role_name =
         pg_call([&] { return get_rolespec_name(castNode(AlterRoleStmt, statement)->role); });
   }
-  foreach_node(DefElem, option, options) {
-    if (std::string_view(option->defname) != "password" || option->arg == nullptr ||
-        *strVal(option->arg) == '\0') {
-      continue;
-    }
+  // In reverse, so that a replacement does not move the remaining options.
+  for (int index = list_length(options) - 1; index >= 0; --index) {
+    const DefElem* option = list_nth_node(DefElem, options, index);
+    char* replacement = pg_call([&] { return resolve_role_option(option, role_name); });
+    if (replacement == nullptr) continue;
+    strVal(option->arg) = replacement;
     const TextRange literal =
         pg_call([&] { return find_string_literal(text.c_str(), option->location - text_offset); });
-    strVal(option->arg) = pg_call([&] {
-      return encrypt_password(PASSWORD_TYPE_SCRAM_SHA_256, role_name, strVal(option->arg));
-    });
     text.replace(literal.begin, literal.end - literal.begin,
-                 ' ' + quote_sql_literal(strVal(option->arg)) + ' ');
-    return;  // PostgreSQL refuses a second password.
+                 ' ' + quote_sql_literal(replacement) + ' ');
   }
 }
 
@@ -98,7 +109,7 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
       .text = std::string(std::string_view(query_string).substr(offset, length)),
       .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
       .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); })};
-  replace_password(statement->utilityStmt, logged.text, offset);
+  resolve_role_options(statement->utilityStmt, logged.text, offset);
   for (const char* name : kLoggedSettings) {
     logged.settings.emplace_back(name,
                                  pg_call([&] { return GetConfigOption(name, false, false); }));
@@ -119,7 +130,6 @@ void replay_statement(const LoggedStatement& statement) {
     return level;
   });
   execute_sql(statement.text);
-  restore_worker_role();
   pg_call([&] { AtEOXact_GUC(false, setting_level); });
 }
 

@@ -22,9 +22,10 @@ struct LoggedStatement {
 
 /// Describes `statement`, which has not run yet. Replaces a password with its verifier both in the
 /// result and in `statement`, so that all gateways share one salt and the log has no password.
+/// Likewise makes VALID UNTIL absolute.
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string);
 
-/// Runs `statement` with its roles and settings. After an error, call restore_worker_role.
+/// Runs `statement` with its roles and settings. Call restore_worker_role afterwards.
 void replay_statement(const LoggedStatement& statement);
 /// Makes the bootstrap superuser the current and session role.
 void restore_worker_role();

@@ -5,6 +5,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <vector>
 
 #include "gateway/datum_conversion.h"
@@ -14,7 +16,6 @@
 
 extern "C" {
 #include <catalog/namespace.h>
-#include <utils/resowner.h>
 }
 
 namespace nyala {
@@ -143,46 +144,34 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
   execute_sql(fmt::format("ALTER TABLE {} {}", get_relation_sql(relation_id), action));
 }
 
-/// True for an error that depends only on the catalog and the change, and so on no gateway's state.
-bool is_definition_error(int sqlstate) {
-  const int category = ERRCODE_TO_CATEGORY(sqlstate);
-  return category == ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION ||
-         category == ERRCODE_PROGRAM_LIMIT_EXCEEDED || category == ERRCODE_DATA_EXCEPTION ||
-         category == ERRCODE_FEATURE_NOT_SUPPORTED;
-}
-
-/// Runs `apply_change` in a subtransaction, and returns false after a definition error.
 template <class Function>
 bool try_change(const pb::TableDefinition& table, const Function& apply_change) {
-  return pg_call([&] {
-    const MemoryContext memory_context = CurrentMemoryContext;
-    const ResourceOwner owner = CurrentResourceOwner;
-    volatile bool has_succeeded = true;
-    BeginInternalSubTransaction(nullptr);
-    PG_TRY();
-    {
-      cpp_call(apply_change);
-      ReleaseCurrentSubTransaction();
-    }
-    PG_CATCH();
-    {
-      if (!is_definition_error(geterrcode())) PG_RE_THROW();
-      MemoryContextSwitchTo(memory_context);
-      const ErrorData* error = CopyErrorData();
-      FlushErrorState();
-      RollbackAndReleaseCurrentSubTransaction();
-      ereport(LOG, errmsg("table \"%s\" is not available through SQL: %s", table.name().c_str(),
-                          error->message));
-      has_succeeded = false;
-    }
-    PG_END_TRY();
-    MemoryContextSwitchTo(memory_context);
-    CurrentResourceOwner = owner;
-    return bool{has_succeeded};
-  });
+  return try_definition(fmt::format("table \"{}\" is not available through SQL", table.name()),
+                        apply_change);
+}
+
+bool has_same_columns(Oid relation_id, const pb::TableDefinition& table) {
+  const auto local = get_relation_table(OpenRelation(relation_id, AccessShareLock).get_relation());
+  return std::ranges::is_permutation(
+      local->schema.columns, get_or_throw(decode_schema(table.schema())).columns,
+      [](const ColumnSchema& left, const ColumnSchema& right) {
+        return left.id == right.id && left.name == right.name && left.type == right.type;
+      });
 }
 
 }  // namespace
+
+void drop_mismatched_relations(const pb::DdlEntry& entry) {
+  std::set<TableId> checked_tables;
+  for (const pb::DdlEntry::AppliedChange& applied : std::views::reverse(entry.changes())) {
+    const TableId table_id{applied.table().table_id()};
+    const Oid relation_id = find_table_relation(table_id);
+    if (!checked_tables.insert(table_id).second || !OidIsValid(relation_id)) continue;
+    if (applied.change().has_drop_table() || !has_same_columns(relation_id, applied.table())) {
+      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
+    }
+  }
+}
 
 void apply_native_changes(const pb::DdlEntry& entry) {
   for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {

@@ -1,13 +1,29 @@
 #include "gateway/ddl/sql_execution.h"
 
+#include <algorithm>
+#include <array>
+
 #include "gateway/error_bridge.h"
 
 extern "C" {
 #include <executor/spi.h>
+#include <utils/resowner.h>
 #include <utils/snapmgr.h>
 }
 
 namespace nyala {
+namespace {
+
+/// True for an error that depends on this gateway's sessions or resources.
+bool is_transient_error(int sqlstate) {
+  constexpr std::array kCategories = {ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES,
+                                      ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR};
+  return std::ranges::contains(kCategories, ERRCODE_TO_CATEGORY(sqlstate)) ||
+         sqlstate == ERRCODE_LOCK_NOT_AVAILABLE ||
+         sqlstate == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
+}
+
+}  // namespace
 
 uint64_t execute_sql(const std::string& sql) {
   return pg_call([&] {
@@ -20,6 +36,34 @@ uint64_t execute_sql(const std::string& sql) {
     SPI_finish();
     PopActiveSnapshot();
     return row_count;
+  });
+}
+
+bool try_definition(const std::string& consequence, const std::function<void()>& change) {
+  return pg_call([&] {
+    const MemoryContext memory_context = CurrentMemoryContext;
+    const ResourceOwner owner = CurrentResourceOwner;
+    volatile bool has_succeeded = true;
+    BeginInternalSubTransaction(nullptr);
+    PG_TRY();
+    {
+      cpp_call(change);
+      ReleaseCurrentSubTransaction();
+    }
+    PG_CATCH();
+    {
+      if (is_transient_error(geterrcode())) PG_RE_THROW();
+      MemoryContextSwitchTo(memory_context);
+      const ErrorData* error = CopyErrorData();
+      FlushErrorState();
+      RollbackAndReleaseCurrentSubTransaction();
+      ereport(LOG, errmsg("%s: %s", consequence.c_str(), error->message));
+      has_succeeded = false;
+    }
+    PG_END_TRY();
+    MemoryContextSwitchTo(memory_context);
+    CurrentResourceOwner = owner;
+    return bool{has_succeeded};
   });
 }
 

@@ -106,6 +106,14 @@ void run_subcommand(Node* statement, const RunStatement& run_statement) {
   run_cluster_statement(statement, run_statement);
 }
 
+/// The result increases only if something has been written.
+CommandId advance_command_id() {
+  return pg_call([] {
+    CommandCounterIncrement();
+    return GetCurrentCommandId(false);
+  });
+}
+
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
                           const RunStatement& run_statement) {
   Node* statement = planned->utilityStmt;
@@ -117,10 +125,15 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   begin_ddl();
   LoggedStatement logged = capture_statement(planned, query_string);
+  const CommandId first_command_id = advance_command_id();
   run_without_temporary_objects(statement,
                                 [&] { run_cluster_statement(statement, run_statement); });
-  // TRUNCATE leaves the local catalog as it was, so other gateways need no lock for it.
-  if (!IsA(statement, TruncateStmt)) record_statement(std::move(logged));
+  // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
+  // changes no definition either, so other gateways need no lock for it.
+  if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {
+    record_statement(std::move(logged));
+  }
+  release_idle_ddl_lock();
 }
 
 void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "gateway/write/comparison.h"
+#include "gateway/write/expression_forms.h"
 #include "gateway/write/row_constraints.h"
 
 extern "C" {

@@ -5,8 +5,7 @@
 
 #include "common/value_validator.h"
 #include "gateway/datum_conversion.h"
-#include "gateway/write/comparison.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/write/expression_forms.h"
 
 namespace nyala {
 namespace {
@@ -148,11 +147,5 @@ void BlindWriter::append_row(RowNumber row_number) {
 }
 
 void BlindWriter::flush_rows(bool is_last) { writes_.buffer_blind_rows(*builder_, is_last); }
-
-void BlindWriter::throw_duplicate_key() {
-  builder_->append_row(values_, 0);
-  const ColumnBatch& rows = builder_->batch.rows;
-  throw make_row_error(writes_.get_relation(), RowOutcome::kDuplicateKey, rows, rows.row_count - 1);
-}
 
 }  // namespace nyala

@@ -22,7 +22,6 @@ class BlindWriter {
   /// These require C++ mode. append_row adds the operation that was evaluated last.
   void append_row(RowNumber row_number);
   void flush_rows(bool is_last);
-  [[noreturn]] void throw_duplicate_key();
 
   bool has_version_guard() const { return has_version_guard_; }
 

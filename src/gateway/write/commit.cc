@@ -31,7 +31,8 @@ const char* show_last_commit_timestamp() {
 /// Returns the outcome as the transaction sees it.
 RowOutcome interpret_outcome(const WriteChunk& chunk, RowOutcome outcome) {
   // An update that assigns only key columns their own values has nothing to store.
-  if (outcome == RowOutcome::kSkipped && chunk.spec.assignments.empty()) return RowOutcome::kUpdated;
+  if (outcome == RowOutcome::kSkipped && chunk.spec.assignments.empty())
+    return RowOutcome::kUpdated;
   const bool is_conflict = (outcome == RowOutcome::kNotFound && chunk.spec.unchanged_since) ||
                            (outcome == RowOutcome::kDuplicateKey && !chunk.options.is_plain_insert);
   return is_conflict ? RowOutcome::kConflict : outcome;
@@ -41,11 +42,17 @@ class WriteSender {
  public:
   WriteSender(WriteBuffer& buffer, ConflictPolicy policy)
       : buffer_(buffer),
-        policy_(policy), is_live_(buffer.find_live_operations()),
+        policy_(policy),
+        is_live_(buffer.find_live_operations()),
         outcomes_(buffer.get_operation_count(), RowOutcome::kNotApplied) {}
 
   /// The callbacks refer to this object, so none may be pending when an exception unwinds it.
-  ~WriteSender() { get_backend_client().flush_session(get_write_session()); }
+  ~WriteSender() { wait_for_results(); }
+
+  static void wait_for_results() {
+    WriteSession& session = get_write_session();
+    if (session.get_unfinished_count() > 0) get_backend_client().flush_session(session);
+  }
 
   void send_chunks() {
     for (const WriteChunk& chunk : buffer_.get_chunks()) {
@@ -57,7 +64,6 @@ class WriteSender {
       add_chunk(chunk);
     }
     if (!has_failed_ && !batches_.empty()) submit_batches();
-    get_backend_client().flush_session(get_write_session());
   }
 
   std::vector<RowOutcome> take_outcomes(WriteSummary& summary) {
@@ -202,8 +208,8 @@ std::vector<RowOutcome> send_writes(WriteBuffer& buffer, ConflictPolicy policy,
     sender.send_chunks();
   } catch (const SqlError& error) {
     summary.failure = error;
-    get_backend_client().flush_session(get_write_session());
   }
+  WriteSender::wait_for_results();
   std::vector<RowOutcome> outcomes = sender.take_outcomes(summary);
   buffer.clear_writes();
   return outcomes;

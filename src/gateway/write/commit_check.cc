@@ -29,8 +29,9 @@ class RelationCheck {
     if (table_ == nullptr || rows.empty()) return;
     if (chunk.spec.unchanged_since) {
       // An update without assignments only tests its condition.
-      probes_.push_back({{.kind = OperationKind::kUpdate, .unchanged_since = chunk.spec.unchanged_since},
-                         select_rows(buffer_.load_batch(chunk)->rows, rows, chunk.key_column_count)});
+      probes_.push_back(
+          {{.kind = OperationKind::kUpdate, .unchanged_since = chunk.spec.unchanged_since},
+           select_rows(buffer_.load_batch(chunk)->rows, rows, chunk.key_column_count)});
       probe_count_ += rows.size();
     } else if (chunk.spec.kind == OperationKind::kInsert && IsTransactionBlock()) {
       add_inserted_keys(chunk, rows);
@@ -70,7 +71,8 @@ class RelationCheck {
   }
 
   void check_inserted_keys() {
-    const auto stored_rows = read_pending_rows(relation_.get_relation(), {.keys = inserted_keys_});
+    const auto stored_rows = read_pending_rows(relation_.get_relation(),
+                                               {.keys = inserted_keys_, .expects_absence = true});
     for (size_t index = 0; !stored_rows.empty() && index < inserted_keys_.size(); ++index) {
       if (!stored_rows.contains(inserted_keys_[index])) continue;
       const WriteChunk& chunk = buffer_.find_chunk(insertions_[index]);

@@ -1,5 +1,6 @@
 #include "gateway/write/copy_statement.h"
 
+#include "gateway/write/text_input.h"
 #include "gateway/write/write_executor.h"
 
 extern "C" {
@@ -80,6 +81,8 @@ class CopyReader {
     }
     state_ = BeginCopyFrom(parse_state, relation, nullptr, statement->filename,
                            statement->is_program, nullptr, statement->attlist, statement->options);
+    foreach_int(attribute, state_->attnumlist)
+        accelerate_input_function(state_->in_functions[attribute - 1]);
   }
 
   CopyFromState get_state() const { return state_; }
@@ -129,17 +132,9 @@ class CopyReader {
 uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation,
                     EState* executor) {
   WriteExecutor writer(plan, relation, executor, false);
-  // An exception becomes an error while the callback is installed, so that it names the line.
-  pg_call([&] {
-    ErrorContextCallback line_context{error_context_stack, CopyFromErrorCallback,
-                                      reader.get_state()};
-    error_context_stack = &line_context;
-    cpp_call([&] {
-      while (TupleTableSlot* row = pg_call([&] { return reader.read_row(); }))
-        writer.write_row(row);
-    });
-    error_context_stack = line_context.previous;
-  });
+  // PostgreSQL's errors name the current line. An exception concerns a batch of rows, and does not.
+  const ErrorContextScope line_context(CopyFromErrorCallback, reader.get_state());
+  while (TupleTableSlot* row = pg_call([&] { return reader.read_row(); })) writer.write_row(row);
   return writer.finish_statement();
 }
 

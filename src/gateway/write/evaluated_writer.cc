@@ -101,7 +101,7 @@ void EvaluatedWriter::check_assumed_values(const Row& row) const {
                                   ? ValueView{}
                                   : convert_column_datum(*column, source_slot_->tts_values[index]);
     if (!is_same_value(assumed, view_value(row[column - schema_.columns.data()]))) {
-      writes_.fail_rows(make_conflict_error(), queue_.size());
+      throw make_conflict_error();
     }
   }
 }

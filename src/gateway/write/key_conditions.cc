@@ -3,7 +3,7 @@
 #include <array>
 
 #include "common/limits.h"
-#include "gateway/write/comparison.h"
+#include "gateway/write/expression_forms.h"
 #include "gateway/write/write_plan.h"
 
 extern "C" {
@@ -12,7 +12,6 @@ extern "C" {
 #include <parser/parse_coerce.h>
 #include <parser/parse_relation.h>
 #include <rewrite/rewriteManip.h>
-#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -20,14 +19,6 @@ namespace {
 
 /// By position in the key. Null where a conjunct gives no value.
 using KeyValues = std::array<Node*, kMaxKeyColumnCount>;
-
-Node* make_unnest_call(Node* array) {
-  FuncExpr* call =
-      makeFuncExpr(F_UNNEST_ANYARRAY, get_element_type(exprType(array)), lappend(NIL, array),
-                   exprCollation(array), exprCollation(array), COERCE_EXPLICIT_CALL);
-  call->funcretset = true;
-  return reinterpret_cast<Node*>(call);
-}
 
 /// Appends `value` to `array`, which is created if null. Integers become bigint, to share a type.
 void append_element(Node*& array, Node* value) {

@@ -29,9 +29,12 @@ KeyIndex::Slot KeyIndex::hash_key(std::string_view key, uint32_t scope) {
 }
 
 // The leading bits select the slot, so growing reads and writes the tables sequentially.
+size_t KeyIndex::get_first_index(std::span<Slot> slots, const Slot& hash) {
+  return hash.high >> (std::countl_zero(slots.size()) + 1);
+}
+
 KeyIndex::Slot& KeyIndex::find_slot(std::span<Slot> slots, const Slot& hash) {
-  for (size_t index = hash.high >> (std::countl_zero(slots.size()) + 1);;
-       index = (index + 1) & (slots.size() - 1)) {
+  for (size_t index = get_first_index(slots, hash);; index = (index + 1) & (slots.size() - 1)) {
     Slot& slot = slots[index];
     if (slot.low == 0 || (slot.low == hash.low && slot.high == hash.high)) return slot;
   }
@@ -73,6 +76,10 @@ uint64_t& KeyIndex::insert_key(std::string_view key, uint64_t value, uint32_t sc
     ++key_count_;
   }
   return slot.value;
+}
+
+void KeyIndex::prefetch_key(std::string_view key) const {
+  if (!slots_.empty()) __builtin_prefetch(&slots_[get_first_index(slots_, hash_key(key, 0))]);
 }
 
 void KeyIndex::clear_keys() {

@@ -23,6 +23,7 @@ class KeyIndex {
   /// Adds the key with `value` unless it is present. Returns the stored value, which the caller may
   /// overwrite until the next call.
   uint64_t& insert_key(std::string_view key, uint64_t value, uint32_t scope = 0);
+  void prefetch_key(std::string_view key) const;
   void clear_keys();
 
  private:
@@ -34,6 +35,7 @@ class KeyIndex {
   };
 
   static Slot hash_key(std::string_view key, uint32_t scope);
+  static size_t get_first_index(std::span<Slot> slots, const Slot& hash);
   static Slot& find_slot(std::span<Slot> slots, const Slot& hash);
   static void free_slots(std::span<Slot> slots);
   void grow_table();

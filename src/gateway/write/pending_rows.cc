@@ -13,6 +13,9 @@ namespace {
 
 using PendingRows = absl::flat_hash_map<std::string, PendingRow>;
 
+/// Below this, looking up the keys costs about as much as testing their interval.
+constexpr size_t kMinKeysPerTablet = 64;
+
 size_t get_column_index(const Schema& schema, ColumnId id) {
   return schema.find_column(id) - schema.columns.data();
 }
@@ -91,9 +94,34 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
   return RowOutcome::kUpdated;
 }
 
+/// True if no stored row has a first key column between those of the least and the greatest key.
+bool is_key_interval_empty(const TableHandle& table, const RowRequest& request) {
+  const ColumnSchema& column = *table->schema.find_column(table->schema.key_columns.front());
+  const auto make_bound = [&](ExpressionKind comparison, std::string_view key) {
+    const PhysicalType type = get_physical_type(column.type);
+    std::string scratch;
+    return make_comparison(
+        comparison, make_column_reference(column),
+        copy_value(decode_key_column(split_key_column(key, type), type, scratch)));
+  };
+  ScanPlan plan{
+      .filter = make_predicate(ExpressionKind::kAnd,
+                               {make_bound(ExpressionKind::kGreaterOrEqual, request.keys.front()),
+                                make_bound(ExpressionKind::kLessOrEqual, request.keys.back())}),
+      .limit = 1};
+  return get_or_throw(get_backend_client().collect_rows(table, std::move(plan),
+                                                        {.snapshot = request.snapshot}))
+      .batches.empty();
+}
+
 /// Adds the stored rows to `rows`, and returns the timestamp at which they were read.
 Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
                            PendingRows& rows) {
+  // A load of ascending keys, or into an empty table, then costs one seek per tablet.
+  if (request.expects_absence && request.keys.size() >= kMinKeysPerTablet * table->tablets.size() &&
+      is_key_interval_empty(table, request)) {
+    return {};
+  }
   ScanPlan plan{.keys = std::move(request.keys)};
   for (const ColumnId id : schema.key_columns) {
     plan.projections.push_back(make_column_reference(*schema.find_column(id)));

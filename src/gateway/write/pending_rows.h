@@ -39,6 +39,8 @@ struct RowRequest {
   OperationIndex operation_limit = 0;
   /// The latest snapshot if absent.
   std::optional<Snapshot> snapshot;
+  /// A hint that the keys are new.
+  bool expects_absence = false;
 };
 
 /// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.

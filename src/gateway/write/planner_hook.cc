@@ -6,6 +6,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/write/blind_write.h"
 #include "gateway/write/source_query.h"
+#include "gateway/write/values_arrays.h"
 #include "gateway/write/write_node.h"
 
 extern "C" {
@@ -96,6 +97,7 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
 
 PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
   check_write_statement(query);
+  convert_values_to_arrays(query, parameters);
   const CmdType command_type = query->commandType;
   const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
   const Relation relation =

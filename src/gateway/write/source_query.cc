@@ -1,6 +1,6 @@
 #include "gateway/write/source_query.h"
 
-#include "gateway/write/comparison.h"
+#include "gateway/write/expression_forms.h"
 #include "gateway/write/key_conditions.h"
 
 extern "C" {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/table_cache.h"
 #include "gateway/write/column_rows.h"
@@ -48,11 +47,6 @@ std::vector<uint32_t> find_rows_in_ranges(const Table& table, const ColumnBatch&
       found_rows.push_back(row);
   }
   return found_rows;
-}
-
-bool has_no_rows(const TableHandle& table) {
-  return get_or_throw(get_backend_client().collect_rows(table, ScanPlan{.limit = 1}))
-      .batches.empty();
 }
 
 }  // namespace
@@ -137,11 +131,19 @@ bool StatementWrites::needs_prediction(const BatchBuilder& builder, bool is_last
     return !is_immediate_ && !is_unconditional;
   }
   // A duplicate key must be found before another row of the statement is applied.
-  if (is_immediate_ && is_last && !has_buffered_rows_ && builder.row_numbers.size() == 1)
-    return false;
-  if (get_write_buffer().has_writes(RelationGetRelid(relation_), first_operation_)) return true;
-  if (!is_last && !is_table_empty_) is_table_empty_ = table_ == nullptr || has_no_rows(table_);
-  return !is_table_empty_.value_or(false);
+  return !is_immediate_ || !is_last || has_buffered_rows_ || builder.row_numbers.size() > 1;
+}
+
+void StatementWrites::check_distinct_keys(const ColumnBatch& rows,
+                                          std::span<const std::string> keys) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t row = 0; row < keys.size(); ++row) {
+    if (row + kPrefetchDistance < keys.size())
+      inserted_keys_.prefetch_key(keys[row + kPrefetchDistance]);
+    if (inserted_keys_.insert_key(keys[row], 0)++ != 0) {
+      throw make_row_error(relation_, RowOutcome::kDuplicateKey, rows, row);
+    }
+  }
 }
 
 void StatementWrites::predict_outcomes(BatchBuilder& builder) {
@@ -150,13 +152,15 @@ void StatementWrites::predict_outcomes(BatchBuilder& builder) {
   // The keys that a statement inserts are distinct, so its own operations do not matter.
   RowRequest request{
       .keys = encode_keys(batch.rows, get_schema().key_columns.size()),
-      .operation_limit = is_insert ? first_operation_ : get_write_buffer().get_operation_count()};
+      .operation_limit = is_insert ? first_operation_ : get_write_buffer().get_operation_count(),
+      .expects_absence = is_insert};
   for (const Assignment& assignment : batch.spec.assignments) {
     if (assignment.guard != VersionGuard::kNone ||
         assignment.update_action == UpdateAction::kIncrement) {
       request.columns.push_back(assignment.column);
     }
   }
+  if (builder.options.is_plain_insert) check_distinct_keys(batch.rows, request.keys);
   auto pending_rows = read_pending_rows(relation_, std::move(request));
   if (is_insert && pending_rows.empty()) return;
 

@@ -68,6 +68,7 @@ class StatementWrites {
   void validate_rows(BatchBuilder& builder);
   void check_range_partitions(BatchBuilder& builder);
   bool needs_prediction(const BatchBuilder& builder, bool is_last);
+  void check_distinct_keys(const ColumnBatch& rows, std::span<const std::string> keys);
   void predict_outcomes(BatchBuilder& builder);
   void append_to_buffer(BatchBuilder& builder);
 
@@ -77,8 +78,8 @@ class StatementWrites {
   const bool is_immediate_;
   OperationIndex first_operation_;
   bool has_buffered_rows_ = false;
-  /// Known only after a bulk insert has looked.
-  std::optional<bool> is_table_empty_;
+  /// Of a plain insert.
+  KeyIndex inserted_keys_;
 
   /// The source row of each buffered operation of an immediate statement.
   std::vector<RowNumber> operation_rows_;

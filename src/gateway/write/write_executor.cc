@@ -15,23 +15,10 @@ namespace {
 constexpr int kInitialBackoffMicroseconds = 250;
 constexpr int kMaxBackoffMicroseconds = 32'000;
 
-/// While it exists, an error says how many rows of the statement have already been applied.
-class PartialCommitContext {
- public:
-  explicit PartialCommitContext(StatementWrites& writes)
-      : callback_{error_context_stack, add_context, &writes} {
-    error_context_stack = &callback_;
-  }
-  ~PartialCommitContext() { error_context_stack = callback_.previous; }
-
- private:
-  static void add_context(void* writes) {
-    const uint64_t row_count = static_cast<StatementWrites*>(writes)->get_sent_count();
-    if (row_count > 0) errcontext("partial commit: " UINT64_FORMAT " rows applied", row_count);
-  }
-
-  ErrorContextCallback callback_;
-};
+void report_partial_commit(void* writes) {
+  const uint64_t row_count = static_cast<StatementWrites*>(writes)->get_sent_count();
+  if (row_count > 0) errcontext("partial commit: " UINT64_FORMAT " rows applied", row_count);
+}
 
 }  // namespace
 
@@ -60,12 +47,12 @@ void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestore
 }
 
 // A statement writes each row once, with two exceptions in which all operations apply in order: an
-// upsert, and a guarded update, in which any of them may be the one that passes.
+// upsert, and a guarded update, in which any of them may be the one that passes. StatementWrites
+// checks the keys of a plain insert in batches.
 void WriteExecutor::append_blind_row(RowNumber row_number) {
-  if (plan_.command != WriteCommand::kUpsert) {
+  if (plan_.command != WriteCommand::kUpsert && plan_.command != WriteCommand::kInsert) {
     const RowNumber first_row = written_keys_.insert_key(source_.encode_key(), row_number);
     if (first_row != row_number) {
-      if (plan_.command == WriteCommand::kInsert) blind_writer_->throw_duplicate_key();
       if (!blind_writer_->has_version_guard()) return;
       row_number = first_row;
     }
@@ -107,7 +94,7 @@ void WriteExecutor::flush_rows(bool is_last) {
 
 void WriteExecutor::send_and_retry_rows() {
   using Clock = std::chrono::steady_clock;
-  const PartialCommitContext error_context(writes_);
+  const ErrorContextScope error_context(report_partial_commit, &writes_);
   Clock::time_point deadline;
   size_t previous_conflict_count = 0;
   for (int backoff = kInitialBackoffMicroseconds;;
@@ -123,7 +110,11 @@ void WriteExecutor::send_and_retry_rows() {
       writes_.fail_rows(make_conflict_error(), conflicting_rows.size());
     }
     pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
-    evaluated_writer_->retry_rows(conflicting_rows);
+    try {
+      evaluated_writer_->retry_rows(conflicting_rows);
+    } catch (SqlError& error) {
+      writes_.fail_rows(std::move(error), conflicting_rows.size());
+    }
   }
 }
 

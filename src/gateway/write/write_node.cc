@@ -1,5 +1,7 @@
 #include "gateway/write/write_node.h"
 
+#include <sys/socket.h>
+
 #include <array>
 
 #include "gateway/ddl/ddl_transaction.h"
@@ -30,7 +32,12 @@ WriteState& get_write_state(CustomScanState* node) { return *reinterpret_cast<Wr
 
 /// True if the client has already sent the Sync message that ends its implicit transaction.
 bool is_sync_next() {
-  if (pq_buffer_remaining_data() == 0) return false;
+  if (pq_buffer_remaining_data() == 0) {
+    char next_byte = 0;
+    return !MyProcPort->ssl_in_use &&
+           recv(MyProcPort->sock, &next_byte, 1, MSG_PEEK | MSG_DONTWAIT) == 1 &&
+           next_byte == PqMsg_Sync;
+  }
   pq_startmsgread();
   const int message_type = pq_peekbyte();
   pq_endmsgread();
@@ -65,7 +72,8 @@ void run_statement(WriteState& state) {
   PlanState& node = state.node.ss.ps;
   const OpenRelation relation(state.plan.relation_id, NoLock);
   // An immediate statement evaluates conflicting rows again, which only READ COMMITTED allows.
-  const bool is_immediate = !state.plan.has_side_effects && !IsolationUsesXactSnapshot() && pg_call([&] { return is_whole_transaction(node.state); });
+  const bool is_immediate = !state.plan.has_side_effects && !IsolationUsesXactSnapshot() &&
+                            pg_call([&] { return is_whole_transaction(node.state); });
   WriteExecutor executor(state.plan, relation.get_relation(), node.state, is_immediate);
   if (state.results != nullptr)
     executor.set_returning_output(node.ps_ResultTupleSlot, state.results);

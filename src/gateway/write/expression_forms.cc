@@ -1,9 +1,10 @@
-#include "gateway/write/comparison.h"
+#include "gateway/write/expression_forms.h"
 
 #include "gateway/write/write_plan.h"
 
 extern "C" {
 #include <access/stratnum.h>
+#include <utils/fmgroids.h>
 #include <utils/typcache.h>
 }
 
@@ -53,6 +54,14 @@ std::optional<ColumnComparison> match_comparison(Node* node, int varno, Relation
     }
   }
   return std::nullopt;
+}
+
+Node* make_unnest_call(Node* array) {
+  FuncExpr* call =
+      makeFuncExpr(F_UNNEST_ANYARRAY, get_element_type(exprType(array)), lappend(NIL, array),
+                   exprCollation(array), exprCollation(array), COERCE_EXPLICIT_CALL);
+  call->funcretset = true;
+  return reinterpret_cast<Node*>(call);
 }
 
 List* flatten_boolean(Node* node, BoolExprType type) {

@@ -1,4 +1,4 @@
-// Recognizes comparisons of a table's column with a value. Requires PostgreSQL mode.
+// Recognizes and builds the expressions that write planning needs. Requires PostgreSQL mode.
 #pragma once
 
 #include <optional>
@@ -25,6 +25,8 @@ struct ColumnComparison {
 };
 
 std::optional<ColumnComparison> match_comparison(Node* node, int varno, Relation relation);
+
+Node* make_unnest_call(Node* array);
 
 /// Returns the arguments of nested AND or OR expressions, or `node` alone.
 List* flatten_boolean(Node* node, BoolExprType type);
