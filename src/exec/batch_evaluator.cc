@@ -22,6 +22,9 @@ BatchEvaluator::BatchEvaluator(const CompiledPlan& plan, size_t memory_limit_byt
 
 Result<void> BatchEvaluator::start_block(BlockCursor& cursor, size_t row_count) {
   cursor_ = &cursor;
+  // The previous block, even of another cursor, predicts what this one needs.
+  if (!dense_columns_.empty()) cursor.prefetch_columns(dense_columns_);
+  dense_columns_.erase(dense_columns_.begin(), dense_columns_.end());
   ++block_number_;
   ++batch_number_;
   arena_.release_arrays();
@@ -98,6 +101,7 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
     ASSIGN_OR_RETURN(const Vector vector, cursor_->read_column(column.column, block_row_list_));
     state.block_values = import_vector(vector, column.type, block_rows_.get_batch_size(), arena_);
     state.block_number = block_number_;
+    if (block_row_list_.empty()) dense_columns_.push_back(column.column);
   }
   Operand values = state.block_values;
   if (!block_row_list_.empty()) {

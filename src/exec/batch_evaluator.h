@@ -77,6 +77,8 @@ class BatchEvaluator {
   ScratchArena arena_;
 
   BlockCursor* cursor_ = nullptr;
+  /// The columns that were read for more than a sparse selection, in the current block.
+  absl::InlinedVector<ColumnId, 8> dense_columns_;
   uint64_t block_number_ = 0;
   uint64_t batch_number_ = 0;
   RowSet selected_rows_;

@@ -66,6 +66,8 @@ class BlockCursor {
   /// column, so that a pruned block costs only its statistics.
   virtual Result<size_t> advance_block() = 0;
   virtual BlockStatistics get_statistics(ColumnId column) = 0;
+  /// A hint that most rows of these columns will be read from this block and the following ones.
+  virtual void prefetch_columns(std::span<const ColumnId> columns) {}
   /// Bit i is set if row i exists at the snapshot and is within the requested keys. A null pointer
   /// means that all rows are. Bits past the row count are arbitrary.
   virtual Result<const uint64_t*> read_visible_rows() = 0;

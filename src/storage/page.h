@@ -23,6 +23,14 @@ enum class PageKind : uint8_t {
   kString,  ///< std::string_view elements.
 };
 
+/// The memory that a scan of a page reads. It is for prefetching only: the page may be gone.
+struct PageExtent {
+  const char* start = nullptr;
+  size_t size_bytes = 0;
+  const char* null_bitmap = nullptr;
+  size_t null_bitmap_bytes = 0;
+};
+
 /// A copy-on-write array of up to kMaxBlockRows nullable values of one physical type. It changes
 /// its representation when a value does not fit. Copies cost one atomic operation, and different
 /// copies may be used by different threads; copying a page counts as a modification of it.
@@ -82,6 +90,12 @@ class Page {
   ValueView get_value(size_t row) const;
   /// Returns the rows from `first_row`, a multiple of 64, on.
   Vector get_vector(size_t first_row) const;
+  PageExtent get_extent() const {
+    if (buffer_ == nullptr) return {};
+    return {
+        reinterpret_cast<const char*>(buffer_), sizeof(Buffer) + get_row_count() * fields_.width,
+        reinterpret_cast<const char*>(get_nulls()), fields_.has_nulls ? get_row_count() / 8 : 0};
+  }
   [[gnu::always_inline]] void prefetch_row(size_t row) const {
     __builtin_prefetch(get_element_address(row));
     if (fields_.has_nulls) __builtin_prefetch(get_nulls() + row / 64);

@@ -8,6 +8,28 @@ namespace {
 /// How many blocks ahead a scan prefetches statistics. It prefetches block headers twice as far.
 constexpr size_t kPrefetchDistance = 4;
 
+[[gnu::always_inline]] inline void prefetch_lines(const char* start, size_t size_bytes,
+                                                  size_t stride) {
+  for (size_t offset = 0; offset < size_bytes; offset += stride) {
+    __builtin_prefetch(start + offset, /*rw=*/0, /*locality=*/2);
+  }
+}
+
+/// Requests the start of each page, from which the hardware prefetcher takes over, and first the
+/// address translations. See journal/scan-memory-access.md.
+[[gnu::always_inline]] inline void prefetch_extents(std::span<const PageExtent> extents) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kHeadBytes = 2048;
+  constexpr size_t kMemoryPageBytes = 4096;
+  for (const PageExtent& extent : extents) {
+    prefetch_lines(extent.start, extent.size_bytes, kMemoryPageBytes);
+    prefetch_lines(extent.null_bitmap, extent.null_bitmap_bytes, kLineBytes);
+  }
+  for (const PageExtent& extent : extents) {
+    prefetch_lines(extent.start, std::min(extent.size_bytes, kHeadBytes), kLineBytes);
+  }
+}
+
 }  // namespace
 
 SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
@@ -50,17 +72,42 @@ Block* SnapshotCursor::find_next_block() {
       Block& block = *rowset.blocks[block_index_++];
       if (block.summary.created_at > snapshot_->timestamp) break;
       if (passed_block_count_++ % part_count_ != part_index_) continue;
-      const size_t distance = kPrefetchDistance * part_count_;
-      if (const size_t ahead = block_index_ - 1 + distance; ahead < rowset.blocks.size()) {
-        if (statistics_slot_) __builtin_prefetch(&rowset.blocks[ahead]->slots[*statistics_slot_]);
-        if (ahead + distance < rowset.blocks.size()) {
-          __builtin_prefetch(rowset.blocks[ahead + distance].get());
-        }
+      if (const Block* ahead = peek_block(kPrefetchDistance); ahead && statistics_slot_) {
+        __builtin_prefetch(&ahead->slots[*statistics_slot_]);
+      }
+      if (const Block* ahead = peek_block(2 * kPrefetchDistance)) {
+        __builtin_prefetch(ahead);
+        __builtin_prefetch(&ahead->summary.appended_at);
       }
       return &block;
     }
   }
   return nullptr;
+}
+
+Block* SnapshotCursor::peek_block(size_t distance) const {
+  const auto& blocks = snapshot_->version->get_rowsets()[rowset_index_]->blocks;
+  const size_t index = block_index_ - 1 + distance * part_count_;
+  return index < blocks.size() ? blocks[index].get() : nullptr;
+}
+
+void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
+  if (!selection_.keys.empty()) return;
+  absl::InlinedVector<PageExtent, 16> extents;
+  StoreLock lock(state_.mutex);
+  const Block& block = reader_.get_block();
+  const Block* next_block = peek_block(1);
+  const Block* later_block = peek_block(2);
+  for (const ColumnId column_id : column_ids) {
+    const ColumnInfo* column = layout_.find_column(column_id);
+    if (column == nullptr) continue;
+    if (&block != prefetched_block_) extents.push_back(block.slots[column->slot].page.get_extent());
+    if (next_block != nullptr) extents.push_back(next_block->slots[column->slot].page.get_extent());
+    if (later_block != nullptr) __builtin_prefetch(&later_block->slots[column->slot]);
+  }
+  lock.unlock();
+  prefetched_block_ = next_block;
+  prefetch_extents(extents);
 }
 
 Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {

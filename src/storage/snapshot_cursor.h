@@ -20,6 +20,7 @@ class SnapshotCursor final : public BlockCursor {
 
   Result<size_t> advance_block() override;
   BlockStatistics get_statistics(ColumnId column) override;
+  void prefetch_columns(std::span<const ColumnId> columns) override;
   Result<const uint64_t*> read_visible_rows() override;
   Result<Vector> read_column(ColumnId column, std::span<const uint16_t> selected_rows) override;
 
@@ -33,6 +34,9 @@ class SnapshotCursor final : public BlockCursor {
   Result<bool> advance_key_list(StoreLock& lock);
 
   Block* find_next_block();
+  /// Returns the block of this part that is `distance` after the current one in its rowset, or
+  /// null.
+  Block* peek_block(size_t distance) const;
   /// Returns the ranges that overlap [min_key, max_key].
   std::span<const KeyRange> get_overlapping_ranges(std::string_view min_key,
                                                    std::string_view max_key) const;
@@ -56,6 +60,7 @@ class SnapshotCursor final : public BlockCursor {
   size_t passed_block_count_ = 0;
   /// The slot whose statistics are prefetched: the first that was asked for.
   std::optional<size_t> statistics_slot_;
+  const Block* prefetched_block_ = nullptr;
 
   // The position in a key list.
   bool has_located_keys_ = false;
