@@ -79,6 +79,7 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
       call->positions.reserve(std::min<size_t>(positions.size(), 64));
     }
     call->positions.push_back(position);
+    progress.id = tablets_.tablets[position]->id;
     progress.call_id = call_id;
     ++progress.attempt_count;
   }
@@ -243,10 +244,10 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
 std::optional<uint32_t> FanOut::find_position(TabletId id) {
   const std::vector<uint32_t>& positions = current_call_->positions;
   if (cursor_ == positions.size()) cursor_ = 0;
-  if (tablets_.tablets[positions[cursor_]]->id == id) return positions[cursor_++];
+  if (progress_[positions[cursor_]].id == id) return positions[cursor_++];
   if (current_positions_.empty()) {
     for (const uint32_t position : positions) {
-      current_positions_[tablets_.tablets[position]->id] = position;
+      current_positions_[progress_[position].id] = position;
     }
   }
   const auto found = current_positions_.find(id);
@@ -274,7 +275,7 @@ Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
 std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions) const {
   std::vector<TabletId> ids;
   ids.reserve(positions.size());
-  for (const uint32_t position : positions) ids.push_back(tablets_.tablets[position]->id);
+  for (const uint32_t position : positions) ids.push_back(progress_[position].id);
   return ids;
 }
 

@@ -72,6 +72,8 @@ class FanOut {
 
  private:
   struct TabletProgress {
+    /// A copy, which spares a cache miss per tablet and response.
+    TabletId id;
     /// The latest attempt, or 0 between attempts. Only its failure causes a retry.
     uint32_t call_id = 0;
     uint32_t attempt_count = 0;

@@ -15,6 +15,11 @@ constexpr size_t kMaxRequestBytes = 4 << 20;
 constexpr Duration kHealthyCallTimeout = 250ms;
 constexpr Duration kIsolatedCallTimeout = 5s;
 constexpr Duration kIsolationDuration = 2s;
+constexpr int kFlushesPerLatency = 4;
+constexpr Duration kMaxFlushInterval = 4ms;
+/// A shorter delay would cost more in timer system calls than it saves.
+constexpr Duration kMinFlushDelay = 200us;
+constexpr int kLatencySmoothingFactor = 16;
 /// Enough to try every replica and follow a hint.
 constexpr uint32_t kImmediateRetryCount = 2;
 
@@ -46,7 +51,7 @@ uint64_t get_sequence(const PendingWrite& write) {
 }
 
 WriteQueue& get_queue(const PendingWrite& write) {
-  return write.submission->session->queues.find(write.tablet->id)->second;
+  return write.submission->session->queues.find(write.tablet)->second;
 }
 
 bool is_in_call(const PendingWrite& write, uint64_t call_id) {
@@ -93,8 +98,15 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
 
 }  // namespace
 
+void WritePipeline::WriteList::add_write(PendingWrite& write) {
+  writes.push_back(&write);
+  if (owners.empty() || owners.back().get() != write.submission) {
+    owners.push_back(write.submission->shared_from_this());
+  }
+}
+
 WritePipeline::WritePipeline(Context& context)
-    : context_(context), retry_timer_(context.scheduler) {}
+    : context_(context), flush_timer_(context.scheduler), retry_timer_(context.scheduler) {}
 
 std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) {
   auto state = std::make_shared<SessionState>();
@@ -167,7 +179,7 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
-  WriteQueue& queue = write.submission->session->queues[write.tablet->id];
+  WriteQueue& queue = write.submission->session->queues[write.tablet];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
   if (!queue.is_recovering) dispatch_write(write, queue, now);
@@ -181,41 +193,51 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   Outbox& outbox = outboxes_[server.index];
   if (outbox.server == nullptr) {
     outbox.server = &server;
-    if (used_outboxes_.empty()) {
-      context_.scheduler.get_loop().defer_task(
-          lifetime_.guard_callback([this] { flush_outboxes(); }));
-    }
+    if (used_outboxes_.empty()) schedule_flush(now);
     used_outboxes_.push_back(server.index);
   }
   const bool is_isolated = now < write.tablet->isolation_end_time;
-  (is_isolated ? outbox.isolated_writes : outbox.healthy_writes)
-      .emplace_back(write.submission->shared_from_this(), &write);
+  (is_isolated ? outbox.isolated : outbox.healthy).add_write(write);
+}
+
+// While calls are in flight, flushes are spaced by a fraction of their latency. Submissions then
+// share requests under load, and an idle client waits for nothing.
+void WritePipeline::schedule_flush(MonotonicTime now) {
+  const Duration interval = std::min(call_latency_ / kFlushesPerLatency, kMaxFlushInterval);
+  const Duration delay = last_flush_time_ + interval - now;
+  if (calls_.empty() || delay < kMinFlushDelay) {
+    context_.scheduler.get_loop().defer_task(
+        lifetime_.guard_callback([this] { flush_outboxes(); }));
+  } else {
+    flush_timer_.start_timer(delay, [this] { flush_outboxes(); });
+  }
 }
 
 void WritePipeline::flush_outboxes() {
+  last_flush_time_ = context_.scheduler.get_time();
   for (const size_t index : used_outboxes_) {
     Outbox& outbox = outboxes_[index];
     RemoteServer& server = *std::exchange(outbox.server, nullptr);
-    send_writes(server, outbox.isolated_writes, true);
-    send_writes(server, outbox.healthy_writes, false);
+    send_writes(server, outbox.isolated, true);
+    send_writes(server, outbox.healthy, false);
   }
   used_outboxes_.clear();
 }
 
-void WritePipeline::send_writes(RemoteServer& server, std::vector<WriteReference>& writes,
-                                bool is_isolated) {
+void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
+  const std::vector<PendingWrite*>& writes = list.writes;
   if (writes.empty()) return;
   const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
   request_.timeout = is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout;
   for (size_t index = 0; index < writes.size();) {
     Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
-    call.writes.reserve(writes.size() - index);
+    call.list.writes.reserve(writes.size() - index);
     request_.writes.clear();
     for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
-      PendingWrite& write = *writes[index].write;
+      PendingWrite& write = *writes[index];
       if (write.state != WriteState::kQueued) continue;
       write.call_id = last_call_id_ + 1;
-      call.writes.push_back(std::move(writes[index]));
+      call.list.add_write(write);
       write.state = clock ? WriteState::kInFlight : WriteState::kFetchingClock;
       if (!clock) continue;
       // A retry record is needed only from the first attempt that may have had an effect.
@@ -223,11 +245,12 @@ void WritePipeline::send_writes(RemoteServer& server, std::vector<WriteReference
       request_.writes.push_back(make_tablet_write(write));
       size_bytes += write.operations_size + sizeof(WriteIdentity);
     }
-    if (call.writes.empty()) break;
+    if (call.list.writes.empty()) break;
     start_call(std::move(call), clock ? encode_message(request_)
                                       : encode_message(LatestSnapshotRequest{request_.timeout}));
   }
-  writes.clear();
+  list.writes.clear();
+  list.owners.clear();
 }
 
 void WritePipeline::start_call(Call call, const std::string& request) {
@@ -243,14 +266,15 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
   const Call call = std::move(calls_.extract(call_id).mapped());
   if (call.is_clock_request) return finish_clock_request(call_id, call, bytes);
   Result<WriteResponse> response = context_.servers.decode_response<WriteResponse>(bytes);
-  if (bytes && (!response || response->results.size() != call.writes.size())) {
+  if (bytes && (!response || response->results.size() != call.list.writes.size())) {
     response = make_error(ErrorCode::kOutcomeUnknown, "malformed write response: server={}",
                           call.server->address);
   }
   const MonotonicTime now = context_.scheduler.get_time();
+  call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
   const bool is_slow = call.is_isolated && now - call.start_time > kHealthyCallTimeout / 2;
-  for (size_t index = 0; index < call.writes.size(); ++index) {
-    PendingWrite& write = *call.writes[index].write;
+  for (size_t index = 0; index < call.list.writes.size(); ++index) {
+    PendingWrite& write = *call.list.writes[index];
     if (!is_in_call(write, call_id)) continue;
     if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
     if (response) {
@@ -268,8 +292,8 @@ void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
                                          const Result<SharedBytes>& bytes) {
   const auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
   const MonotonicTime now = context_.scheduler.get_time();
-  for (const WriteReference& reference : call.writes) {
-    PendingWrite& write = *reference.write;
+  for (PendingWrite* const pointer : call.list.writes) {
+    PendingWrite& write = *pointer;
     if (!is_in_call(write, call_id)) continue;
     if (!response) {
       handle_failure(write, *call.server, {.error = response.error()});
@@ -340,8 +364,8 @@ void WritePipeline::check_calls() {
     RemoteServer& server = *call.server;
     if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
     if (!context_.servers.is_unresponsive(server)) continue;
-    for (const WriteReference& reference : call.writes) {
-      PendingWrite& write = *reference.write;
+    for (PendingWrite* const pointer : call.list.writes) {
+      PendingWrite& write = *pointer;
       if (!is_in_call(write, call_id)) continue;
       if (write.tablet->leader == &server && !write.tablet->is_deleted) {
         context_.router.probe_leader(*write.tablet);
@@ -367,13 +391,13 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
                                ? 0s
                                : get_retry_delay(now - queue.first_failure_time);
   queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
-  advance_queue(write.submission->session, write.tablet->id);
+  advance_queue(write.submission->session, write.tablet);
 }
 
 // Requires a recovering queue that is not empty.
 void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
-                                  TabletId tablet_id) {
-  WriteQueue& queue = session->queues.find(tablet_id)->second;
+                                  const RemoteTablet* tablet) {
+  WriteQueue& queue = session->queues.find(tablet)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
   if (!queue.has_failed) {
@@ -386,7 +410,7 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
     queue.has_failed = false;
     dispatch_write(*queue.first, queue, now);
   } else if (!std::exchange(queue.is_retry_scheduled, true)) {
-    retries_.emplace(queue.retry_time, std::pair(session, tablet_id));
+    retries_.emplace(queue.retry_time, std::pair(session, tablet));
     if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
       retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
     }
@@ -396,11 +420,11 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
 void WritePipeline::run_retries() {
   const MonotonicTime now = context_.scheduler.get_time();
   while (!retries_.empty() && retries_.begin()->first <= now) {
-    const auto [session, tablet_id] = std::move(retries_.extract(retries_.begin()).mapped());
-    const auto queue = session->queues.find(tablet_id);
+    const auto [session, tablet] = std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(tablet);
     if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
         queue->second.is_recovering) {
-      advance_queue(session, tablet_id);
+      advance_queue(session, tablet);
     }
   }
   if (retries_.empty()) return;
@@ -431,7 +455,7 @@ void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
 void WritePipeline::finish_write(PendingWrite& write) {
   Submission& submission = *write.submission;
   auto& queues = submission.session->queues;
-  const auto entry = queues.find(write.tablet->id);
+  const auto entry = queues.find(write.tablet);
   WriteQueue& queue = entry->second;
   if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
     --queue.active_count;
@@ -441,7 +465,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   if (queue.first == nullptr) {
     queues.erase(entry);
   } else if (queue.is_recovering) {
-    advance_queue(submission.session, write.tablet->id);
+    advance_queue(submission.session, write.tablet);
   }
   if (--submission.unfinished_write_count == 0) finish_submission(submission);
 }

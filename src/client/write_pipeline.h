@@ -43,7 +43,7 @@ struct SessionState {
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
-  absl::flat_hash_map<TabletId, WriteQueue> queues;
+  absl::flat_hash_map<const RemoteTablet*, WriteQueue> queues;
 };
 
 class WritePipeline {
@@ -59,17 +59,19 @@ class WritePipeline {
   bool has_capacity() const;
 
  private:
-  /// Keeps a write alive while a queue or a call refers to it.
-  struct WriteReference {
-    std::shared_ptr<Submission> submission;
-    PendingWrite* write = nullptr;
+  /// Writes, and the submissions that keep them alive even after they have finished.
+  struct WriteList {
+    void add_write(PendingWrite& write);
+
+    std::vector<PendingWrite*> writes;
+    std::vector<std::shared_ptr<Submission>> owners;
   };
 
   struct Outbox {
     RemoteServer* server = nullptr;
-    std::vector<WriteReference> healthy_writes;
+    WriteList healthy;
     /// To tablets that were slow recently. A request ends with its slowest write.
-    std::vector<WriteReference> isolated_writes;
+    WriteList isolated;
   };
 
   struct Call {
@@ -78,14 +80,15 @@ class WritePipeline {
     bool is_isolated = false;
     /// The call only fetches the server's clock, which its writes need before their first attempt.
     bool is_clock_request = false;
-    std::vector<WriteReference> writes;
+    WriteList list;
   };
 
   Result<uint64_t> choose_sequence(const SessionState& session, const WriteOptions& options) const;
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
+  void schedule_flush(MonotonicTime now);
   void flush_outboxes();
-  void send_writes(RemoteServer& server, std::vector<WriteReference>& writes, bool is_isolated);
+  void send_writes(RemoteServer& server, WriteList& list, bool is_isolated);
   void start_call(Call call, const std::string& request);
 
   void finish_call(uint64_t call_id, const Result<SharedBytes>& bytes);
@@ -95,7 +98,7 @@ class WritePipeline {
   void check_calls();
 
   void retry_write(PendingWrite& write, Duration min_delay);
-  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId tablet_id);
+  void advance_queue(const std::shared_ptr<SessionState>& session, const RemoteTablet* tablet);
   void run_retries();
   void abandon_write(PendingWrite& write, const Error& cause);
   void abandon_submission(Submission& submission, const Error& cause);
@@ -111,12 +114,17 @@ class WritePipeline {
   /// Indexed by RemoteServer::index.
   std::vector<Outbox> outboxes_;
   std::vector<size_t> used_outboxes_;
+  Timer flush_timer_;
+  MonotonicTime last_flush_time_;
+  /// A moving average.
+  Duration call_latency_{};
   WriteRequest request_;
   std::map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   std::optional<Ticker> ticker_;
 
-  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, TabletId>> retries_;
+  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, const RemoteTablet*>>
+      retries_;
   Timer retry_timer_;
   std::vector<std::shared_ptr<Submission>> finished_submissions_;
   Lifetime lifetime_;
