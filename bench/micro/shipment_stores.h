@@ -4,6 +4,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <filesystem>
 
@@ -26,6 +27,11 @@ double measure_nanoseconds(Function function) {
   const Duration start = read_clock();
   function();
   return static_cast<double>((read_clock() - start).count());
+}
+
+inline double get_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
 }
 
 struct StoreShape {
@@ -167,16 +173,18 @@ class ShipmentStores {
                           schema));
   }
 
+  ScanExecutor execute_plan(const std::shared_ptr<const CompiledPlan>& plan,
+                            Timestamp timestamp) const {
+    ScanExecutor executor(plan);
+    for (const auto& store : stores) {
+      check_ok(executor.consume_blocks(*check_ok(store->open_snapshot(timestamp))->open_cursor()));
+    }
+    return executor;
+  }
+
   /// Scans every store at `timestamp`, and returns the CPU nanoseconds.
   double scan_stores(const std::shared_ptr<const CompiledPlan>& plan, Timestamp timestamp) const {
-    return measure_nanoseconds([&] {
-      ScanExecutor executor(plan);
-      for (const auto& store : stores) {
-        check_ok(
-            executor.consume_blocks(*check_ok(store->open_snapshot(timestamp))->open_cursor()));
-      }
-      NYALA_CHECK(!executor.take_partial_result().empty());
-    });
+    return measure_nanoseconds([&] { execute_plan(plan, timestamp).take_partial_result(); });
   }
 
   double sum_status(auto StoreStatus::* member) const {

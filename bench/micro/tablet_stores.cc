@@ -10,9 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-double get_median(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
+double measure_scans(ShipmentStores& server, const std::shared_ptr<const CompiledPlan>& plan) {
+  std::vector<double> times(21);
+  for (double& time : times) time = server.scan_stores(plan, server.now);
+  return get_median(times);
 }
 
 double measure_point_reads(ShipmentStores& server) {
@@ -46,13 +47,10 @@ void load_and_read(benchmark::State& state, StoreShape shape) {
     measure_point_reads(server);
     state.counters["point_read_ns"] = measure_point_reads(server);
     const auto empty_plan = server.compile_status_board(2 * server.dataset.get_initial_row_count());
-    std::vector<double> pruned_times(21);
-    for (double& time : pruned_times) time = server.scan_stores(empty_plan, server.now);
-    state.counters["pruned_tablet_ns"] = get_median(pruned_times) / shape.tablet_count;
-    server.context->set_block_cache_limit(0);
-    server.context->set_block_cache_limit(size_t{8} << 30);
-    state.counters["cold_scan_ns"] =
-        server.scan_stores(server.compile_status_board(0), server.now) / row_count;
+    state.counters["pruned_tablet_ns"] = measure_scans(server, empty_plan) / shape.tablet_count;
+    server.context->set_block_cache_limit(1 << 20);
+    state.counters["uncached_scan_ns"] =
+        measure_scans(server, server.compile_status_board(0)) / row_count;
   }
 }
 
@@ -67,14 +65,14 @@ void write_and_scan(benchmark::State& state, StoreShape shape, double active_sha
     server.prepare_rows();
     const uint64_t row_count = server.dataset.get_initial_row_count();
     const uint64_t recent_count = server.dataset.get_recent_row_count();
-    const auto measure_scans = [&](uint64_t end_id, Timestamp timestamp, auto& recent, auto& all) {
+    const auto add_scan_times = [&](uint64_t end_id, Timestamp timestamp, auto& recent, auto& all) {
       recent.push_back(
           server.scan_stores(server.compile_status_board(end_id - recent_count), timestamp) /
           recent_count);
       all.push_back(server.scan_stores(server.compile_status_board(0), timestamp) / end_id);
     };
     std::vector<double> quiet_recent, quiet_all, busy_recent, busy_all;
-    while (quiet_all.size() < 31) measure_scans(row_count, server.now, quiet_recent, quiet_all);
+    while (quiet_all.size() < 31) add_scan_times(row_count, server.now, quiet_recent, quiet_all);
 
     const double loaded_bytes = server.get_counter_value("flush_bytes");
     workload::EventGenerator generator = server.create_generator(active_share, is_scattered);
@@ -85,8 +83,8 @@ void write_and_scan(benchmark::State& state, StoreShape shape, double active_sha
       const Timestamp previous_time = server.now;
       apply_time += server.apply_entries(entries);
       if (batch % kBatchesPerScan == 0) {
-        measure_scans(generator.get_next_shipment_id(batch * shape.batch_row_count), previous_time,
-                      busy_recent, busy_all);
+        add_scan_times(generator.get_next_shipment_id(batch * shape.batch_row_count), previous_time,
+                       busy_recent, busy_all);
       }
       if (batch % kBatchesPerFlush == 0) maintenance_time += server.run_maintenance();
     }

@@ -85,7 +85,7 @@ void Block::add_dirty_page(size_t slot_index, Page page) {
 
 void Block::age_pages() {
   keys.age_cache();
-  if (pin_count != 0) return;
+  if (pin_count != 0 || cached_units_ == 0) return;
   for (Slot& slot : slots) {
     if (slot.page && !slot.is_dirty && slot.usage.advance_age()) release_page(slot);
   }
@@ -97,6 +97,7 @@ void Block::update_charge(Slot& slot, bool is_dirty) {
   if (units == slot.charged_units && is_dirty == slot.is_dirty) return;
   const auto add_units = [&](bool is_dirty_account, int64_t unit_count) {
     if (unit_count == 0) return;
+    if (!is_dirty_account) cached_units_ += unit_count;
     (is_dirty_account ? accounts_.dirty_pages : accounts_.cache)
         .add_bytes(unit_count * int64_t{kChargeUnitBytes});
   };

@@ -38,7 +38,7 @@ class UsageCounter {
   }
 
  private:
-  static constexpr uint8_t kMaxCount = 3;
+  static constexpr uint8_t kMaxCount = 7;
 
   uint8_t count_ = 0;
 };
@@ -162,6 +162,8 @@ class Block {
   void update_metadata_charge();
 
   MemoryAccounts& accounts_;
+  /// The charge of the clean pages, so that eviction can pass a block without any.
+  int64_t cached_units_ = 0;
   MemoryCharge metadata_charge_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <numeric>
 #include <vector>
 
@@ -47,14 +48,20 @@ struct Frame {
   }
 };
 
-Frame choose_frame(std::span<const int64_t> values) {
-  if (values.empty()) return {};
+/// Unlike std::ranges::minmax, it has no branch on the data.
+std::pair<int64_t, int64_t> find_extremes(std::span<const int64_t> values) {
   int64_t min = values[0];
   int64_t max = values[0];
   for (const int64_t value : values) {
     min = std::min(min, value);
     max = std::max(max, value);
   }
+  return {min, max};
+}
+
+Frame choose_frame(std::span<const int64_t> values) {
+  if (values.empty()) return {};
+  const auto [min, max] = find_extremes(values);
   Frame frame{.min = static_cast<uint64_t>(min)};
   const uint64_t range = static_cast<uint64_t>(max) - frame.min;
   if (range == 0) return frame;
@@ -84,10 +91,6 @@ bool may_have_locality(std::span<const int64_t> values, const Frame& frame) {
   return jump_count < kSampleCount / 3;
 }
 
-uint64_t get_element_mask(int bit_count) {
-  return bit_count == 64 ? ~uint64_t{0} : (uint64_t{1} << bit_count) - 1;
-}
-
 void write_packed(ByteWriter& writer, std::span<const int64_t> values, Frame frame) {
   writer.write_varint(encode_zigzag(static_cast<int64_t>(frame.min)));
   writer.write_fixed(static_cast<uint8_t>(frame.bit_count));
@@ -113,30 +116,6 @@ void write_packed(ByteWriter& writer, std::span<const int64_t> values, Frame fra
       });
 }
 
-void read_packed(ByteReader& reader, std::span<int64_t> values) {
-  const auto min = static_cast<uint64_t>(decode_zigzag(reader.read_varint()));
-  const size_t bit_count = reader.read_fixed<uint8_t>();
-  if (bit_count > kMaxPackedBits && bit_count != 64) reader.mark_failed();
-  const uint64_t divisor = bit_count == 0 ? 1 : reader.read_varint();
-  const std::string_view bytes = reader.read_raw((values.size() * bit_count + 7) / 8);
-  if (bytes.empty()) return std::fill(values.begin(), values.end(), static_cast<int64_t>(min));
-
-  const uint64_t mask = get_element_mask(static_cast<int>(bit_count));
-  const auto decode_element = [=](uint64_t word, size_t bit_offset) {
-    return static_cast<int64_t>(min + divisor * ((word >> (bit_offset % 8)) & mask));
-  };
-  size_t index = 0;
-  size_t bit_offset = 0;
-  for (; index < values.size() && bit_offset / 8 + 8 <= bytes.size(); bit_offset += bit_count) {
-    values[index++] = decode_element(load_unaligned<uint64_t>(&bytes[bit_offset / 8]), bit_offset);
-  }
-  for (; index < values.size(); bit_offset += bit_count) {
-    uint64_t word = 0;
-    bytes.copy(reinterpret_cast<char*>(&word), sizeof word, bit_offset / 8);
-    values[index++] = decode_element(word, bit_offset);
-  }
-}
-
 void write_runs(ByteWriter& writer, std::span<const int64_t> values) {
   std::vector<int64_t> run_values;
   std::vector<int64_t> run_lengths;
@@ -152,27 +131,25 @@ void write_runs(ByteWriter& writer, std::span<const int64_t> values) {
   write_packed(writer, run_lengths, choose_frame(run_lengths));
 }
 
-void read_runs(ByteReader& reader, std::span<int64_t> values) {
-  const uint64_t run_count = reader.read_varint();
-  if (run_count > values.size()) return reader.mark_failed();
-  std::vector<int64_t> run_values(run_count);
-  std::vector<int64_t> run_lengths(run_count);
-  read_packed(reader, run_values);
-  read_packed(reader, run_lengths);
-  for (size_t run = 0; run < run_count; ++run) {
+std::vector<int64_t> expand_runs(ByteReader& reader, std::span<const int64_t> run_values,
+                                 std::span<const int64_t> run_lengths, size_t count) {
+  std::vector<int64_t> values;
+  values.reserve(count);
+  for (size_t run = 0; run < run_values.size(); ++run) {
     const auto length = static_cast<size_t>(run_lengths[run]);
-    if (length > values.size()) return reader.mark_failed();
-    std::ranges::fill(values.first(length), run_values[run]);
-    values = values.subspan(length);
+    if (length > count - values.size()) break;
+    values.insert(values.end(), length, run_values[run]);
   }
-  if (!values.empty()) reader.mark_failed();
+  if (values.size() != count) reader.mark_failed();
+  return values;
 }
 
 }  // namespace
 
 void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
   const Frame frame = choose_frame(values);
-  const size_t packed_bits = frame.get_size_bits(values.size());
+  // The other encodings decode several times more slowly, so they have to save a quarter.
+  const size_t max_bits = frame.get_size_bits(values.size()) / 4 * 3;
   if (frame.bit_count > 0 && may_have_locality(values, frame)) {
     std::vector<int64_t> differences(values.size() - 1);
     size_t run_count = 1;
@@ -186,11 +163,11 @@ void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
     // Lengths are assumed to reach 8 times their mean.
     const Frame length_frame{.bit_count = std::bit_width(8 * values.size() / run_count)};
     const size_t run_bits = frame.get_size_bits(run_count) + length_frame.get_size_bits(run_count);
-    if (run_bits < std::min(packed_bits, difference_bits)) {
+    if (run_bits < std::min(max_bits, difference_bits)) {
       writer.write_fixed(IntegerEncoding::kRuns);
       return write_runs(writer, values);
     }
-    if (difference_bits < packed_bits) {
+    if (difference_bits < max_bits) {
       writer.write_fixed(IntegerEncoding::kDifferences);
       writer.write_varint(encode_zigzag(values[0]));
       return write_packed(writer, differences, difference_frame);
@@ -200,20 +177,62 @@ void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
   write_packed(writer, values, frame);
 }
 
-void read_integers(ByteReader& reader, std::span<int64_t> values) {
+PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) : count_(count) {
   const auto encoding = reader.read_fixed<IntegerEncoding>();
   if (encoding == IntegerEncoding::kPacked) {
-    read_packed(reader, values);
+    read_frame(reader);
   } else if (encoding == IntegerEncoding::kRuns) {
-    read_runs(reader, values);
-  } else if (encoding == IntegerEncoding::kDifferences && !values.empty()) {
-    values[0] = decode_zigzag(reader.read_varint());
-    read_packed(reader, values.subspan(1));
-    uint64_t sum = 0;
-    for (int64_t& value : values) value = static_cast<int64_t>(sum += static_cast<uint64_t>(value));
+    const size_t run_count = std::min(reader.read_varint(), count);
+    const std::vector<int64_t> run_values = PackedIntegers({}, reader, run_count).get_values();
+    const std::vector<int64_t> run_lengths = PackedIntegers({}, reader, run_count).get_values();
+    adopt_values(expand_runs(reader, run_values, run_lengths, count));
+  } else if (encoding == IntegerEncoding::kDifferences && count > 0) {
+    std::vector<int64_t> values(count, decode_zigzag(reader.read_varint()));
+    auto sum = static_cast<uint64_t>(values[0]);
+    const PackedIntegers differences({}, reader, count - 1);
+    differences.unpack_values(values.data() + 1, std::identity());
+    for (int64_t& value : std::span(values).subspan(1)) {
+      value = static_cast<int64_t>(sum += static_cast<uint64_t>(value));
+    }
+    adopt_values(std::move(values));
   } else {
     reader.mark_failed();
   }
+  if (reader.has_failed()) max_element_ = bit_count_ = 0;
+}
+
+PackedIntegers::PackedIntegers(FrameOnly, ByteReader& reader, size_t count) : count_(count) {
+  read_frame(reader);
+}
+
+void PackedIntegers::read_frame(ByteReader& reader) {
+  min_ = static_cast<uint64_t>(decode_zigzag(reader.read_varint()));
+  const size_t bit_count = reader.read_fixed<uint8_t>();
+  if (bit_count == 0) return;
+  if (bit_count > kMaxPackedBits && bit_count != 64) reader.mark_failed();
+  divisor_ = reader.read_varint();
+  bytes_ = reader.read_raw((count_ * bit_count + 7) / 8);
+  if (reader.has_failed()) return;
+  bit_count_ = bit_count;
+  max_element_ = ~uint64_t{0} >> (64 - bit_count);
+}
+
+void PackedIntegers::adopt_values(std::vector<int64_t> values) {
+  if (values.empty()) return;
+  const auto [min, max] = find_extremes(values);
+  min_ = static_cast<uint64_t>(min);
+  max_element_ = static_cast<uint64_t>(max) - min_;
+  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) - min_);
+  adopted_elements_ = std::move(values);
+  bytes_ = {reinterpret_cast<const char*>(adopted_elements_.data()),
+            std::span(adopted_elements_).size_bytes()};
+  bit_count_ = 64;
+}
+
+std::vector<int64_t> PackedIntegers::get_values() const {
+  std::vector<int64_t> values(count_);
+  unpack_values(values.data(), std::identity());
+  return values;
 }
 
 }  // namespace nyala::storage

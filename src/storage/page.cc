@@ -44,22 +44,6 @@ size_t get_array_bytes(size_t capacity, size_t width) {
 
 }  // namespace
 
-template <class Function>
-void Page::visit_unsigned_elements(Function function) const {
-  switch (fields_.width) {
-    case 1:
-      return function(get_elements<uint8_t>());
-    case 2:
-      return function(get_elements<uint16_t>());
-    case 4:
-      return function(get_elements<uint32_t>());
-    case 8:
-      return function(get_elements<uint64_t>());
-    default:
-      return;
-  }
-}
-
 Page::Page(const Fields& fields) : fields_(fields) {
   fields_.has_nulls = fields_.may_be_shared = false;
   buffer_ =
@@ -97,48 +81,40 @@ void Page::release_buffer() {
   operator delete(buffer_);
 }
 
-Page Page::create_uninitialized(PageKind kind, uint8_t width, size_t row_count,
+Page::Page(PageKind kind, uint8_t width, size_t row_count, const uint64_t* null_bitmap)
+    : Page(Fields{.row_count = static_cast<uint16_t>(row_count),
+                  .capacity = round_capacity(row_count),
+                  .kind = kind,
+                  .width = width}) {
+  if (null_bitmap == nullptr) return;
+  fields_.has_nulls = true;
+  std::copy_n(null_bitmap, get_word_count(row_count), get_nulls());
+}
+
+Page Page::create_uninitialized(PageKind kind, size_t row_count, const uint64_t* null_bitmap) {
+  const uint8_t width = kind == PageKind::kDouble ? sizeof(double) : sizeof(Int128);
+  return {kind, width, row_count, null_bitmap};
+}
+
+Page Page::create_uninitialized(int64_t min, Int128 range, size_t row_count,
                                 const uint64_t* null_bitmap) {
-  Page page(Fields{.row_count = static_cast<uint16_t>(row_count),
-                   .capacity = round_capacity(row_count),
-                   .kind = kind,
-                   .width = width});
-  if (null_bitmap != nullptr) {
-    page.fields_.has_nulls = true;
-    std::copy_n(null_bitmap, get_word_count(row_count), page.get_nulls());
-  }
-  return page;
-}
-
-Page Page::create_from(std::span<const int64_t> values, const uint64_t* null_bitmap) {
-  const auto [min, max] =
-      values.empty() ? std::ranges::minmax_result<int64_t>{} : std::ranges::minmax(values);
+  const auto max =
+      static_cast<int64_t>(std::min<Int128>(min + range, std::numeric_limits<int64_t>::max()));
   const uint8_t width = get_width_for(static_cast<uint64_t>(max) - static_cast<uint64_t>(min));
-  Page page = create_uninitialized(PageKind::kInteger, width, values.size(), null_bitmap);
-  const uint64_t base = page.fields_.base = choose_base(min, max, get_max_element(width));
-  page.visit_unsigned_elements([&]<class Element>(Element* elements) {
-    for (const int64_t value : values) {
-      *elements++ = static_cast<Element>(static_cast<uint64_t>(value) - base);
-    }
-  });
+  Page page(PageKind::kInteger, width, row_count, null_bitmap);
+  page.fields_.base = choose_base(min, max, get_max_element(width));
   return page;
 }
 
-Page Page::create_from(std::span<const double> values, const uint64_t* null_bitmap) {
-  Page page = create_uninitialized(PageKind::kDouble, sizeof(double), values.size(), null_bitmap);
-  std::ranges::copy(values, page.get_elements<double>());
+Page Page::create_uninitialized(StringDictionary& dictionary, size_t max_code, size_t row_count,
+                                const uint64_t* null_bitmap) {
+  Page page(PageKind::kCode, get_width_for(max_code | 1), row_count, null_bitmap);
+  page.fields_.dictionary = &dictionary;
   return page;
 }
 
-Page Page::create_from(std::span<const Int128> values, const uint64_t* null_bitmap) {
-  Page page = create_uninitialized(PageKind::kInt128, sizeof(Int128), values.size(), null_bitmap);
-  std::ranges::copy(values, page.get_elements<Int128>());
-  return page;
-}
-
-Page Page::create_from(std::span<const std::string_view> values, const uint64_t* null_bitmap) {
-  Page page =
-      create_uninitialized(PageKind::kString, sizeof(std::string_view), values.size(), null_bitmap);
+Page Page::create_strings(std::span<const std::string_view> values, const uint64_t* null_bitmap) {
+  Page page(PageKind::kString, sizeof(std::string_view), values.size(), null_bitmap);
   Buffer& buffer = *page.buffer_;
   for (size_t row = 0; row < values.size(); ++row) {
     if (!page.is_null(row)) buffer.live_string_bytes += values[row].size();
@@ -148,19 +124,6 @@ Page Page::create_from(std::span<const std::string_view> values, const uint64_t*
     page.get_elements<std::string_view>()[row] =
         page.is_null(row) ? std::string_view() : buffer.arena.store_string(values[row]);
   }
-  return page;
-}
-
-Page Page::create_from(std::span<const uint16_t> codes, const uint64_t* null_bitmap,
-                       StringDictionary& dictionary) {
-  uint16_t used_bits = 1;
-  for (const uint16_t code : codes) used_bits |= code;
-  Page page =
-      create_uninitialized(PageKind::kCode, get_width_for(used_bits), codes.size(), null_bitmap);
-  page.fields_.dictionary = &dictionary;
-  page.visit_unsigned_elements([&]<class Element>(Element* elements) {
-    for (const uint16_t code : codes) *elements++ = static_cast<Element>(code);
-  });
   return page;
 }
 
@@ -291,7 +254,7 @@ void Page::rebuild_strings(size_t excluded_row) {
   for (size_t row = 0; row < values.size(); ++row) {
     if (row != excluded_row && !is_null(row)) values[row] = get_string(row);
   }
-  *this = create_from(values, get_null_bitmap());
+  *this = create_strings(values, get_null_bitmap());
 }
 
 void Page::copy_nulls_from(const Page& source) {

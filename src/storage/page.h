@@ -1,6 +1,8 @@
 // The values of one column of one block, in the form that scan kernels read.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <bit>
 #include <span>
@@ -52,14 +54,25 @@ class Page {
     if (buffer_ != nullptr) release_buffer();
   }
 
-  // Bulk construction. `null_bitmap` may be null. The elements of NULL rows must repeat a value of
-  // another row, or be zero if every row is NULL.
-  static Page create_from(std::span<const int64_t> values, const uint64_t* null_bitmap);
-  static Page create_from(std::span<const double> values, const uint64_t* null_bitmap);
-  static Page create_from(std::span<const Int128> values, const uint64_t* null_bitmap);
-  static Page create_from(std::span<const std::string_view> values, const uint64_t* null_bitmap);
-  static Page create_from(std::span<const uint16_t> codes, const uint64_t* null_bitmap,
-                          StringDictionary& dictionary);
+  // Bulk construction, with `null_bitmap` null or clear from bit `row_count` on. The caller sets
+  // the values of an uninitialized page with fill_elements.
+  static Page create_strings(std::span<const std::string_view> values, const uint64_t* null_bitmap);
+  /// For kDouble and kInt128.
+  static Page create_uninitialized(PageKind kind, size_t row_count, const uint64_t* null_bitmap);
+  /// For the values from `min` to `min + range`.
+  static Page create_uninitialized(int64_t min, Int128 range, size_t row_count,
+                                   const uint64_t* null_bitmap);
+  static Page create_uninitialized(StringDictionary& dictionary, size_t max_code, size_t row_count,
+                                   const uint64_t* null_bitmap);
+  /// Lets `fill(Element* output)` write the elements of the rows that are not NULL, without gaps,
+  /// and moves them to their rows. Element must have the page's width.
+  template <class Element, class Fill>
+  void fill_elements(size_t value_count, Fill fill);
+  /// The same for kInteger and kCode, with the unsigned type of the page's width.
+  template <class Fill>
+  void fill_unsigned_elements(size_t value_count, Fill fill);
+  /// A kInteger element is its value minus this, wrapping.
+  uint64_t get_base() const { return fields_.base; }
 
   explicit operator bool() const { return buffer_ != nullptr; }
   PageKind get_kind() const { return fields_.kind; }
@@ -137,8 +150,7 @@ class Page {
 
   /// Allocates a buffer for `fields`, with uninitialized elements and no NULL.
   explicit Page(const Fields& fields);
-  static Page create_uninitialized(PageKind kind, uint8_t width, size_t row_count,
-                                   const uint64_t* null_bitmap);
+  Page(PageKind kind, uint8_t width, size_t row_count, const uint64_t* null_bitmap);
   void release_buffer();
 
   static constexpr uint64_t get_max_element(size_t width) {
@@ -186,6 +198,49 @@ class Page {
 };
 
 static_assert(sizeof(Page) == 32);
+
+template <class Function>
+void Page::visit_unsigned_elements(Function function) const {
+  switch (fields_.width) {
+    case 1:
+      return function(get_elements<uint8_t>());
+    case 2:
+      return function(get_elements<uint16_t>());
+    case 4:
+      return function(get_elements<uint32_t>());
+    case 8:
+      return function(get_elements<uint64_t>());
+    default:
+      return;
+  }
+}
+
+template <class Element, class Fill>
+void Page::fill_elements(size_t value_count, Fill fill) {
+  Element* const elements = get_elements<Element>();
+  fill(elements);
+  if (value_count == fields_.row_count) return;
+  // Each value is moved, and each NULL row cleared, from the end, so that none is overwritten
+  // early.
+  const uint64_t* const nulls = get_nulls();
+  size_t end = fields_.row_count;
+  for (size_t word = get_word_count(end); word-- > 0; end = 64 * word) {
+    std::array<Element, 64> group{};
+    const size_t size = end - 64 * word;
+    uint64_t bits = ~nulls[word] & (~uint64_t{0} >> (64 - size));
+    value_count -= std::popcount(bits);
+    for (const Element* value = elements + value_count; bits != 0; bits &= bits - 1) {
+      group[std::countr_zero(bits)] = *value++;
+    }
+    std::copy_n(group.data(), size, elements + 64 * word);
+  }
+}
+
+template <class Fill>
+void Page::fill_unsigned_elements(size_t value_count, Fill fill) {
+  visit_unsigned_elements(
+      [&]<class Element>(Element*) { fill_elements<Element>(value_count, fill); });
+}
 
 template <class Visit>
 [[gnu::always_inline]] inline void Page::visit_non_null_rows(size_t row_count, Visit visit) const {

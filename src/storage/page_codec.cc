@@ -35,9 +35,56 @@ auto collect_values(const Page& page, size_t row_count, GetValue get_value) {
 }
 
 std::vector<int64_t> read_integer_vector(ByteReader& reader, size_t count) {
-  std::vector<int64_t> values(count);
-  read_integers(reader, values);
-  return values;
+  return PackedIntegers(reader, count).get_values();
+}
+
+/// Which rows of an encoded page are NULL. Only the other rows have a stored value.
+struct NullMask {
+  const uint64_t* get_bitmap() const { return value_count == row_count ? nullptr : bitmap.data(); }
+
+  size_t row_count = 0;
+  size_t value_count = 0;
+  RowBitmap bitmap{};
+};
+
+void write_null_mask(ByteWriter& writer, const Page& page, size_t row_count) {
+  writer.write_varint(row_count);
+  const auto* bitmap = reinterpret_cast<const char*>(page.get_null_bitmap());
+  std::string bytes;
+  if (bitmap != nullptr) bytes.assign(bitmap, (row_count + 7) / 8);
+  write_compressed(writer, bytes, Compression::kLz4);
+}
+
+NullMask read_null_mask(ByteReader& reader) {
+  const uint64_t row_count = reader.read_varint();
+  std::string scratch;
+  const std::string_view bytes = read_compressed(reader, scratch);
+  if (row_count > kMaxBlockRows || (!bytes.empty() && bytes.size() != (row_count + 7) / 8)) {
+    reader.mark_failed();
+    return {};
+  }
+  NullMask mask{row_count, row_count};
+  if (bytes.empty()) return mask;
+  bytes.copy(reinterpret_cast<char*>(mask.bitmap.data()), bytes.size());
+  mask.bitmap[row_count / 64] &= (uint64_t{1} << (row_count % 64)) - 1;
+  for (const uint64_t word : mask.bitmap) mask.value_count -= std::popcount(word);
+  return mask;
+}
+
+Page read_integers(ByteReader& reader, const NullMask& mask) {
+  const PackedIntegers integers(reader, mask.value_count);
+  uint64_t range = 0;
+  if (__builtin_mul_overflow(integers.get_divisor(), integers.get_max_element(), &range)) {
+    range = ~uint64_t{0};
+  }
+  Page page = Page::create_uninitialized(static_cast<int64_t>(integers.get_min()), range,
+                                         mask.row_count, mask.get_bitmap());
+  page.fill_unsigned_elements(mask.value_count, [&]<class Element>(Element* output) {
+    integers.unpack_values(output, [base = page.get_base()](int64_t value) {
+      return static_cast<Element>(static_cast<uint64_t>(value) - base);
+    });
+  });
+  return page;
 }
 
 /// Returns the integer that decodes to exactly `value` under `exponent`, if there is one.
@@ -75,24 +122,26 @@ void write_doubles(ByteWriter& writer, std::span<const double> values) {
   try_write(kDoubleBitsEncoding, [](double value) { return std::bit_cast<int64_t>(value); });
 }
 
-std::vector<double> read_doubles(ByteReader& reader, size_t count) {
+Page read_doubles(ByteReader& reader, const NullMask& mask) {
   const auto encoding = reader.read_fixed<uint8_t>();
-  const std::vector<int64_t> integers = read_integer_vector(reader, count);
-  std::vector<double> values(count);
-  if (encoding < kPowersOfTen.size()) {
-    std::ranges::transform(integers, values.begin(), [=](int64_t integer) {
-      return static_cast<double>(integer) / kPowersOfTen[encoding];
-    });
-  } else if (encoding == kFloatBitsEncoding) {
-    std::ranges::transform(integers, values.begin(), [](int64_t integer) {
-      return std::bit_cast<float>(static_cast<int32_t>(integer));
-    });
-  } else if (encoding == kDoubleBitsEncoding) {
-    std::ranges::transform(integers, values.begin(), std::bit_cast<double, int64_t>);
-  } else {
-    reader.mark_failed();
-  }
-  return values;
+  const PackedIntegers integers(reader, mask.value_count);
+  Page page = Page::create_uninitialized(PageKind::kDouble, mask.row_count, mask.get_bitmap());
+  page.fill_elements<double>(mask.value_count, [&](double* output) {
+    if (encoding < kPowersOfTen.size()) {
+      integers.unpack_values(output, [power = kPowersOfTen[encoding]](int64_t integer) {
+        return static_cast<double>(integer) / power;
+      });
+    } else if (encoding == kFloatBitsEncoding) {
+      integers.unpack_values(output, [](int64_t integer) -> double {
+        return std::bit_cast<float>(static_cast<int32_t>(integer));
+      });
+    } else {
+      if (encoding != kDoubleBitsEncoding) reader.mark_failed();
+      integers.unpack_values(output,
+                             [](int64_t integer) { return std::bit_cast<double>(integer); });
+    }
+  });
+  return page;
 }
 
 /// Writes signed low words and then high words, which are all zero for values that fit int64_t.
@@ -107,15 +156,17 @@ void write_wide_integers(ByteWriter& writer, std::span<const Int128> values) {
   write_integers(writer, high_words);
 }
 
-std::vector<Int128> read_wide_integers(ByteReader& reader, size_t count) {
-  const std::vector<int64_t> low_words = read_integer_vector(reader, count);
-  const std::vector<int64_t> high_words = read_integer_vector(reader, count);
-  std::vector<Int128> values(count);
-  for (size_t index = 0; index < count; ++index) {
-    const auto high = static_cast<unsigned __int128>(high_words[index]) << 64;
-    values[index] = static_cast<Int128>(high + static_cast<unsigned __int128>(low_words[index]));
-  }
-  return values;
+Page read_wide_integers(ByteReader& reader, const NullMask& mask) {
+  using Uint128 = unsigned __int128;
+  const std::vector<int64_t> low_words = read_integer_vector(reader, mask.value_count);
+  const std::vector<int64_t> high_words = read_integer_vector(reader, mask.value_count);
+  Page page = Page::create_uninitialized(PageKind::kInt128, mask.row_count, mask.get_bitmap());
+  page.fill_elements<Int128>(mask.value_count, [&](Int128* output) {
+    std::ranges::transform(low_words, high_words, output, [](int64_t low, int64_t high) {
+      return static_cast<Int128>((static_cast<Uint128>(high) << 64) + static_cast<Uint128>(low));
+    });
+  });
+  return page;
 }
 
 void write_string_list(ByteWriter& writer, std::span<const std::string_view> values) {
@@ -192,107 +243,74 @@ void write_strings(ByteWriter& writer, const Page& page, size_t row_count) {
   write_integers(writer, local->indexes);
 }
 
-/// Which rows of an encoded page are NULL. Only the other rows have a stored value.
-struct NullMask {
-  size_t row_count = 0;
-  size_t value_count = 0;
-  RowBitmap bitmap{};
-
-  const uint64_t* get_bitmap() const { return value_count == row_count ? nullptr : bitmap.data(); }
-
-  /// Moves the `value_count` values to their rows, and fills NULL rows as Page::create_from needs.
-  template <class T>
-  std::vector<T> spread_values(std::vector<T> values) const {
-    if (value_count == row_count) return values;
-    const T filler = values.empty() ? T{} : values.front();
-    values.resize(row_count);
-    size_t source = value_count;
-    for (size_t row = row_count; row-- > 0;) {
-      values[row] = is_bit_set(bitmap.data(), row) ? filler : values[--source];
-    }
-    return values;
-  }
-};
-
-void write_null_mask(ByteWriter& writer, const Page& page, size_t row_count) {
-  writer.write_varint(row_count);
-  writer.write_fixed<uint8_t>(page.get_null_bitmap() != nullptr ? 1 : 0);
-  if (page.get_null_bitmap() == nullptr) return;
-  std::vector<int64_t> flags(row_count);
-  for (size_t row = 0; row < row_count; ++row) flags[row] = page.is_null(row) ? 1 : 0;
-  write_integers(writer, flags);
-}
-
-NullMask read_null_mask(ByteReader& reader) {
-  const uint64_t row_count = reader.read_varint();
-  if (row_count > kMaxBlockRows) {
-    reader.mark_failed();
-    return {};
-  }
-  NullMask mask{row_count, row_count};
-  if (reader.read_fixed<uint8_t>() == 0) return mask;
-  const std::vector<int64_t> flags = read_integer_vector(reader, row_count);
-  for (size_t row = 0; row < row_count; ++row) {
-    const uint64_t is_null = flags[row] != 0 ? 1 : 0;
-    mask.bitmap[row / 64] |= is_null << (row % 64);
-    mask.value_count -= is_null;
-  }
-  return mask;
-}
-
-std::optional<std::vector<uint16_t>> intern_strings(std::span<const std::string_view> values,
-                                                    StringDictionary* dictionary) {
-  if (dictionary == nullptr) return std::nullopt;
+/// Returns nothing unless every string fits.
+std::vector<uint16_t> intern_strings(std::span<const std::string_view> values,
+                                     StringDictionary& dictionary) {
   std::vector<uint16_t> codes;
   for (const std::string_view value : values) {
-    const size_t code = dictionary->intern_string(value);
-    if (code == StringDictionary::kNoCode) return std::nullopt;
+    const size_t code = dictionary.intern_string(value);
+    if (code == StringDictionary::kNoCode) return {};
     codes.push_back(static_cast<uint16_t>(code));
   }
   return codes;
+}
+
+/// `indexes` is null if there is one entry per value.
+Page create_string_page(std::span<const std::string_view> entries, const PackedIntegers* indexes,
+                        const NullMask& mask, StringDictionary* dictionary) {
+  // An index of a damaged page may exceed the entries.
+  const auto expand_entries = [&]<class Entry, class T>(std::span<const Entry> distinct,
+                                                        T* output) {
+    if (indexes == nullptr) return static_cast<void>(std::ranges::copy(distinct, output));
+    indexes->unpack_values(output, [=, last = distinct.size() - 1](size_t index) {
+      return static_cast<T>(distinct[std::min(index, last)]);
+    });
+  };
+  if (dictionary != nullptr) {
+    const std::vector<uint16_t> codes = intern_strings(entries, *dictionary);
+    if (codes.size() == entries.size()) {
+      Page page =
+          Page::create_uninitialized(*dictionary, codes.empty() ? 0 : std::ranges::max(codes),
+                                     mask.row_count, mask.get_bitmap());
+      page.fill_unsigned_elements(mask.value_count,
+                                  [&](auto* output) { expand_entries(std::span(codes), output); });
+      return page;
+    }
+  }
+  std::vector<std::string_view> values(mask.row_count);
+  expand_entries(entries, values.data());
+  for (size_t row = mask.row_count, source = mask.value_count; row > source; --row) {
+    if (!is_bit_set(mask.bitmap.data(), row - 1)) values[row - 1] = values[--source];
+  }
+  return Page::create_strings(values, mask.get_bitmap());
 }
 
 Page read_strings(ByteReader& reader, const NullMask& mask, StringDictionary* dictionary) {
   const auto encoding = reader.read_fixed<StringEncoding>();
   const bool is_indexed = encoding == StringEncoding::kDictionary;
   const uint64_t entry_count = is_indexed ? reader.read_varint() : mask.value_count;
-  if (entry_count > mask.value_count || (!is_indexed && encoding != StringEncoding::kPlain)) {
+  if (entry_count > mask.value_count || (entry_count == 0 && mask.value_count != 0) ||
+      (!is_indexed && encoding != StringEncoding::kPlain)) {
     reader.mark_failed();
     return {};
   }
   std::string scratch;
-  std::vector<std::string_view> entries = read_string_list(reader, entry_count, scratch);
-  const std::vector<int64_t> indexes =
-      is_indexed ? read_integer_vector(reader, mask.value_count) : std::vector<int64_t>();
-  if (std::ranges::any_of(indexes, [=](uint64_t index) { return index >= entry_count; })) {
-    reader.mark_failed();
-  }
+  const std::vector<std::string_view> entries = read_string_list(reader, entry_count, scratch);
+  std::optional<PackedIntegers> indexes;
+  if (is_indexed) indexes.emplace(reader, mask.value_count);
   if (reader.has_failed()) return {};
-
-  const auto expand_entries = [&]<class T>(std::vector<T> distinct) {
-    if (!is_indexed) return mask.spread_values(std::move(distinct));
-    std::vector<T> values(indexes.size());
-    std::ranges::transform(indexes, values.begin(), [&](int64_t index) { return distinct[index]; });
-    return mask.spread_values(std::move(values));
-  };
-  if (auto codes = intern_strings(entries, dictionary)) {
-    return Page::create_from(expand_entries(*std::move(codes)), mask.get_bitmap(), *dictionary);
-  }
-  return Page::create_from(expand_entries(std::move(entries)), mask.get_bitmap());
+  return create_string_page(entries, indexes ? &*indexes : nullptr, mask, dictionary);
 }
 
 Page read_page(ByteReader& reader, PhysicalType type, StringDictionary* dictionary) {
   const NullMask mask = read_null_mask(reader);
-  const auto create_page = [&](auto values) {
-    return Page::create_from(mask.spread_values(std::move(values)), mask.get_bitmap());
-  };
   switch (type) {
     case PhysicalType::kInt64:
-      return create_page(read_integer_vector(reader, mask.value_count));
+      return read_integers(reader, mask);
     case PhysicalType::kDouble:
-      return create_page(read_doubles(reader, mask.value_count));
+      return read_doubles(reader, mask);
     case PhysicalType::kInt128:
-      return create_page(read_wide_integers(reader, mask.value_count));
+      return read_wide_integers(reader, mask);
     case PhysicalType::kBytes:
       return read_strings(reader, mask, dictionary);
   }

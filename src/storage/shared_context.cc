@@ -5,7 +5,7 @@ namespace storage {
 namespace {
 
 /// Enough passes to age any page to eviction, plus the pass that is in progress.
-constexpr size_t kMaxSweepPassCount = 5;
+constexpr size_t kMaxSweepPassCount = 9;
 
 }  // namespace
 
