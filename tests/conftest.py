@@ -1,5 +1,7 @@
 """Fixtures that run local clusters of real processes."""
 
+import tempfile
+
 import pytest
 from cluster_control import Cluster
 
@@ -22,11 +24,13 @@ def cluster(tmp_path_factory):
 def create_cluster(tmp_path_factory):
     """A function that starts a private cluster, with the arguments of Cluster.start_cluster."""
     clusters = []
+    parent_directory = tmp_path_factory.mktemp("clusters")
 
     def start_private_cluster(*flags, **options):
-        clusters.append(Cluster(tmp_path_factory.mktemp("cluster")))
-        clusters[-1].start_cluster(*flags, **{**DEFAULT_OPTIONS, **options})
-        return clusters[-1]
+        private_cluster = Cluster(tempfile.mkdtemp(dir=parent_directory))
+        clusters.append(private_cluster)
+        private_cluster.start_cluster(*flags, **{**DEFAULT_OPTIONS, **options})
+        return private_cluster
 
     yield start_private_cluster
     for private_cluster in clusters:

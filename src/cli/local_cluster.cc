@@ -231,7 +231,8 @@ Result<void> stop_local_cluster(const std::string& directory) {
   for (auto& gateway : launch_for_gateways(layout, stop_gateway_node)) {
     if (Result<void> stopped = gateway.get(); result) result = std::move(stopped);
   }
-  RETURN_IF_ERROR(stop_servers(layout, layout.get_nodes(), /*is_forced=*/false));
+  // A graceful shutdown only hands leaderships over, and no server would remain to take them.
+  RETURN_IF_ERROR(stop_servers(layout, layout.get_nodes(), /*is_forced=*/true));
   return result;
 }
 

@@ -54,10 +54,12 @@ class Distribution {
     double count = 0;
   };
 
-  /// The tolerance is below the promised 10%, so that the result is safely within it.
+  /// The tolerance is below the promised 10%, so that the result is safely within it. A source may
+  /// end a little below the mean, so that a new server is filled from fewer peers.
   bool is_improvement(const ServerLoad& source, const ServerLoad& target, Mean total) const {
     const double mean = total.sum / total.count;
-    return has_gap(source, target) && get_count(source) > mean && get_count(target) < mean &&
+    const bool has_surplus = get_count(source) > mean || get_count(source) - 1 >= 0.96 * mean;
+    return has_gap(source, target) && has_surplus && get_count(target) < mean &&
            get_count(source) - get_count(target) > 0.08 * mean;
   }
   std::vector<ServerLoad*> servers_;
@@ -96,7 +98,7 @@ class ReplicaBalancer {
  private:
   struct Candidate {
     /// Lower is better.
-    std::tuple<bool, int, int> cost;
+    std::tuple<bool, int, bool, int> cost;
     const pb::TabletRecord* tablet;
     ServerLoad* source;
     ServerList staying;
@@ -131,7 +133,8 @@ class ReplicaBalancer {
       const TableId table_id{tablet->table_id()};
       const int table_skew = source.get_table_counts(table_id).replica_count -
                              target.get_table_counts(table_id).replica_count;
-      const std::tuple cost(table_skew <= 1, count_new_peers(target, staying), -table_skew);
+      const std::tuple cost(table_skew <= 1, count_new_peers(target, staying),
+                            !target.peer_ids.contains(source.server_id), -table_skew);
       if (!best || cost < best->cost) best = {cost, tablet, &source, std::move(staying)};
     }
   }

@@ -1,5 +1,6 @@
 #include "master/catalog.h"
 
+#include <absl/log/globals.h>
 #include <gtest/gtest.h>
 
 #include "common/check.h"
@@ -209,6 +210,7 @@ TEST_F(CatalogTest, keeps_its_invariants_under_mutated_requests) {
                                        make_column_addition("added"),
                                        make_column_drop("added"),
                                        make_range_addition(0, 10)};
+  absl::SetMinLogLevel(absl::LogSeverityAtLeast::kFatal);  // Protobuf logs invalid UTF-8.
   Random random(1);
   for (int iteration = 0; iteration < 20'000; ++iteration) {
     std::string bytes = templates[random.draw_below(std::size(templates))].SerializeAsString();

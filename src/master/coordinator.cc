@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kIdlePassInterval = 1s;
 /// While commands are outstanding, so that they are repeated on time.
 constexpr Duration kBusyPassInterval = 100ms;
-/// A pass costs about a microsecond per tablet, so passes use at most a tenth of the event loop.
+/// A pass costs 1 to 2 microseconds per tablet, so passes use at most a fifth of the event loop.
 constexpr Duration kPassSpacingPerTablet = 10us;
 /// Bounds how much newer than the last persisted position an undetected old disk can be.
 constexpr Duration kPositionUpdateInterval = 900ms;

@@ -6,9 +6,6 @@
 namespace nyala {
 namespace {
 
-/// The ring distances from a tablet's leader to its first two followers.
-using Pattern = std::array<size_t, 2>;
-
 /// Returns the assignable servers. If they are too few, it adds servers in maintenance and then
 /// servers that are down, so that a small cluster can create tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
@@ -42,39 +39,25 @@ std::vector<ServerLoad*> interleave_servers(std::vector<ServerLoad*> servers) {
   return servers;
 }
 
-/// Returns few patterns that together use every ring distance up to `radius`.
-std::vector<Pattern> make_patterns(size_t radius) {
-  std::vector<Pattern> patterns;
-  std::vector<bool> is_used(radius + 1);
-  for (size_t far = radius; far >= 2; --far) {
-    if (is_used[far]) continue;
-    size_t near = 1;
-    while (near < far - 1 && is_used[near]) ++near;
-    is_used[far] = is_used[near] = is_used[far - near] = true;
-    patterns.push_back({near, far});
-  }
-  return patterns;
-}
-
 class Ring {
  public:
   Ring(std::vector<ServerLoad*> servers, const pb::TableDefinition& table, uint32_t copyset_width)
       : servers_(interleave_servers(std::move(servers))),
         table_id_{table.table_id()},
         replication_factor_(table.replication_factor()),
-        radius_(std::max<size_t>(2, std::min<size_t>(copyset_width, servers_.size()) / 2)),
-        patterns_(make_patterns(radius_)) {}
+        radius_(std::max<size_t>(2, std::min<size_t>(copyset_width, servers_.size()) / 2)) {}
 
   size_t get_size() const { return servers_.size(); }
 
   /// One round rotates one pattern through every position, which gives each server equally many
-  /// replicas. The first server is the leader.
+  /// replicas. The first server is the leader. The second is always its neighbor, so that one
+  /// message can complete the majority of every tablet that it leads. The third is at the distance
+  /// radius_, radius_ - 2, ... in turn; with the neighbor, that uses every distance up to radius_.
   ServerList select_by_pattern(size_t round, size_t position) const {
-    const Pattern& pattern = patterns_[(round + table_id_.value) % patterns_.size()];
+    const size_t far_distance = radius_ - 2 * ((round + table_id_.value) % (radius_ / 2));
     ServerList selected = {servers_[position]};
     while (selected.size() < replication_factor_) {
-      const size_t follower_index = selected.size() - 1;
-      const size_t distance = follower_index < pattern.size() ? pattern[follower_index] : 1;
+      const size_t distance = selected.size() == 2 ? far_distance : 1;
       selected.push_back(servers_[find_best_position(position + distance, selected,
                                                      [](const ServerLoad&, size_t) { return 0; })]);
     }
@@ -119,7 +102,6 @@ class Ring {
   const TableId table_id_;
   const size_t replication_factor_;
   const size_t radius_;
-  const std::vector<Pattern> patterns_;
 };
 
 }  // namespace

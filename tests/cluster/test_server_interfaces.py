@@ -1,0 +1,138 @@
+"""Flags, credentials, HTTP endpoints and the web console."""
+
+import base64
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+from cluster_control import BUILD_DIRECTORY, run_nyala, wait_until
+
+
+def fetch_page(address, path, **headers):
+    """Returns the status code and the body. The code is None if nothing listens."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(
+            urllib.request.Request(f"http://{address}{path}", headers=headers)
+        ) as page:
+            return page.status, page.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return None, ""
+
+
+@contextlib.contextmanager
+def run_server(program, *arguments):
+    with subprocess.Popen([BUILD_DIRECTORY / "bin" / program, *arguments]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.fixture
+def free_addresses(create_cluster):
+    """The RPC and HTTP addresses of a stopped node, which no other cluster takes."""
+    cluster = create_cluster(masters=1, tservers=1, gateways=0)
+    cluster.stop_cluster()
+    node = cluster.get_node("master-0")
+    return node["address"], node["http_address"]
+
+
+def test_every_server_has_health_and_metrics(cluster):
+    for node in cluster.get_status()["nodes"]:
+        if node["role"] == "gateway":
+            continue
+        assert fetch_page(node["http_address"], "/health") == (200, "ready\n")
+        status, metrics = fetch_page(node["http_address"], "/metrics")
+        assert status == 200
+        assert "# TYPE nyala_wal_write_seconds histogram" in metrics
+        assert fetch_page(node["http_address"], "/absent")[0] == 404
+        assert fetch_page(node["http_address"], "/metrics", Host="example.com")[0] == 403
+
+
+def test_every_master_serves_the_console_data(cluster):
+    for name in cluster.list_node_names("master"):
+        status, body = fetch_page(cluster.get_node(name)["http_address"], "/api/status")
+        assert status == 200
+        assert len(json.loads(body)["servers"]) == 3
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")
+def test_the_console_shows_servers_and_escapes_table_names(cluster, tmp_path):
+    command = [
+        "chromium",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        *("--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"),
+        *("--disable-quic", "--disable-component-update", "--disable-sync"),
+        *(f"--user-data-dir={tmp_path}", "--virtual-time-budget=1000", "--dump-dom"),
+        cluster.get_status()["console_url"],
+    ]
+    with cluster.open_connection() as connection:
+        connection.execute('CREATE TABLE "<b>bold</b>" (id int PRIMARY KEY)')
+        page = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
+        connection.execute('DROP TABLE "<b>bold</b>"')
+    assert "&lt;b&gt;bold&lt;/b&gt;" in page
+    assert "3 of 3" in page
+    assert cluster.get_node("tserver-2")["address"] in page
+
+
+def test_a_configured_master_enforces_credentials_and_the_http_password(free_addresses, tmp_path):
+    address, http_address = free_addresses
+    secrets = tmp_path / "secrets"
+    run_nyala("credentials", "create", secrets)
+    assert run_nyala("credentials", "create", secrets, check=False).returncode == 1
+    run_nyala("credentials", "issue", secrets, "--role=read-only", "--output", tmp_path / "analyst")
+    run_nyala("credentials", "create", tmp_path / "foreign")
+    (tmp_path / "master.conf").write_text(
+        f'data-directory = "{tmp_path}/data"\nlisten = "{address}"\nmasters = "{address}"\n'
+        f'http = "{http_address}"\ncredentials = "{secrets}/server"\n'
+        f'http-password-file = "{secrets}/http_password"\n'
+    )
+
+    def run_as(credentials, *arguments):
+        return run_nyala(
+            *arguments, "--masters", address, "--credentials", credentials, check=False
+        )
+
+    with run_server("nyala-master", "--config", tmp_path / "master.conf") as master:
+        wait_until(lambda: fetch_page(http_address, "/health")[0] == 200)
+        assert run_as(tmp_path / "analyst", "tables").returncode == 0
+        assert "PERMISSION_DENIED" in run_as(tmp_path / "analyst", "recover").stderr
+        assert run_as(secrets / "admin", "recover").returncode == 0
+        assert "PERMISSION_DENIED" in run_as(tmp_path / "foreign" / "admin", "tables").stderr
+
+        for password, expected in (
+            ((secrets / "http_password").read_text().strip(), 200),
+            ("", 401),
+        ):
+            header = "Basic " + base64.b64encode(f"user:{password}".encode()).decode()
+            assert fetch_page(http_address, "/api/tables", Authorization=header)[0] == expected
+        assert fetch_page(http_address, "/metrics")[0] == 401
+        master.terminate()
+        assert master.wait(60) == 0
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected"),
+    [
+        (["--listen={address}", "--http=0.0.0.0:{port}"], "--http-password-file"),
+        (["--listen=0.0.0.0:{port}"], "--advertise"),
+        (["--listen=0.0.0.0:{port}", "--advertise={address}"], "insecure"),
+    ],
+)
+def test_an_open_address_needs_authentication(free_addresses, tmp_path, flags, expected):
+    address, http_address = free_addresses
+    flags = [flag.format(address=address, port=http_address.split(":")[1]) for flag in flags]
+    command = [BUILD_DIRECTORY / "bin" / "nyala-master", "--masters", address, *flags]
+    result = subprocess.run(
+        [*command, "--data-directory", tmp_path], capture_output=True, text=True, timeout=60
+    )
+    assert result.returncode == 1
+    assert expected in result.stderr
