@@ -15,7 +15,9 @@ constexpr size_t kMorselKeyCount = 256;
 constexpr size_t kStepBlockCount = 32;
 constexpr size_t kStepMorselCount = 8;
 /// Another worker costs a wake-up and a merge, so it must have at least this much to do.
-constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(300);
+constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
+/// What each byte of a worker's state adds to that, for building and merging another copy.
+constexpr Duration kMergeTimePerByte = std::chrono::nanoseconds(1);
 
 size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -43,7 +45,7 @@ class ScanJob final : public ReadJob {
   /// Returns null if there is none left.
   const Morsel* claim_morsel();
   /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
-  void adjust_worker_count();
+  void adjust_worker_count(size_t state_bytes);
   Result<void> merge_state(ScanExecutor executor);
 
   const SharedBytes encoded_plan_;
@@ -65,8 +67,8 @@ class ScanJob::Worker final : public ReadWorker {
   explicit Worker(ScanJob& job) : job_(job) {}
 
   Result<bool> run_step() override {
-    job_.adjust_worker_count();
     if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().memory_limit_bytes);
+    job_.adjust_worker_count(executor_->get_size_bytes());
     const uint64_t last_block_count =
         executor_->get_counters().scanned_block_count + kStepBlockCount;
     for (size_t count = 0; count < kStepMorselCount; ++count) {
@@ -144,13 +146,14 @@ const Morsel* ScanJob::claim_morsel() {
   return index < morsels_.size() ? &morsels_[index] : nullptr;
 }
 
-void ScanJob::adjust_worker_count() {
+void ScanJob::adjust_worker_count(size_t state_bytes) {
   const size_t claimed_count = next_morsel_index_;
   if (claimed_count == 0 || claimed_count >= morsels_.size()) return;
   const size_t unclaimed_count = morsels_.size() - claimed_count;
   const auto remaining_time = get_cpu_time() / claimed_count * unclaimed_count;
+  const auto worker_time = kMinWorkerCpuTime + kMergeTimePerByte * state_bytes;
   const size_t useful_count =
-      std::min({static_cast<size_t>(remaining_time / kMinWorkerCpuTime), unclaimed_count,
+      std::min({static_cast<size_t>(remaining_time / worker_time), unclaimed_count,
                 get_resources().environment.get_executor().get_thread_count()});
   size_t started_count = started_worker_count_;
   if (useful_count <= started_count ||
