@@ -66,6 +66,18 @@ Value cast_constant(Type source, Value value, Type target) {
   return evaluate_constant(kCast, target, {make_constant(source, std::move(value))});
 }
 
+TEST(ScanExecutorTest, like_replaces_characters_before_matching) {
+  const std::vector<std::string> texts = {"kéa", "KÉa", "\u212aéb", "kÉ", "xéa", "kea"};
+  const Table table = make_table({Type{TypeKind::kText}}, std::ssize(texts),
+                                 [&](int64_t index) { return Row{texts[index]}; });
+  const ScanPlan plan{.filter = make_predicate(kLike, {make_column(table, 0)},
+                                               {"ké_", "K", "k", "\u212a", "k", "É", "é"}),
+                      .projections = {make_column(table, 0)}};
+  std::vector<Row> rows = run_scan(plan, table).value();
+  std::ranges::sort(rows);
+  EXPECT_TRUE((rows == std::vector<Row>{{texts[1]}, {texts[0]}, {texts[2]}}));
+}
+
 TEST(ScanExecutorTest, casts_round_as_postgresql_does) {
   constexpr Type kMoney{TypeKind::kDecimal, 12, 2};
   EXPECT_EQ(cast_constant(kDouble, 2.5, kBigint), Value(2L));

@@ -162,7 +162,9 @@ def test_savepoint_restores_a_truncated_table_and_its_writes(table):
     with table.transaction():
         table.execute("INSERT INTO t VALUES (3, 30)")
         with table.transaction(force_rollback=True):
-            table.execute("TRUNCATE t; INSERT INTO t VALUES (4, 40); CREATE TABLE u (LIKE t INCLUDING ALL)")
+            table.execute(
+                "TRUNCATE t; INSERT INTO t VALUES (4, 40); CREATE TABLE u (LIKE t INCLUDING ALL)"
+            )
     assert list_rows(table) == [(1, 10), (2, 20), (3, 30)]
 
 
@@ -250,7 +252,10 @@ def role_session(table, open_session, schema_name):
             "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET value = 0",
             ["INSERT", "SELECT", "UPDATE"],
         ),
-        ("UPDATE t SET value = value + 1 WHERE id = 1", ["UPDATE", "SELECT (id)", "SELECT (value)"]),
+        (
+            "UPDATE t SET value = value + 1 WHERE id = 1",
+            ["UPDATE", "SELECT (id)", "SELECT (value)"],
+        ),
         ("DELETE FROM t WHERE id = 1", ["SELECT (id)", "DELETE"]),
         ("TRUNCATE t", ["TRUNCATE"]),
     ],

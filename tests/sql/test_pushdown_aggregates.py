@@ -1,5 +1,7 @@
 """Aggregates, joins to small inputs and limits run on the tablet servers."""
 
+from pathlib import Path
+
 import pytest
 
 JOINED = "samples s JOIN depots d USING (depot_id)"
@@ -31,7 +33,18 @@ DASHBOARD_QUERIES = [
         ["'2011-01-01'"],
     ),
     ("SELECT * FROM samples WHERE id = $1", ["77"]),
+    # Optional filters, whose casts would fail if they were evaluated.
+    ("SELECT id FROM samples WHERE $1 = '' OR small = $1::integer", ["''"]),
+    ("SELECT count(*) FROM samples WHERE $1 <> '' AND small = $1::integer", ["''"]),
+    ("SELECT sum(CASE WHEN $1 = 0 THEN price ELSE price * (1.0 / $1) END) FROM samples", ["0"]),
+    ("SELECT sum(coalesce(small, $1::integer, 1 / $1)) FROM samples", ["0"]),
+    (
+        "SELECT date_trunc($1, started, $2), count(*) FROM samples WHERE small = ANY ($3)"
+        " GROUP BY 1 ORDER BY 1 LIMIT $4",
+        ["'day'", "'Asia/Kolkata'", "'{1, 2}'", "5"],
+    ),
 ]
+PLANNER_CASES = Path(__file__).with_name("planner_cases.sql").read_text().split("\n\n", 1)[1]
 
 
 def get_received_row_count(tables, query):
@@ -253,7 +266,7 @@ def test_receives_only_the_rows_within_the_limit(sample_tables, query, expected_
         f"SELECT s.id, d.country FROM {JOINED} WHERE d.fee > 2 ORDER BY s.started, s.id LIMIT 5",
         f"SELECT s.id FROM {JOINED} WHERE d.fee > s.small ORDER BY d.country DESC, s.id LIMIT 5",
         "SELECT s.id, d.fee FROM samples s LEFT JOIN depots d USING (depot_id) ORDER BY 1 LIMIT 5",
-        "SELECT id FROM samples s WHERE NOT EXISTS (SELECT FROM depots d WHERE d.depot_id = s.small)"
+        "SELECT id FROM samples s WHERE NOT EXISTS (SELECT FROM depots WHERE depot_id = s.small)"
         " ORDER BY id LIMIT 5",
     ],
 )
@@ -270,6 +283,11 @@ def test_ignores_limit_below_join_with_duplicate_keys(sample_tables):
         "SELECT id FROM samples JOIN (VALUES (1), (1), (2)) AS keys (value) ON small = value"
         " ORDER BY id LIMIT 9"
     )
+
+
+@pytest.mark.parametrize("query", " ".join(PLANNER_CASES.split()).split(";")[:-1])
+def test_agrees_at_the_boundaries_of_pushdown(sample_tables, query):
+    assert not isinstance(sample_tables.assert_same_outcome(query), str)
 
 
 def test_setting_disables_pushdown_for_prepared_statements_too(sample_tables):

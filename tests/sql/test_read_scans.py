@@ -90,7 +90,7 @@ def test_refuses_heap_features(sample_tables, query):
         sample_tables.connection.execute(query)
 
 
-@pytest.mark.parametrize("depth", [*range(194, 203), 1000])
+@pytest.mark.parametrize("depth", [*range(192, 201), 1000])
 def test_evaluates_expression_of_any_depth(sample_tables, depth):
     predicate = f"id < 9 AND medium{' + small' * depth} > 0"
     for outputs in ("id", "count(*)"):

@@ -13,7 +13,9 @@ STATEMENT_COUNT = 15
 
 @pytest.fixture
 def counters(session):
-    session.execute("CREATE TABLE t (id int PRIMARY KEY, value bigint, kind int) WITH (tablets = 4)")
+    session.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, value bigint, kind int) WITH (tablets = 4)"
+    )
     session.execute("INSERT INTO t SELECT id, 0, 1 FROM generate_series(1, 8) AS id")
     return session
 
@@ -47,7 +49,9 @@ def test_returning_gives_each_writer_distinct_values(counters, open_session):
     statement = "INSERT INTO t VALUES (99, 0) ON CONFLICT (id) DO UPDATE SET value = t.value + 1"
 
     def write(connection):
-        return [fetch_value(connection, f"{statement} RETURNING value") for _ in range(STATEMENT_COUNT)]
+        return [
+            fetch_value(connection, f"{statement} RETURNING value") for _ in range(STATEMENT_COUNT)
+        ]
 
     values = sum(run_writers(open_session, write), [])
     assert sorted(values) == list(range(WRITER_COUNT * STATEMENT_COUNT))

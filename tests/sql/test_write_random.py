@@ -25,7 +25,8 @@ class StatementGenerator:
 
     def make_rows(self, can_be_invalid):
         return ", ".join(
-            f"({key}, {self.random.randrange(20)}, {self.make_note(can_be_invalid)})" for key in self.make_keys()
+            f"({key}, {self.random.randrange(20)}, {self.make_note(can_be_invalid)})"
+            for key in self.make_keys()
         )
 
     def make_condition(self):

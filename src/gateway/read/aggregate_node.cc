@@ -95,12 +95,15 @@ std::optional<ScanPlan> AggregateScan::make_plan() try {
   std::vector<Expression> join_filters = translate_joined_inputs(node_, description_, translator);
   std::vector<Expression> conjuncts;
   foreach_ptr(Node, filter, description_.filters) {
-    conjuncts.push_back(translator.translate_expression(filter).value);
+    const Expression& conjunct =
+        conjuncts.emplace_back(translator.translate_expression(filter).value);
+    if (is_constant(conjunct) && conjunct != make_boolean(true)) break;
   }
   std::ranges::move(join_filters, std::back_inserter(conjuncts));
   ScanPlan plan{.is_aggregation = true};
   set_filter(plan, std::move(conjuncts), remote_.get_schema());
   add_outputs(translator, plan);
+  require_support(validate_scan_plan(plan).has_value());
   return plan;
 } catch (const UnsupportedExpression&) {
   return std::nullopt;

@@ -60,6 +60,9 @@ bool plan_final_groups(PlannerInfo* root, const Grouping& grouping, const Pushdo
   foreach_node(Var, column, grouping.other_columns) {
     if (!is_determined_by_keys(root, column, grouping.keys)) return false;
   }
+  foreach_node(SortGroupClause, clause, grouping.clauses) {
+    if (!has_native_equality(clause->eqop, InvalidOid)) return false;
+  }
   List* keys = NIL;
   foreach_ptr(Node, key, list_concat_copy(grouping.keys, grouping.other_columns)) {
     if (is_runtime_value(key, scope.relations)) continue;
@@ -87,14 +90,19 @@ int compare_security_levels(const ListCell* left, const ListCell* right) {
 List* describe_source(const ScanSource& source, ScanPath& scan) {
   ScanDescription& description = scan.description;
   description.relation_index = source.scope.relation_index;
+  // As in PostgreSQL, conditions without columns come first and may keep others from failing.
+  int constant_count = 0;
   List* unpushed = NIL;
   List* local_conditions = NIL;
   for (List* conditions : {source.table->baserestrictinfo, source.conditions}) {
     foreach_node(RestrictInfo, condition, conditions) {
-      if (source.scope.can_push_expression(condition->clause)) {
-        description.filters = lappend(description.filters, condition->clause);
-      } else {
+      if (!source.scope.can_push_expression(condition->clause)) {
         unpushed = lappend(unpushed, condition);
+      } else if (condition->pseudoconstant) {
+        description.filters =
+            list_insert_nth(description.filters, constant_count++, condition->clause);
+      } else {
+        description.filters = lappend(description.filters, condition->clause);
       }
     }
     list_sort(unpushed, compare_security_levels);

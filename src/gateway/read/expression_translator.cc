@@ -24,6 +24,16 @@ namespace {
 constexpr size_t kMaxNodeCount = 100'000;
 constexpr size_t kMaxCaseValueNodeCount = 100;
 
+/// Leaves room for the operations that combine filters and prepare aggregate arguments.
+constexpr size_t kMaxDepth = kMaxExpressionDepth - 4;
+
+size_t measure_depth(const Expression& expression) {
+  size_t depth = 0;
+  for (const Expression& argument : expression.arguments)
+    depth = std::max(depth, measure_depth(argument));
+  return depth + 1;
+}
+
 template <class T>
 const T& get_node(const Node* node) {
   return *reinterpret_cast<const T*>(node);
@@ -65,7 +75,8 @@ void ExpressionTranslator::add_joined_column(const Var& column, Expression looku
 
 Operand ExpressionTranslator::translate_expression(const void* expression) {
   Operand operand = translate_operand(expression);
-  require_support(validate_expression(operand.value).has_value());
+  require_support(measure_depth(operand.value) <= kMaxDepth &&
+                  validate_expression(operand.value).has_value());
   return operand;
 }
 
@@ -78,7 +89,8 @@ std::optional<TypedDatum> ExpressionTranslator::find_constant(const void* expres
   const int index = get_placeholder_index(node);
   if (index < 0) return std::nullopt;
   const Oid type = get_node<Param>(node).paramtype;
-  return runtime_values_ ? TypedDatum{type, (*runtime_values_)[index]} : make_sample_constant(type);
+  return read_runtime_value_ ? TypedDatum{type, read_runtime_value_(index)}
+                             : make_sample_constant(type);
 }
 
 TypedDatum ExpressionTranslator::require_constant(const void* expression) const {
@@ -99,7 +111,7 @@ Operand ExpressionTranslator::translate_operand(const void* expression) {
   }
   ++depth_;
   const absl::Cleanup restore_depth = [this] { --depth_; };
-  require_support(depth_ < static_cast<int>(kMaxExpressionDepth));
+  require_support(depth_ <= kMaxDepth);
   Operand operand = dispatch_node(static_cast<const Node*>(expression));
   require_support(count_nodes(operand.value) <= kMaxNodeCount &&
                   (!operand.display_scale || count_nodes(*operand.display_scale) <= kMaxNodeCount));
@@ -148,7 +160,7 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
       require_support(case_value_ != nullptr);
       return *case_value_;
     case T_CoalesceExpr:
-      return make_coalesce(translate_operands(get_node<CoalesceExpr>(node).args));
+      return translate_coalesce(get_node<CoalesceExpr>(node));
     case T_NullIfExpr:
       return translate_null_if(get_node<NullIfExpr>(node));
     case T_MinMaxExpr: {
@@ -185,16 +197,33 @@ Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
   }
   std::vector<Expression> conditions;
   std::vector<Operand> results;
+  const auto translate_condition = [&](const Expr* condition) {
+    const absl::Cleanup restore_value = [this, outer = case_value_] { case_value_ = outer; };
+    if (case_value) case_value_ = &*case_value;
+    return translate_value(condition);
+  };
+  const Expr* default_result = selection.defresult;
   foreach_node(CaseWhen, branch, selection.args) {
-    {
-      const absl::Cleanup restore_value = [this, outer = case_value_] { case_value_ = outer; };
-      if (case_value) case_value_ = &*case_value;
-      conditions.push_back(translate_value(branch->expr));
+    Expression condition = translate_condition(branch->expr);
+    if (!is_known(condition)) {
+      conditions.push_back(std::move(condition));
+      results.push_back(translate_operand(branch->result));
+    } else if (condition == make_boolean(true)) {
+      default_result = branch->result;
+      break;
     }
-    results.push_back(translate_operand(branch->result));
   }
-  results.push_back(translate_operand(selection.defresult));
+  results.push_back(translate_operand(default_result));
   return make_case(std::move(conditions), std::move(results));
+}
+
+Operand ExpressionTranslator::translate_coalesce(const CoalesceExpr& selection) {
+  std::vector<Operand> arguments;
+  foreach_ptr(Node, argument, selection.args) {
+    const Expression& value = arguments.emplace_back(translate_operand(argument)).value;
+    if (is_known(value) && !is_null_constant(value)) break;
+  }
+  return make_coalesce(std::move(arguments));
 }
 
 Operand ExpressionTranslator::translate_null_if(const NullIfExpr& selection) {

@@ -4,8 +4,8 @@
 // the one that PostgreSQL computes. get_error_risk says what an error means.
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <span>
 #include <string_view>
 #include <vector>
 
@@ -27,11 +27,14 @@ std::string_view get_builtin_function_name(Oid function);
 /// expression_translator.cc, predicate_translation.cc and function_translation.cc.
 class ExpressionTranslator {
  public:
-  /// Expressions must come from extract_runtime_values. Without `runtime_values`, as in planning,
-  /// placeholders get sample values.
-  ExpressionTranslator(int relation_index,
-                       std::optional<std::span<const NullableDatum>> runtime_values)
-      : relation_index_(relation_index), runtime_values_(runtime_values) {}
+  /// Returns the runtime value with the given index.
+  using ValueSource = std::function<NullableDatum(int)>;
+
+  /// Expressions must come from extract_runtime_values. A runtime value is not requested if a
+  /// constant condition keeps PostgreSQL from evaluating it, as in `$1 = '' OR id = $1::integer`.
+  /// Without `read_runtime_value`, as in planning, placeholders get sample values.
+  ExpressionTranslator(int relation_index, ValueSource read_runtime_value)
+      : relation_index_(relation_index), read_runtime_value_(std::move(read_runtime_value)) {}
 
   /// Defines a column of a joined input as an expression over the scanned relation.
   void add_joined_column(const Var& column, Expression lookup);
@@ -55,6 +58,7 @@ class ExpressionTranslator {
   Operand dispatch_node(const Node* node);
   Expression translate_column(const Var& column) const;
   Operand translate_case(const CaseExpr& selection);
+  Operand translate_coalesce(const CoalesceExpr& selection);
   Operand translate_null_if(const NullIfExpr& selection);
 
   Expression translate_boolean_operation(const BoolExpr& operation);
@@ -73,17 +77,21 @@ class ExpressionTranslator {
   Operand translate_cast(const FuncExpr& call);
   Expression translate_rounding(std::string_view name, const FuncExpr& call);
   Expression translate_datetime_function(std::string_view name, const FuncExpr& call);
+  /// True for a constant that does not depend on sample values.
+  bool is_known(const Expression& expression) const {
+    return read_runtime_value_ && is_constant(expression);
+  }
   const TimeZoneRules& get_zone_argument(const void* expression) const;
   /// Requires a constant that is not NULL.
   TypedDatum require_constant(const void* expression) const;
   std::string require_text(const void* expression) const;
 
   int relation_index_;
-  std::optional<std::span<const NullableDatum>> runtime_values_;
+  ValueSource read_runtime_value_;
   std::vector<JoinedColumn> joined_columns_;
   /// The operand of the innermost CASE that has one.
   const Operand* case_value_ = nullptr;
-  int depth_ = 0;
+  size_t depth_ = 0;
 };
 
 /// Returns the name of an operator that is part of PostgreSQL. Throws for any other.

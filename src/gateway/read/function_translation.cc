@@ -173,7 +173,7 @@ Expression ExpressionTranslator::translate_datetime_function(std::string_view na
 
 const TimeZoneRules& ExpressionTranslator::get_zone_argument(const void* expression) const {
   const std::string name = require_text(expression);
-  const bool is_sample = !runtime_values_ && !IsA(expression, Const);
+  const bool is_sample = !read_runtime_value_ && !IsA(expression, Const);
   return is_sample ? get_utc_rules() : get_named_zone_rules(name);
 }
 

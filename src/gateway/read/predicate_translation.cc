@@ -82,7 +82,11 @@ Expression ExpressionTranslator::translate_boolean_operation(const BoolExpr& ope
   if (operation.boolop == NOT_EXPR)
     return negate_predicate(translate_value(linitial(operation.args)));
   std::vector<Expression> predicates;
-  foreach_ptr(Node, argument, operation.args) predicates.push_back(translate_value(argument));
+  const Expression deciding_value = make_boolean(operation.boolop == OR_EXPR);
+  foreach_ptr(Node, argument, operation.args) {
+    const Expression& predicate = predicates.emplace_back(translate_value(argument));
+    if (is_known(predicate) && predicate == deciding_value) break;
+  }
   return combine_predicates(operation.boolop == AND_EXPR ? kAnd : kOr, std::move(predicates));
 }
 

@@ -31,7 +31,7 @@ bool can_translate(const PushdownScope& scope, void* expression, Function&& tran
   const Node* extracted =
       extract_runtime_values(static_cast<Node*>(expression), scope.relations, &runtime_values);
   return is_supported([&] {
-    ExpressionTranslator translator(scope.relation_index, std::nullopt);
+    ExpressionTranslator translator(scope.relation_index, nullptr);
     foreach_node(Var, column, scope.joined_columns) {
       // Any expression of the right type that is not a constant can stand in for the lookup.
       translator.add_joined_column(*column, {.kind = ExpressionKind::kColumn,

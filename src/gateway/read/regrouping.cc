@@ -14,11 +14,15 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// Each level of the search translates the subexpression below it.
+constexpr int kMaxSearchDepth = 32;
+
 struct KeySearch {
   const PushdownScope* scope = nullptr;
   List* keys = NIL;
   /// Timestamp Vars whose least value in a group stands for all, as calendar_buckets.h explains.
   List* bucketed_columns = NIL;
+  int depth = 0;
 };
 
 /// Whether an unknown function may be evaluated once per group of `node`. Equal floating-point
@@ -51,8 +55,14 @@ bool find_argument_keys(Node* node, KeySearch* search) {
     auto* seconds = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
     if (!IsA(seconds, Var) && add_pushable_key(seconds, search)) return false;
   }
-  return IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, SubPlan) ||
-         IsA(node, AlternativeSubPlan) || expression_tree_walker(node, find_argument_keys, search);
+  if (IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, SubPlan) ||
+      IsA(node, AlternativeSubPlan) || search->depth == kMaxSearchDepth) {
+    return true;
+  }
+  ++search->depth;
+  const bool has_failed = expression_tree_walker(node, find_argument_keys, search);
+  --search->depth;
+  return has_failed;
 }
 
 /// `compared` are expressions whose values are only compared, and `computed` are any others.

@@ -51,14 +51,19 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
 }
 
 ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
-  runtime_values_.resize(list_length(runtime_expressions_));
-  pg_call([&] {
-    foreach_ptr(ExprState, expression, runtime_expressions_) {
-      NullableDatum& result = runtime_values_[foreach_current_index(expression)];
-      result.value = ExecEvalExpr(expression, node_.ss.ps.ps_ExprContext, &result.isnull);
+  runtime_values_.assign(list_length(runtime_expressions_), std::nullopt);
+  const auto read_runtime_value = [this](int index) {
+    if (!runtime_values_[index]) {
+      runtime_values_[index] = pg_call([&] {
+        NullableDatum result{};
+        result.value = ExecEvalExpr(list_nth_node(ExprState, runtime_expressions_, index),
+                                    node_.ss.ps.ps_ExprContext, &result.isnull);
+        return result;
+      });
     }
-  });
-  return {description.relation_index, runtime_values_};
+    return *runtime_values_[index];
+  };
+  return {description.relation_index, read_runtime_value};
 }
 
 void RemoteScan::start_scan(ScanPlan plan) {

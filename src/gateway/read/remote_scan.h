@@ -21,8 +21,8 @@ class RemoteScan {
   const Schema& get_schema() const { return local_table_->schema; }
   uint64_t get_received_row_count() const { return received_row_count_; }
 
-  /// Evaluates the runtime values. The translator is valid until the node's per-tuple memory is
-  /// reset, which must be the current memory context.
+  /// The translator evaluates the runtime values anew. It is valid until the node's per-tuple
+  /// memory is reset, which must be the current memory context.
   ExpressionTranslator make_translator(const ScanDescription& description);
 
   /// Ends the previous scan.
@@ -38,7 +38,7 @@ class RemoteScan {
   /// Null if this transaction created or truncated the table.
   TableHandle table_;
   List* runtime_expressions_ = NIL;
-  std::vector<NullableDatum> runtime_values_;
+  std::vector<std::optional<NullableDatum>> runtime_values_;
   /// At most one is set.
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;
