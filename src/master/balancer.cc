@@ -18,11 +18,12 @@ class Distribution {
  public:
   Distribution(ClusterLoad& load, int ReplicaCounts::* count)
       : servers_(load.list_assignable_servers()), count_(count) {
-    rack_means_.resize(load.get_servers().size() + 1);
+    rack_summaries_.resize(load.get_servers().size() + 1);
     for (const ServerLoad* server : servers_) {
-      for (Mean* mean : {&mean_, &rack_means_[server->rack_index]}) {
-        mean->sum += get_count(*server);
-        ++mean->count;
+      for (Summary* summary : {&cluster_summary_, &rack_summaries_[server->rack_index]}) {
+        summary->sum += get_count(*server);
+        ++summary->count;
+        summary->max = std::max(summary->max, get_count(*server));
       }
     }
   }
@@ -38,9 +39,9 @@ class Distribution {
 
   /// Racks of different sizes have different means, so each rack is also balanced by itself.
   bool should_move(const ServerLoad& source, const ServerLoad& target) const {
-    return is_improvement(source, target, mean_) ||
+    return is_improvement(source, target, cluster_summary_) ||
            (source.rack_index == target.rack_index &&
-            is_improvement(source, target, rack_means_[source.rack_index]));
+            is_improvement(source, target, rack_summaries_[source.rack_index]));
   }
 
   /// False if neither these servers nor any with counts between theirs need a move.
@@ -49,24 +50,26 @@ class Distribution {
   }
 
  private:
-  struct Mean {
+  struct Summary {
     double sum = 0;
     double count = 0;
+    int max = 0;
   };
 
-  /// The tolerance is below the promised 10%, so that the result is safely within it. A source may
-  /// end a little below the mean, so that a new server is filled from fewer peers.
-  bool is_improvement(const ServerLoad& source, const ServerLoad& target, Mean total) const {
-    const double mean = total.sum / total.count;
-    const bool has_surplus = get_count(source) > mean || get_count(source) - 1 >= 0.96 * mean;
+  /// The tolerance is below the promised 10%, so that the result is safely within it. While no
+  /// server is overloaded, a source may end below the mean, so that a new server gets fewer peers.
+  bool is_improvement(const ServerLoad& source, const ServerLoad& target, Summary summary) const {
+    const double mean = summary.sum / summary.count;
+    const bool has_surplus = get_count(source) > mean ||
+                             (summary.max <= 1.04 * mean && get_count(source) - 1 >= 0.96 * mean);
     return has_gap(source, target) && has_surplus && get_count(target) < mean &&
            get_count(source) - get_count(target) > 0.08 * mean;
   }
   std::vector<ServerLoad*> servers_;
   int ReplicaCounts::* count_;
-  Mean mean_;
+  Summary cluster_summary_;
   /// By rack index.
-  std::vector<Mean> rack_means_;
+  std::vector<Summary> rack_summaries_;
 };
 
 class ReplicaBalancer {
