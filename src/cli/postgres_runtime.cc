@@ -48,6 +48,7 @@ constexpr std::array kSupportFiles = {"lib/dict_snowball.so",
                                       "share/system_views.sql"};
 constexpr std::array kSupportDirectories = {"share/timezonesets", "share/tsearch_data",
                                             "share/zoneinfo"};
+constexpr char kSourceLinkName[] = "source";
 constexpr auto kPublicPermissions = static_cast<fs::perms>(0755);
 
 /// Returns the installation prefix that is compiled into a PostgreSQL program.
@@ -132,17 +133,23 @@ void stage_file(const fs::path& source, const fs::path& target) {
   write_public_file(target, read_whole_file(source));
 }
 
+std::string get_staging_name_prefix() { return fmt::format("nyala-postgres-{}-", geteuid()); }
+
+bool is_own_directory(const fs::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+         status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
 /// Returns a directory that everyone can read and only the caller can write.
 Result<fs::path> create_staging_directory(uint64_t fingerprint) {
   for (const char* parent : {"/var/tmp", "/tmp", "/dev/shm"}) {
     struct statvfs file_system{};
     if (statvfs(parent, &file_system) != 0 || (file_system.f_flag & ST_NOEXEC) != 0) continue;
     const std::string path =
-        fmt::format("{}/nyala-postgres-{}-{:x}", parent, geteuid(), fingerprint);
+        fmt::format("{}/{}{:x}", parent, get_staging_name_prefix(), fingerprint);
     mkdir(path.c_str(), 0755);
-    struct stat status{};
-    if (lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
-        status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
+    if (is_own_directory(path)) {
       fs::permissions(path, kPublicPermissions);
       return path;
     }
@@ -152,12 +159,27 @@ Result<fs::path> create_staging_directory(uint64_t fingerprint) {
                     "allows executables");
 }
 
+/// Removes the caller's other staging directories whose installation has been deleted.
+void remove_orphaned_directories(const fs::path& staging_directory) {
+  std::error_code error;
+  for (const fs::path& entry : fs::directory_iterator(staging_directory.parent_path(), error)) {
+    if (entry.filename().string().starts_with(get_staging_name_prefix()) &&
+        is_own_directory(entry) && fs::is_symlink(entry / kSourceLinkName, error) &&
+        !fs::exists(entry / kSourceLinkName, error) && !error) {
+      fs::remove_all(entry, error);
+    }
+  }
+}
+
 Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extension) {
   // Installing or upgrading any library changes the modification time of lib.
   const uint64_t fingerprint = hash_bytes(
       source.string(), fs::last_write_time(source / kPrograms[0]).time_since_epoch().count() ^
                            fs::last_write_time(source / "lib").time_since_epoch().count());
   ASSIGN_OR_RETURN(const fs::path target, create_staging_directory(fingerprint));
+  std::error_code error;
+  fs::create_directory_symlink(source, target / kSourceLinkName, error);
+  if (!error) remove_orphaned_directories(target);
 
   std::set<fs::path> files =
       find_shared_libraries(source, {source / kPrograms[0], source / kPrograms[1], extension});

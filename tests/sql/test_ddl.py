@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from cluster_control import wait_until
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 REFUSED_STATEMENTS = [
@@ -207,6 +208,21 @@ def test_schema_changes_lose_no_concurrent_write(table, open_session):
         finally:
             is_finished.set()
     assert list_rows(table)[0] == (1, 10 + sum(count.result() for count in counts))
+
+
+def test_ddl_that_waits_for_a_cursor_does_not_block_other_sessions(table, open_session):
+    altering, other = open_session(), open_session()
+    with ThreadPoolExecutor(1) as pool:
+        with table.transaction():
+            table.execute("DECLARE slow CURSOR FOR TABLE t")
+            alteration = pool.submit(altering.execute, "ALTER TABLE t DROP value")
+            blockers = f"SELECT pg_blocking_pids({altering.info.backend_pid})"
+            wait_until(lambda: fetch_value(other, blockers))
+            other.execute("SET lock_timeout = '1ms'")
+            other.execute("INSERT INTO t VALUES (3, 30); CREATE VIEW unrelated AS SELECT")
+            assert sorted(fetch_rows(table, "FETCH ALL FROM slow")) == [(1, 10), (2, 20)]
+        alteration.result()
+    assert list_rows(table) == [(1,), (2,), (3,)]
 
 
 def test_range_partitions_are_added_and_dropped(session):

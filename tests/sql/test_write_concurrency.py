@@ -1,5 +1,6 @@
 """Concurrent writers lose no update, and a failed commit says what it did."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -127,6 +128,33 @@ def test_partial_commit_reports_row_counts(counters):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match=expected_message):
         counters.execute("UPDATE t SET value = value + 1")
     assert fetch_value(counters, "SELECT count(*) FROM t WHERE value = 1") == 7
+
+
+def test_acknowledged_increments_apply_once_while_servers_crash(create_cluster):
+    cluster = create_cluster(masters=1)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY, value int) WITH (tablets = 6)")
+        connection.execute("INSERT INTO t SELECT generate_series(1, 12), 0")
+    is_finished = threading.Event()
+
+    def increment_rows(expression):
+        count = 0
+        with cluster.open_connection() as connection:
+            connection.execute("SET nyala.commit_timeout = '5min'")
+            while not is_finished.is_set():
+                assert connection.execute(f"UPDATE t SET value = {expression}").rowcount == 12
+                count += 1
+        return count
+
+    with ThreadPoolExecutor(3) as pool:
+        counts = pool.map(increment_rows, ["value + 1", "value * 1 + 1", "value * 1 + 1"])
+        try:
+            for name in cluster.list_node_names("tserver"):
+                cluster.restart_nodes(name)
+        finally:
+            is_finished.set()
+    with cluster.open_connection() as connection:
+        assert fetch_rows(connection, "SELECT DISTINCT value FROM t") == [(sum(counts),)]
 
 
 def test_write_without_a_majority_fails_and_applies_at_most_once(create_cluster):

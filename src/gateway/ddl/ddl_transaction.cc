@@ -183,9 +183,15 @@ bool commit_ddl() {
     changed_tables.insert(id);
     if (applied.change().has_drop_table()) changed_tables.erase(id);
   }
-  // The entry is committed, so a failure here only postpones the fetch to the table's first use.
+  // Until the fetch succeeds, the tablets that a truncation replaces may still accept writes.
   for (const TableId id : changed_tables) {
-    std::ignore = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
+    const Result<TableHandle> table = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
+    if (table || table.error().code == ErrorCode::kNotFound) continue;
+    QueryCancelPending = false;
+    throw SqlError{
+        .sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+        .message = "the DDL was committed, but has not yet taken effect on all tablets",
+        .detail = format_as(table.error()) + ". The transaction's writes were not applied."};
   }
   QueryCancelPending = false;
   return true;

@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "common/bytes.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
 
@@ -16,8 +15,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-constexpr uint8_t kFormatVersion = 1;
 
 /// The settings that change how DDL is parsed or what it does.
 constexpr std::array kLoggedSettings = {"DateStyle",
@@ -138,45 +135,6 @@ void restore_worker_role() {
     SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, 0);
     SetSessionAuthorization(BOOTSTRAP_SUPERUSERID, true);
   });
-}
-
-std::string encode_statements(std::span<const LoggedStatement> statements) {
-  std::string payload;
-  ByteWriter writer(payload);
-  writer.write_fixed(kFormatVersion);
-  writer.write_varint(statements.size());
-  for (const LoggedStatement& statement : statements) {
-    writer.write_string(statement.text);
-    writer.write_string(statement.current_role);
-    writer.write_string(statement.session_role);
-    writer.write_varint(statement.settings.size());
-    for (const auto& [name, value] : statement.settings) {
-      writer.write_string(name);
-      writer.write_string(value);
-    }
-  }
-  return payload;
-}
-
-Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload) {
-  ByteReader reader(payload);
-  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "DDL log entry has format version {}; expected {}",
-                      version, kFormatVersion);
-  }
-  std::vector<LoggedStatement> statements(reader.read_count());
-  for (LoggedStatement& statement : statements) {
-    statement.text = reader.read_string();
-    statement.current_role = reader.read_string();
-    statement.session_role = reader.read_string();
-    statement.settings.resize(reader.read_count());
-    for (auto& [name, value] : statement.settings) {
-      name = reader.read_string();
-      value = reader.read_string();
-    }
-  }
-  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
-  return statements;
 }
 
 }  // namespace nyala

@@ -8,6 +8,7 @@
 
 extern "C" {
 #include <catalog/namespace.h>
+#include <storage/lmgr.h>
 #include <tcop/utility.h>
 }
 
@@ -267,6 +268,17 @@ bool is_cluster_statement(Node* statement) {
 }
 
 }  // namespace
+
+void wait_for_table_users(Node* statement) {
+  if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt)) return;
+  for (const RangeVar* name : list_target_relations(statement)) {
+    const Oid relation_id = find_relation(name);
+    if (!OidIsValid(relation_id)) continue;
+    LOCKTAG tag;
+    SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
+    pg_call([&] { WaitForLockers(tag, AccessExclusiveLock, false); });
+  }
+}
 
 StatementScope classify_statement(Node* statement) {
   if (is_session_statement(statement)) return StatementScope::kSession;

@@ -16,4 +16,8 @@ enum class StatementScope {
 /// Throws SQLSTATE 0A000 for a statement that is not supported.
 StatementScope classify_statement(Node* statement);
 
+/// Waits for the transactions that now use a relation which `statement` will lock exclusively.
+/// Unlike the lock request itself, this does not make new queries wait behind a long scan.
+void wait_for_table_users(Node* statement);
+
 }  // namespace nyala

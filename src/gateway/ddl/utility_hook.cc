@@ -123,6 +123,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   }
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
   if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
+  wait_for_table_users(statement);
   begin_ddl();
   LoggedStatement logged = capture_statement(planned, query_string);
   const CommandId first_command_id = advance_command_id();

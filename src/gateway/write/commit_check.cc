@@ -62,7 +62,12 @@ class RelationCheck {
   void check_probes() {
     const WriteResult result = get_or_throw(get_backend_client().write_rows(
         get_write_session(), table_, probes_, {.timeout = get_commit_timeout()}));
-    if (result.error) throw_error(*result.error);
+    if (result.error) {
+      // A probe changes nothing, so the transaction's outcome is known.
+      const bool is_unknown = result.error->code == ErrorCode::kOutcomeUnknown;
+      throw_error(
+          {is_unknown ? ErrorCode::kUnavailable : result.error->code, result.error->message});
+    }
     if (std::ranges::count(result.outcomes, RowOutcome::kSkipped) != std::ssize(result.outcomes)) {
       throw make_conflict_error();
     }

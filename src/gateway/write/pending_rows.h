@@ -13,7 +13,7 @@
 
 namespace nyala {
 
-/// One value per column of the relation's Schema, in its order. A column that was not read is NULL.
+/// One value per column of the relation's Schema, in its order. Unread columns have defaults.
 using Row = std::vector<Value>;
 
 /// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.

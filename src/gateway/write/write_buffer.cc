@@ -1,5 +1,7 @@
 #include "gateway/write/write_buffer.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "gateway/error_bridge.h"
@@ -122,7 +124,8 @@ std::vector<bool> WriteBuffer::find_live_operations() {
     for (size_t row = 0; row < chunk.row_count; ++row) {
       key.clear();
       append_row_key(key, batch->rows, chunk.key_column_count, row);
-      for (const OperationIndex replaced : list_operations(chunk.relation_id, key, chunk.first_operation)) {
+      for (const OperationIndex replaced :
+           list_operations(chunk.relation_id, key, chunk.first_operation)) {
         is_live[replaced] = false;
       }
     }
@@ -156,11 +159,14 @@ void WriteBuffer::clear_index() {
 }
 
 void WriteBuffer::clear_writes() {
+  const bool has_spilled = spill_file_.has_value();
   chunks_.clear();
   memory_bytes_ = 0;
   spill_file_.reset();
   loaded_batch_.reset();
   clear_index();
+  // A pooled connection would otherwise keep the peak memory of its largest transaction.
+  if (has_spilled) malloc_trim(0);
 }
 
 WriteBuffer& get_write_buffer() {

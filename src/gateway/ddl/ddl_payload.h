@@ -1,0 +1,27 @@
+// The gateways' part of an entry of the DDL log. See docs/formats/ddl-payload.md.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/result.h"
+
+namespace nyala {
+
+/// A DDL statement, and the session state that gives its text the same meaning on every gateway.
+struct LoggedStatement {
+  std::string text;
+  std::string current_role;
+  std::string session_role;
+  std::vector<std::pair<std::string, std::string>> settings;
+
+  friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;
+};
+
+std::string encode_statements(std::span<const LoggedStatement> statements);
+Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload);
+
+}  // namespace nyala
