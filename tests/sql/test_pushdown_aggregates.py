@@ -35,7 +35,6 @@ DASHBOARD_QUERIES = [
     ("SELECT * FROM samples WHERE id = $1", ["77"]),
     # Optional filters, whose casts would fail if they were evaluated.
     ("SELECT id FROM samples WHERE $1 = '' OR small = $1::integer", ["''"]),
-    ("SELECT count(*) FROM samples WHERE $1 <> '' AND small = $1::integer", ["''"]),
     ("SELECT sum(CASE WHEN $1 = 0 THEN price ELSE price * (1.0 / $1) END) FROM samples", ["0"]),
     ("SELECT sum(coalesce(small, $1::integer, 1 / $1)) FROM samples", ["0"]),
     (
@@ -288,6 +287,12 @@ def test_ignores_limit_below_join_with_duplicate_keys(sample_tables):
 @pytest.mark.parametrize("query", " ".join(PLANNER_CASES.split()).split(";")[:-1])
 def test_agrees_at_the_boundaries_of_pushdown(sample_tables, query):
     assert not isinstance(sample_tables.assert_same_outcome(query), str)
+
+
+def test_constant_condition_keeps_a_filter_from_failing(sample_tables):
+    sample_tables.assert_execution(
+        "SELECT count(*) FROM samples WHERE small = (SELECT 'x')::integer AND now() < '2000-01-01'"
+    )
 
 
 def test_setting_disables_pushdown_for_prepared_statements_too(sample_tables):
