@@ -58,11 +58,17 @@ void measure_repair(benchmark::State& state) {
     std::map<ServerId, double> source_counts;
     for (int pass = 0; pass < 100; ++pass) {
       for (const PlannedCommand& planned : model.run_pass().commands) {
-        source_counts[planned.server_id] += planned.command.change_membership().has_add_learner();
+        if (!planned.command.change_membership().has_add_learner()) continue;
+        // A copy is read from the surviving follower.
+        const auto& tablet = model.get_catalog().get_tablets().at({planned.command.tablet_id()});
+        for (const pb::Member& member : tablet.membership().members()) {
+          const ServerId server_id{member.server_id()};
+          if (server_id != killed_id && server_id != planned.server_id) ++source_counts[server_id];
+        }
       }
     }
     state.counters["copies"] = static_cast<double>(model.get_copy_count());
-    state.counters["copies_of_busiest_leader"] =
+    state.counters["copies_of_busiest_source"] =
         std::ranges::max(source_counts | std::views::values);
     report_peer_counts(model, state);
   }
