@@ -115,7 +115,8 @@ class ShipmentStores {
     std::vector<workload::Event> events;
     for (uint32_t id = 0; id < dataset.get_initial_row_count(); ++id) {
       events.push_back({.shipment_id = id});
-      if (events.size() < 10 * shape.batch_row_count) continue;
+      if (events.size() < 10 * shape.batch_row_count && id + 1 < dataset.get_initial_row_count())
+        continue;
       std::ranges::shuffle(events, random);
       nanoseconds += apply_entries(encode_events(events));
       events.clear();

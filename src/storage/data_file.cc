@@ -8,6 +8,8 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kWriteBufferBytes = 1 << 20;
+/// A large file is synced in parts, because a WAL sync on the same disk waits behind each.
+constexpr uint64_t kSyncIntervalBytes = 4 << 20;
 
 uint32_t compute_checksum(std::string_view contents) {
   return static_cast<uint32_t>(hash_bytes(contents));
@@ -89,7 +91,13 @@ Result<Extent> DataFileWriter::append_extent(std::string_view contents) {
   Extent extent{file_, file_->size_bytes + buffer_.size(), static_cast<uint32_t>(contents.size()),
                 compute_checksum(contents)};
   buffer_.append(contents);
-  if (buffer_.size() >= kWriteBufferBytes) RETURN_IF_ERROR(write_buffer());
+  if (buffer_.size() >= kWriteBufferBytes) {
+    const uint64_t previous_size = file_->size_bytes;
+    RETURN_IF_ERROR(write_buffer());
+    if (file_->size_bytes / kSyncIntervalBytes != previous_size / kSyncIntervalBytes) {
+      RETURN_IF_ERROR(handle_->sync_data());
+    }
+  }
   return extent;
 }
 
