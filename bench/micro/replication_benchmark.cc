@@ -12,7 +12,7 @@
 
 #include "common/check.h"
 #include "io/free_address.h"
-#include "replication/replica_host.h"
+#include "null_state_machine.h"
 
 namespace nyala {
 namespace {
@@ -32,34 +32,7 @@ struct Workload {
   /// Each confirms and closes every group.
   size_t reads_per_second;
   Duration max_deferral = ReplicaHostOptions().max_deferral;
-};
-
-/// Has no files, so everything applied counts as flushed.
-class NullStateMachine final : public StateMachine {
-  void start_replica(Replica& replica) override { replica_ = &replica; }
-  void apply_entries(std::span<const LogEntry> entries) override {
-    replica_->report_applied(applied_index_ = entries.back().index);
-  }
-  LogIndex get_flushed_index() const override { return applied_index_; }
-  void request_flush() override {}
-  void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override {
-    on_done(make_error(ErrorCode::kUnsupported, "the benchmark copies no replica"));
-  }
-  void stop_replica(Task on_stopped) override { on_stopped(); }
-
-  Replica* replica_ = nullptr;
-  LogIndex applied_index_;
-};
-
-class NullFactory final : public StateMachineFactory {
-  Result<void> create_state(TabletId, const std::string&, std::string_view) override { return {}; }
-  Result<void> install_checkpoint(TabletId, const std::string&, LogIndex,
-                                  std::string_view) override {
-    return {};
-  }
-  Result<std::unique_ptr<StateMachine>> open_state(TabletId, const std::string&) override {
-    return std::make_unique<NullStateMachine>();
-  }
+  Duration max_commit_delay = ReplicaHostOptions().max_commit_delay;
 };
 
 struct Measurements {
@@ -82,7 +55,8 @@ class BenchmarkHost {
                                         {.server_id = {host_index + 1},
                                          .address = addresses[host_index],
                                          .directory = fmt::format("{}/{}", directory, host_index),
-                                         .max_deferral = workload.max_deferral}));
+                                         .max_deferral = workload.max_deferral,
+                                         .max_commit_delay = workload.max_commit_delay}));
     host_->start_replication();
     for (size_t group = 0; group < workload.host_count * workload.groups_per_leader; ++group) {
       const size_t leader = group % workload.host_count;
@@ -176,7 +150,7 @@ class BenchmarkHost {
   Measurements measurements_;
   const std::unique_ptr<Environment> environment_ = check_ok(create_real_environment({}));
   RpcServer rpc_server_{*environment_};
-  NullFactory factory_;
+  NullStateMachineFactory factory_;
   std::unique_ptr<ReplicaHost> host_;
   std::vector<TabletId> led_groups_;
 };
@@ -245,10 +219,16 @@ BENCHMARK_CAPTURE(replicate_entries, wide_idle, {60, 50, 0, 0, 0, 0})->Iteration
 BENCHMARK_CAPTURE(replicate_entries, wide, {60, 50, 250, 14, 120, 100})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, wide_peak, {60, 50, 900, 14, 120, 100})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, third, {20, 50, 250, 14, 120, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, third_undeferred, {20, 50, 250, 14, 120, 100, 0ms})
+BENCHMARK_CAPTURE(replicate_entries, third_undelayed, {20, 50, 250, 14, 120, 100, 10ms, 0ms})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(replicate_entries, third_undeferred_undelayed,
+                  {20, 50, 250, 14, 120, 100, 0ms, 0ms})
     ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, third_peak, {20, 50, 900, 14, 120, 100})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, dense, {6, 8, 250, 8, 1500, 100})->Iterations(1);
+BENCHMARK_CAPTURE(replicate_entries, dense_undeferred_undelayed,
+                  {6, 8, 250, 8, 1500, 100, 0ms, 0ms})
+    ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, bulk, {3, 8, 200, 8, 64'000, 0})->Iterations(1);
 
 }  // namespace

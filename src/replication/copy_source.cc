@@ -99,11 +99,11 @@ Result<void> CopySource::fetch_chunk(std::string_view request_bytes,
   Session& session = found->second;
   session.last_used_tick = context_.tick_count;
   const uint64_t offset = request.offset();
-  const uint64_t size_bytes = request.size_bytes();
+  const uint64_t size_bytes =
+      std::min(request.max_bytes(), context_.copy_throttle.get_chunk_bytes());
   const CheckpointFile* file =
       request.file_index() < session.files.size() ? &session.files[request.file_index()] : nullptr;
-  if (file == nullptr || size_bytes > kMaxCopyChunkBytes || offset > file->size_bytes ||
-      size_bytes > file->size_bytes - offset) {
+  if (file == nullptr || offset > file->size_bytes || size_bytes > file->size_bytes - offset) {
     return make_error(ErrorCode::kInvalidArgument,
                       "chunk is out of range: file_index={} offset={} size_bytes={}",
                       request.file_index(), offset, size_bytes);

@@ -7,8 +7,6 @@
 
 namespace nyala {
 
-inline constexpr uint64_t kMaxCopyChunkBytes = 2 << 20;
-
 /// A checkpoint with what a Raft log needs to continue from it.
 struct ReplicaCheckpoint {
   EntryId id;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/copy_source.h"
 #include "replication/replica_copy.pb.h"
 #include "replication/rpc_methods.h"
 
@@ -10,9 +9,6 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxDownloadCount = 4;
-constexpr uint64_t kMinChunkBytes = 16 << 10;
-/// A chunk is a burst that foreground messages queue behind, so it is short at the current rate.
-constexpr uint64_t kChunksPerSecond = 500;
 /// Dirty pages are written steadily, so that WAL syncs do not queue behind a whole file.
 constexpr uint64_t kSyncIntervalBytes = 4 << 20;
 constexpr Duration kCallTimeout = std::chrono::seconds(10);
@@ -77,7 +73,7 @@ class CopyTarget::Download {
       if (!result) return fail_download(result.error());
       if (file_index_ == manifest_.files_size()) return finish_download(std::move(copied_));
       retry_count_ = 0;
-      schedule_fetch({});
+      schedule_fetch(std::max(Duration(), next_fetch_time_ - context_.loop.get_monotonic_time()));
     });
   }
 
@@ -114,42 +110,40 @@ class CopyTarget::Download {
                                                manifest_.metadata());
   }
 
-  void schedule_fetch(Duration min_delay) {
+  void schedule_fetch(Duration delay) {
     if (!request_.is_needed()) return cancel_download();
-    CopyThrottle& throttle = context_.copy_throttle;
-    const uint64_t max_bytes = context_.environment.should_inject_fault("replication.small_chunk")
-                                   ? 100
-                                   : std::clamp(throttle.get_bytes_per_second() / kChunksPerSecond,
-                                                kMinChunkBytes, kMaxCopyChunkBytes);
-    const uint64_t size_bytes =
-        std::min(max_bytes, manifest_.files(file_index_).size_bytes() - offset_);
-    const Duration delay = throttle.reserve_bytes(CopyThrottle::Direction::kReceive, size_bytes,
-                                                  context_.loop.get_monotonic_time());
-    context_.loop.start_timer(std::max(delay, min_delay),
-                              [this, size_bytes] { fetch_chunk(size_bytes); });
+    context_.loop.start_timer(delay, [this] { fetch_chunk(); });
   }
 
-  void fetch_chunk(uint64_t size_bytes) {
+  void fetch_chunk() {
+    const uint64_t max_bytes =
+        std::min(manifest_.files(file_index_).size_bytes() - offset_,
+                 context_.environment.should_inject_fault("replication.small_chunk")
+                     ? 100
+                     : context_.copy_throttle.get_chunk_bytes());
     pb::FetchChunkRequest request;
     request.set_session_id(manifest_.session_id());
     request.set_file_index(file_index_);
     request.set_offset(offset_);
-    request.set_size_bytes(size_bytes);
+    request.set_max_bytes(max_bytes);
     target_.rpc_client_.send_call(
         address_, kFetchChunkMethod, request.SerializeAsString(), kCallTimeout,
-        [this, size_bytes](Result<SharedBytes> response) {
-          Result<SharedBytes> chunk = verify_chunk(response, size_bytes);
+        [this, max_bytes](Result<SharedBytes> response) {
+          Result<SharedBytes> chunk = verify_chunk(response, max_bytes);
           if (!chunk) return retry_fetch(chunk.error());
+          const MonotonicTime now = context_.loop.get_monotonic_time();
+          next_fetch_time_ = now + context_.copy_throttle.reserve_bytes(
+                                       CopyThrottle::Direction::kReceive, chunk->get_size(), now);
           run_step([this, chunk = *std::move(chunk)] { return write_chunk(chunk.get_view()); });
         });
   }
 
-  Result<SharedBytes> verify_chunk(const Result<SharedBytes>& response, uint64_t size_bytes) {
+  Result<SharedBytes> verify_chunk(const Result<SharedBytes>& response, uint64_t max_bytes) {
     RETURN_IF_ERROR(response);
     ByteReader reader(response->get_view());
     const auto checksum = reader.read_fixed<uint64_t>();
     const std::string_view chunk = reader.get_remaining();
-    if (chunk.size() != size_bytes || hash_bytes(chunk) != checksum ||
+    if (chunk.empty() || chunk.size() > max_bytes || hash_bytes(chunk) != checksum ||
         context_.environment.should_inject_fault("replication.damaged_chunk")) {
       return make_error(ErrorCode::kCorruption, "chunk is damaged: file_index={} offset={}",
                         file_index_, offset_);
@@ -194,6 +188,7 @@ class CopyTarget::Download {
   int file_index_ = 0;
   std::shared_ptr<File> file_;
   uint64_t offset_ = 0;
+  MonotonicTime next_fetch_time_;
   size_t retry_count_ = 0;
 };
 

@@ -24,6 +24,8 @@ class CopyThrottle {
   /// Ends a measurement window. To be called about eight times a second.
   void adjust_rate(MonotonicTime now);
   uint64_t get_bytes_per_second() const { return static_cast<uint64_t>(rate_); }
+  /// A chunk is a burst that foreground messages queue behind, so it is short at the current rate.
+  uint64_t get_chunk_bytes() const;
 
  private:
   struct LatencyWindow {
@@ -38,8 +40,9 @@ class CopyThrottle {
   std::array<LatencyWindow, 2> windows_;
   /// Per direction, when the bytes reserved so far will have been paid for.
   std::array<MonotonicTime, 2> next_transfer_times_;
-  bool has_transferred_ = false;
-  bool has_delayed_ = false;
+  /// Per direction, since `window_start_time_`.
+  std::array<uint64_t, 2> reserved_bytes_{};
+  MonotonicTime window_start_time_;
 };
 
 }  // namespace nyala

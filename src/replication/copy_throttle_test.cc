@@ -23,7 +23,9 @@ uint64_t measure_rate(uint64_t spare_rate) {
     for (size_t chunk = 0; chunk < 2 && is_copying; ++chunk) {
       throttle.reserve_bytes(kSend, rate / 16, now);
     }
-    throttle.record_latency(CopyThrottle::Signal::kCommit, rate > spare_rate ? 6ms : 2ms);
+    for (size_t sample = 0; sample < 10; ++sample) {
+      throttle.record_latency(CopyThrottle::Signal::kCommit, rate > spare_rate ? 6ms : 2ms);
+    }
     throttle.adjust_rate(now += 125ms);
     if (window >= 260) rate_sum += rate;
   }

@@ -21,7 +21,8 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
                        environment,
                        {.directory = context->options.directory + "/wal",
                         .max_segment_bytes = round_to_blocks(context->options.max_segment_bytes),
-                        .on_durable = std::bind_front(&HostContext::handle_wal_write, &*context)},
+                        .on_durable = std::bind_front(&HostContext::handle_wal_write, &*context),
+                        .max_commit_delay = context->options.max_commit_delay},
                        std::bind_front(&WalReplay::replay_record, &replay)));
   ASSIGN_OR_RETURN(replicas, replay.finish_replay());
   context->clock =

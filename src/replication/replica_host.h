@@ -152,6 +152,8 @@ struct ReplicaHostOptions {
   /// How long the traffic of a follower that no majority waits for may be held, to share frames and
   /// syncs. Zero sends everything at once. See journal/deferred-follower.md.
   Duration max_deferral = std::chrono::milliseconds(10);
+  /// The longest that an idle WAL waits for more records, while they usually come.
+  Duration max_commit_delay = std::chrono::microseconds(500);
   /// A client's timestamp is refused if it is this far ahead of the local clock.
   Duration max_client_clock_lead = std::chrono::milliseconds(500);
 

@@ -41,6 +41,7 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
       pool_(environment, options_.directory, std::move(recovered.unused_paths),
             [this] { submit_records(); }),
       segment_bytes_(std::min(options_.min_segment_bytes, options_.max_segment_bytes)),
+      commit_delay_(options_.max_commit_delay),
       written_bytes_(get_counter(environment.get_metrics(), "nyala_wal_written_bytes_total",
                                  "Bytes written to the WAL, padding included.")),
       write_seconds_(get_latency_histogram(environment.get_metrics(), "nyala_wal_write_seconds",
@@ -54,6 +55,7 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
 }
 
 WriteAheadLog::Batch& WriteAheadLog::get_open_batch(bool is_deferrable) {
+  urgent_append_count_ += !is_deferrable;
   WalPosition position = submitted_position_;
   if (!queued_batches_.empty()) {
     Batch& last = queued_batches_.back();
@@ -121,10 +123,22 @@ bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
 
 void WriteAheadLog::submit_records() {
   if (queued_batches_.empty() || queued_batches_.front().is_deferrable ||
-      submitted_position_ != durable_position_ ||
-      !reserve_segment_space(round_to_blocks(queued_batches_.front().bytes.size()))) {
+      submitted_position_ != durable_position_ || is_delaying_) {
     return;
   }
+  if (!std::exchange(is_idle_, false)) return write_batch();
+  first_append_count_ = urgent_append_count_;
+  const Duration delay = commit_delay_.get_delay();
+  if (delay == Duration() || get_queued_bytes() >= kMaxDeferredBytes) return write_batch();
+  is_delaying_ = true;
+  environment_.get_loop().start_timer(delay, [this] {
+    is_delaying_ = false;
+    write_batch();
+  });
+}
+
+void WriteAheadLog::write_batch() {
+  if (!reserve_segment_space(round_to_blocks(queued_batches_.front().bytes.size()))) return;
   Batch batch = std::move(queued_batches_.front());
   queued_batches_.pop_front();
   std::string bytes = std::move(batch.bytes);
@@ -152,6 +166,10 @@ void WriteAheadLog::finish_write(const Result<void>& result, Batch batch,
   written_bytes_.Increment(static_cast<double>(submitted_position_ - durable_position_));
   durable_position_ = submitted_position_;
   stalled_tick_count_ = idle_tick_count_ = 0;
+  if (const auto append_count = std::exchange(first_append_count_, std::nullopt)) {
+    commit_delay_.record_write(write_time, urgent_append_count_ != *append_count);
+  }
+  is_idle_ = queued_batches_.empty() || queued_batches_.front().is_deferrable;
   for (std::shared_ptr<LogFile>& log_file : batch.released_segments) {
     pool_.recycle_file(std::move(log_file), segment_bytes_);
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "wal/group_commit_delay.h"
 #include "wal/segment_pool.h"
 #include "wal/wal_recovery.h"
 
@@ -17,6 +18,8 @@ struct WalOptions {
   uint64_t max_segment_bytes = 64 << 20;
   /// Runs after each write, with the time that the write took.
   std::function<void(Duration write_time)> on_durable;
+  /// Bounds GroupCommitDelay.
+  Duration max_commit_delay{};
 };
 
 /// Thread ownership: the event loop. A record is durable once get_durable_position() is above its
@@ -89,6 +92,7 @@ class WriteAheadLog {
   Batch& get_open_batch(bool is_deferrable = false);
   /// Returns false if a batch of `size_bytes` has to wait for a segment.
   bool reserve_segment_space(uint64_t size_bytes);
+  void write_batch();
   void adapt_segment_size(const Segment& full_segment);
   void finish_write(const Result<void>& result, Batch batch, MonotonicTime start_time);
 
@@ -107,6 +111,13 @@ class WriteAheadLog {
   WalPosition durable_position_;
   /// The end of the write in progress, or durable_position_.
   WalPosition submitted_position_;
+  GroupCommitDelay commit_delay_;
+  bool is_delaying_ = false;
+  /// Counts the appends that are not deferrable.
+  uint64_t urgent_append_count_ = 0;
+  /// Its value when the log last stopped being idle, until the first write since then is durable.
+  std::optional<uint64_t> first_append_count_;
+  bool is_idle_ = true;
   size_t last_batch_bytes_ = 0;
   size_t stalled_tick_count_ = 0;
   size_t idle_tick_count_ = 0;
