@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -141,7 +142,10 @@ class OperationReader {
 };
 
 /// Checks untrusted operations as validate_write_batch does, and returns the row count. A leader
-/// calls it before it appends, so apply may trust the log.
-Result<size_t> validate_operations(const Schema& schema, std::string_view encoded);
+/// calls it before it appends, so apply may trust the log. `validate_key`, unless it is null,
+/// checks each key once that is known to be well formed.
+Result<size_t> validate_operations(
+    const Schema& schema, std::string_view encoded,
+    const std::function<Result<void>(std::string_view)>& validate_key = nullptr);
 
 }  // namespace nyala

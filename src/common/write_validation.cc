@@ -182,7 +182,9 @@ Result<void> validate_write_batch(const Schema& schema, const WriteBatch& batch)
   return validate_row_sizes(batch.rows, schema.key_columns.size());
 }
 
-Result<size_t> validate_operations(const Schema& schema, std::string_view encoded) {
+Result<size_t> validate_operations(
+    const Schema& schema, std::string_view encoded,
+    const std::function<Result<void>(std::string_view)>& validate_key) {
   // Most entries of a table with many tablets hold one row, so allocation would dominate.
   thread_local OperationReader reader;
   thread_local std::vector<ValueValidator> validators;
@@ -194,6 +196,7 @@ Result<size_t> validate_operations(const Schema& schema, std::string_view encode
     for (const ColumnSchema* column : columns) validators.emplace_back(column->type);
     while (reader.advance_row()) {
       RETURN_IF_ERROR(validate_row(reader, columns, validators, row_count++));
+      if (validate_key) RETURN_IF_ERROR(validate_key(reader.get_key()));
     }
   }
   if (reader.has_failed()) {

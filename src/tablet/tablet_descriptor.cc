@@ -70,19 +70,13 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
 
 Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
                                           std::string_view operations) {
-  ASSIGN_OR_RETURN(const size_t row_count, validate_operations(descriptor.schema, operations));
-  thread_local OperationReader reader;
-  reader.reset_input(operations);
-  while (reader.advance_run()) {
-    while (reader.advance_row()) {
-      if (!descriptor.contains_key(reader.get_key())) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "a key is outside the tablet's partition: table_id={} bucket={}",
-                          descriptor.table_id, descriptor.partition.bucket);
-      }
-    }
-  }
-  return row_count;
+  const auto validate_key = [&](std::string_view key) -> Result<void> {
+    if (descriptor.contains_key(key)) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a key is outside the tablet's partition: table_id={} bucket={}",
+                      descriptor.table_id, descriptor.partition.bucket);
+  };
+  return validate_operations(descriptor.schema, operations, validate_key);
 }
 
 }  // namespace nyala

@@ -8,6 +8,8 @@ namespace nyala {
 namespace {
 
 constexpr double kUrgentFlushScore = 2;
+/// As a multiple of MaintenanceOptions::max_unflushed_bytes.
+constexpr double kUrgentBacklog = 1.5;
 
 /// A flush is due from a score of 1.
 double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options) {
@@ -37,9 +39,20 @@ std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> ca
       return FlushChoice{static_cast<size_t>(largest - candidates.begin()), true};
     }
   }
+  double backlog = 0;
+  for (const MaintenanceCandidate& candidate : candidates) {
+    backlog += static_cast<double>(candidate.unflushed_bytes) /
+               static_cast<double>(options.max_unflushed_bytes);
+  }
   const auto get_score = [&](const auto& candidate) { return get_flush_score(candidate, options); };
   const auto best = std::ranges::max_element(candidates, {}, get_score);
   const double score = get_score(*best);
+  if (backlog >= kUrgentBacklog || (backlog >= 1 && score < 1)) {
+    const auto largest =
+        std::ranges::max_element(candidates, {}, &MaintenanceCandidate::unflushed_bytes);
+    return FlushChoice{static_cast<size_t>(largest - candidates.begin()),
+                       backlog >= kUrgentBacklog};
+  }
   if (score < 1) return std::nullopt;
   return FlushChoice{static_cast<size_t>(best - candidates.begin()), score >= kUrgentFlushScore};
 }

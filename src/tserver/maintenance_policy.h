@@ -12,6 +12,10 @@ namespace nyala {
 struct MaintenanceOptions {
   /// A tablet flushes when its unflushed writes have about this size.
   size_t flush_threshold_bytes = size_t{64} << 20;
+  /// Above this sum over all tablets, the one with the most unflushed bytes flushes. The WAL's
+  /// target size is twice this, so flushes are evenly spaced and precede the WAL's requests. It
+  /// bounds the replay after a restart.
+  size_t max_unflushed_bytes = size_t{256} << 20;
   /// A tablet flushes about this long after its first unflushed write.
   Duration max_unflushed_age = std::chrono::minutes(2);
   /// How often a busy server examines its tablets. Memory pressure and completions do not wait.
@@ -36,8 +40,8 @@ struct FlushChoice {
   bool is_urgent = false;
 };
 
-/// Priorities: the largest buffer under memory pressure, then log trimming, then the tablet that is
-/// furthest beyond a threshold.
+/// Priorities: the largest buffer under memory pressure, then a backlog of unflushed writes, then
+/// log trimming, then the tablet that is furthest beyond a threshold.
 std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> candidates,
                                         double write_pressure, const MaintenanceOptions& options);
 

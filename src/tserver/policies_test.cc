@@ -113,6 +113,18 @@ TEST(MaintenancePolicy, scales_the_flush_threshold_by_the_jitter) {
   EXPECT_TRUE(choose_flush({&candidate, 1}, 0, options)->is_urgent);
 }
 
+TEST(MaintenancePolicy, flushes_the_tablet_with_the_most_unflushed_bytes_of_a_backlog) {
+  const MaintenanceOptions options{.max_unflushed_bytes = 100};
+  std::vector<MaintenanceCandidate> candidates{{.unflushed_bytes = 30}, {.unflushed_bytes = 60}};
+  EXPECT_FALSE(choose_flush(candidates, 0, options));
+  for (const bool is_urgent : {false, true}) {
+    candidates.push_back({.unflushed_bytes = 40});
+    const auto choice = choose_flush(candidates, 0, options);
+    EXPECT_EQ(choice->candidate_index, 1);
+    EXPECT_EQ(choice->is_urgent, is_urgent);
+  }
+}
+
 TEST(MaintenancePolicy, compacts_the_tablet_with_the_highest_score) {
   std::vector<MaintenanceCandidate> candidates{{.store = {.compaction_score = 0.9}}};
   EXPECT_EQ(choose_compaction(candidates), std::nullopt);

@@ -42,12 +42,14 @@ class TabletServer final : public Server, public TabletService {
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
   }
 
-  Result<void> join_cluster(ServerOptions options) {
+  Result<void> join_cluster(ServerOptions options, size_t max_unflushed_bytes) {
     ReplicaHostOptions& replication = options.replication;
     replication.log_cache_bytes =
         std::min(replication.log_cache_bytes, budget_.get_log_cache_bytes());
     replication.max_unapplied_bytes =
         std::min(replication.max_unapplied_bytes, budget_.get_unapplied_log_bytes());
+    replication.wal_target_bytes =
+        std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
     return {};
   }
@@ -174,7 +176,8 @@ Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
                       options.memory_limit_bytes, kMinMemoryLimitBytes >> 20);
   }
   auto server = std::make_unique<TabletServer>(environment, options);
-  RETURN_IF_ERROR(server->join_cluster(std::move(server_options)));
+  RETURN_IF_ERROR(
+      server->join_cluster(std::move(server_options), options.maintenance.max_unflushed_bytes));
   return server;
 }
 
