@@ -2,7 +2,8 @@
 //
 // Thread ownership: the environment's event loop, for the client and every object it returns.
 // A callback runs exactly once, from the loop and never inside the call that received it, unless
-// its client is destroyed first. Scanners, sessions and leases must not outlive their client.
+// its client is destroyed first. Scanners, sessions and leases must not outlive their client, and a
+// callback must not destroy it.
 // Transient failures are retried until the timeout, which gives kTimedOut with the last cause.
 #pragma once
 

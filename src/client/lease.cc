@@ -28,7 +28,7 @@ TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease)
     if (std::ranges::contains(selection.owners, routes)) continue;
     selection.owners.push_back(routes);
     for (const auto& tablet : routes->tablets) {
-      if (tablet->is_deleted) continue;
+      if (tablet->is_deleted || tablet->is_empty_at(lease.timestamp)) continue;
       if (!lease.tablets || std::ranges::binary_search(*lease.tablets, tablet->id)) {
         selection.tablets.push_back(tablet.get());
       }

@@ -73,6 +73,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     auto tablet =
         old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
     tablet->id = route.id;
+    tablet->creation_timestamp = route.creation_timestamp;
     tablet->table = &remote_table;
     tablet->is_deleted = remote_table.is_dropped;
     assign_replicas(*tablet, route.replicas);

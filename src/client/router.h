@@ -21,7 +21,12 @@ namespace nyala::client_internal {
 struct RemoteTable;
 
 struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
+  bool is_empty_at(Timestamp snapshot) const {
+    return creation_timestamp && snapshot <= creation_timestamp;
+  }
+
   TabletId id;
+  Timestamp creation_timestamp;
   RemoteTable* table = nullptr;
   /// The best guess. Always one of `replicas`.
   RemoteServer* leader = nullptr;

@@ -58,6 +58,7 @@ void write_tablets(ByteWriter& writer, const std::vector<TabletRoute>& tablets) 
     writer.write_varint(tablet.partition.bucket);
     writer.write_string(tablet.partition.range.lower);
     writer.write_string(tablet.partition.range.upper);
+    writer.write_varint(tablet.creation_timestamp.value);
     writer.write_varint(tablet.replicas.size());
     for (const Address& address : tablet.replicas) {
       const auto [entry, is_new] = address_indexes.try_emplace(address, address_indexes.size());
@@ -76,6 +77,7 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
     tablet.partition.bucket = static_cast<uint32_t>(reader.read_varint());
     tablet.partition.range.lower = reader.read_string();
     tablet.partition.range.upper = reader.read_string();
+    tablet.creation_timestamp = {reader.read_varint()};
     for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
       const uint64_t index = reader.read_varint();
       if (index == addresses.size()) addresses.push_back(reader.read_string());
@@ -146,6 +148,7 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
   for (const pb::TabletLocation& location : response.tablets()) {
     TabletRoute& tablet = table.tablets.emplace_back(TabletId{location.tablet_id()},
                                                      convert_from_message(location.partition()));
+    tablet.creation_timestamp = {location.creation_timestamp()};
     if (location.replicas().empty()) {
       return make_error(ErrorCode::kUnavailable, "tablet {} of table {} is not placed yet",
                         tablet.id, table.name);

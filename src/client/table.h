@@ -19,6 +19,8 @@ struct TabletRoute {
   Partition partition;
   /// The voters. The presumed leader is first.
   std::vector<Address> replicas;
+  /// Set if the range was added later. No snapshot up to it has a row in the tablet.
+  Timestamp creation_timestamp;
 };
 
 struct Table {

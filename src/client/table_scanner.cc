@@ -81,6 +81,22 @@ Result<void> TableScanner::bind_plan() {
   return {};
 }
 
+// A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
+// confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
+void TableScanner::skip_later_tablets(const Snapshot& snapshot) {
+  const auto is_later = [&](const RemoteTablet* tablet) {
+    return tablet->is_empty_at(snapshot.timestamp);
+  };
+  const auto is_confirmed = [&](const auto& tablet) {
+    return !snapshot.confirmed_tablets ||
+           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id);
+  };
+  if (std::ranges::any_of(tablets_, is_later) &&
+      std::ranges::any_of(bound_plan_->get_routes()->tablets, is_confirmed)) {
+    std::erase_if(tablets_, is_later);
+  }
+}
+
 Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
   const Table& table = *bound_plan_->get_routes()->table;
   if (snapshot.timestamp < table.earliest_snapshot) {
@@ -102,7 +118,10 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
 void TableScanner::start_scan() {
   stop_reading();
   Result<void> result = bind_plan();
-  if (result && options_.snapshot) result = check_snapshot(*options_.snapshot);
+  if (result && options_.snapshot) {
+    skip_later_tablets(*options_.snapshot);
+    result = check_snapshot(*options_.snapshot);
+  }
   if (!result) return fail_scan(std::move(result).error());
   if (options_.snapshot) {
     return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);

@@ -34,6 +34,7 @@ class TableScanner : public Scanner {
 
  private:
   Result<void> bind_plan();
+  void skip_later_tablets(const Snapshot& snapshot);
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();
   void verify_empty_table();

@@ -78,6 +78,7 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
       location.set_tablet_id(tablet_id.value);
       location.mutable_partition()->set_bucket(bucket);
       *location.mutable_partition()->mutable_range() = range.bounds();
+      location.set_creation_timestamp(range.creation_timestamp());
       *location.mutable_replicas() = membership.members();
       const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
       location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());

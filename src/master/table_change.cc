@@ -106,6 +106,7 @@ Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds,
   }
   pb::RangeRecord& range = *ranges.Add();
   *range.mutable_bounds() = bounds;
+  range.set_creation_timestamp(table.definition().change_timestamp());
   allocate_tablet_ids(table.definition(), range, next_id);
   std::rotate(ranges.pointer_begin() + index, ranges.pointer_end() - 1, ranges.pointer_end());
   return {};
@@ -233,6 +234,7 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
                                 uint64_t timestamp, uint64_t& next_id) {
   pb::TableDefinition& definition = *table.mutable_definition();
   ASSIGN_OR_RETURN(Schema schema, decode_schema(definition.schema()));
+  definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
   RETURN_IF_ERROR(validate_schema(schema));
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.

@@ -34,7 +34,8 @@ void CommandExecutor::execute_commands(const pb::ExecuteCommandsRequest& request
   // New tablets must stamp their writes above those of the tablets that they replace or extend.
   core_.get_host().observe_server_timestamp({request.timestamp()});
   for (const pb::TableDefinition& table : request.tables()) {
-    core_.get_host().observe_server_timestamp({table.earliest_snapshot()});
+    core_.get_host().observe_server_timestamp(
+        {std::max(table.earliest_snapshot(), table.change_timestamp())});
   }
   for (const pb::TabletCommand& command : request.commands()) {
     if (command.tablet_id() <= kCatalogTabletId.value) continue;

@@ -55,6 +55,15 @@ class ClientScanTest : public ClientTest {
     }
   }
 
+  /// Tells the client of the new range, but keeps the old handle.
+  void add_range(int64_t lower, int64_t upper) {
+    pb::TableChange change;
+    *change.mutable_add_range() = convert_to_message(make_range(lower, upper));
+    change_table(change);
+    check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->open_table("counts", on_result); }));
+  }
+
   /// Keeps overwriting the rows, so that their old versions can expire.
   void overwrite_rows(Duration duration) {
     for (const MonotonicTime end_time = get_time() + duration; get_time() < end_time;) {
@@ -249,17 +258,30 @@ TEST_F(ClientScanTest, finds_a_range_that_its_handle_lacks) {
   const WriteBatch batch = make_increments(150, 151);
   EXPECT_EQ(get_error_code(session_->submit_write(table_, {&batch, 1}, {}, nullptr)),
             ErrorCode::kNotFound);
-  pb::TableChange change;
-  *change.mutable_add_range() = convert_to_message(make_range(100, 200));
-  change_table(change);
-  check_ok(run_operation<TableHandle>(
-      [&](auto on_result) { client_->open_table("counts", on_result); }));
+  add_range(100, 200);
   increment_rows(150, 151);
 
   restart_client();
   ScanPlan plan = make_plan();
   plan.filter = make_comparison(ExpressionKind::kEqual, make_reference(kKeyColumn), int64_t{150});
   EXPECT_EQ(check_ok(collect_rows(plan)).batches.size(), 1);
+}
+
+TEST_F(ClientScanTest, reads_a_leased_snapshot_after_a_range_is_added) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, kRowCount / 2)};
+  definition.history_window = 10s;
+  start_cluster(definition);
+  increment_rows(0, kRowCount / 2);
+  const SnapshotTarget target{table_};
+  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  const auto lease = client_->schedule_lease({table_}, snapshot.timestamp);
+  get_simulation().run_for(30s);
+  add_range(kRowCount / 2, kRowCount);
+  overwrite_rows(1min);
+  EXPECT_EQ(read_counts({snapshot}), make_counts(0, kRowCount / 2, 1));
 }
 
 TEST_F(ClientScanTest, parts_of_a_scan_cover_each_row_once) {
