@@ -177,8 +177,9 @@ class ShipmentStores {
   ScanExecutor execute_plan(const std::shared_ptr<const CompiledPlan>& plan,
                             Timestamp timestamp) const {
     ScanExecutor executor(plan);
+    const RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan))};
     for (const auto& store : stores) {
-      check_ok(executor.consume_blocks(*check_ok(store->open_snapshot(timestamp))->open_cursor()));
+      check_ok(executor.consume_blocks(*check_ok(store->open_snapshot(timestamp))->open_cursor(selection)));
     }
     return executor;
   }

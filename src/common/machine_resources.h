@@ -14,4 +14,7 @@ size_t get_available_cpu_count();
 /// Returns the resident set size of this process, or 0 if it is unknown.
 size_t read_resident_bytes();
 
+/// Asks the kernel to back the allocator's present arenas with transparent huge pages from now on.
+void advise_huge_pages();
+
 }  // namespace nyala

@@ -41,6 +41,9 @@ class Accumulator {
     std::unreachable();
   }
 
+  /// False only if values within `statistics` cannot change `group`, which has a value.
+  virtual bool can_change(uint32_t group, const BlockStatistics& statistics) const { return true; }
+
   /// Writes the state of groups 1 and up.
   virtual void write_state(ByteWriter& writer) const = 0;
   /// Adds such a state, whose group i + 1 is groups[i] here. Malformed input fails `reader`.

@@ -1,8 +1,8 @@
 #include "exec/aggregation_state.h"
 
 #include <numeric>
+#include <ranges>
 
-#include "exec/compiled_plan.h"
 #include "exec/operand_operations.h"
 #include "exec/partial_format.h"
 #include "exec/plan_validation.h"
@@ -73,203 +73,137 @@ AggregationState::AggregationState(const ScanPlan& plan, size_t memory_limit_byt
       output_types_(get_output_types(plan)),
       sort_keys_(plan.sort_keys),
       limit_(plan.limit.value_or(kNoLimit)),
-      max_group_count_(plan.max_group_count.value_or(kNoLimit)) {
-  keys_.reserve(plan.projections.size());
-  for (const Expression& key : plan.projections) {
-    keys_.emplace_back(KeyEncoder(key.type));
-    if (is_binned_key(key)) keys_.back().bins.emplace(key);
-  }
+      max_group_count_(plan.max_group_count.value_or(kNoLimit)),
+      grouping_(plan.projections, memory_limit_bytes) {
   aggregates_.reserve(plan.aggregates.size());
   for (const Aggregate& aggregate : plan.aggregates) {
     aggregates_.emplace_back(aggregate.kind, aggregate.argument ? aggregate.argument->type : Type{},
                              find_total_count(plan, aggregate));
   }
-  reset_groups();
+  reset_aggregates();
 }
 
-void AggregationState::reset_groups() {
-  if (!keys_.empty()) index_.emplace(keys_.size(), get_memory_limit_bytes());
+void AggregationState::reset_aggregates() {
   for (AggregateState& aggregate : aggregates_) {
     aggregate = {
         aggregate.kind, aggregate.argument_type, aggregate.total_count_index,
         make_accumulator(aggregate.kind, aggregate.argument_type, get_memory_limit_bytes())};
-    aggregate.resize_groups(get_group_count());
+    aggregate.reduction_cost = aggregate.accumulator->get_reduction_cost({.width = 4});
+    aggregate.resize_groups(grouping_.get_group_count());
   }
 }
 
-Result<void> AggregationState::resize_groups() {
-  if (get_group_count() > max_group_count_) {
+Result<void> AggregationState::resize_aggregates() {
+  if (grouping_.get_group_count() > max_group_count_) {
     return make_error(ErrorCode::kLimitExceeded, "a scan has too many groups: max_group_count={}",
                       max_group_count_);
   }
-  for (AggregateState& aggregate : aggregates_) aggregate.resize_groups(get_group_count());
+  for (AggregateState& aggregate : aggregates_)
+    aggregate.resize_groups(grouping_.get_group_count());
   return {};
 }
 
-/// Compares the estimated cycles per row of the two methods. See journal/scan-kernels.md.
-size_t AggregationState::get_max_partition_count(std::span<const AggregateInput> inputs,
-                                                 size_t batch_size) const {
+/// Compares the estimated cycles of the two methods. See journal/scan-grouping.md.
+size_t AggregationState::get_max_partition_count(size_t batch_size) const {
   constexpr size_t kMaxPartitionCount = 64;
-  constexpr size_t kMinRowsPerPartition = 32;
-  constexpr size_t kSplitBytes = 2;
-  constexpr size_t kScalarCyclesPerStep = 1;
-  // Vectors of 64 bytes have mask registers; narrower ones spend most of their time on masks.
-  const size_t bytes_per_cycle = get_vector_size_bytes() == 64 ? 48 : get_vector_size_bytes() / 2;
-  size_t pass_bytes = kSplitBytes;
+  constexpr size_t kScalarCyclesPerStep = 2;
+  constexpr size_t kCyclesPerPass = 150;
+  if (grouping_.get_key_count() == 0) return 1;
+  // Splitting is one pass over the keys' bytes. It saves the step of finding each row's group.
+  size_t pass_count = 1;
+  size_t pass_bytes = 1;
   size_t saved_step_count = 1;
   bool needs_row_groups = false;
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    const auto cost = aggregates_[index].accumulator->get_reduction_cost(inputs[index].values);
-    needs_row_groups |= !cost;
-    pass_bytes += cost.value_or(0);
-    saved_step_count += cost ? 1 : 0;
+  for (const AggregateState& aggregate : aggregates_) {
+    needs_row_groups |= !aggregate.reduction_cost;
+    saved_step_count += aggregate.reduction_cost ? 1 : 0;
+    pass_count += aggregate.reduction_cost > 0U ? 1 : 0;
+    pass_bytes += aggregate.reduction_cost.value_or(0);
   }
   if (needs_row_groups) --saved_step_count;
-  const size_t affordable_count =
-      saved_step_count * kScalarCyclesPerStep * bytes_per_cycle / pass_bytes;
-  if (keys_.empty()) return 1;
-  return std::min({affordable_count, kMaxPartitionCount, batch_size / kMinRowsPerPartition});
+  // Vectors of 64 bytes have mask registers; narrower ones spend most of their time on masks.
+  const size_t bytes_per_cycle = get_vector_size_bytes() / (get_vector_size_bytes() == 64 ? 2 : 4);
+  const size_t partition_cycles =
+      pass_count * kCyclesPerPass + batch_size * pass_bytes / bytes_per_cycle;
+  return std::min(kMaxPartitionCount,
+                  batch_size * saved_step_count * kScalarCyclesPerStep / partition_cycles);
 }
 
-const uint32_t* AggregationState::find_row_groups(std::span<Operand> keys, const RowSet& rows,
-                                                  ScratchArena& arena) {
-  if (!index_) {
-    auto* groups = arena.allocate_array<uint32_t>(rows.get_batch_size());
-    scale_integers(make_integer_constant(1), {}, rows, groups);
-    return groups;
-  }
-  for (size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = keys_[index].encoder.encode_values(keys[index], rows, arena);
-  }
-  return index_->find_groups(keys, rows, arena);
+Result<void> AggregationState::start_batch(std::span<Operand> keys, const RowSet& rows,
+                                           ScratchArena& arena) {
+  first_new_group_ = grouping_.get_group_count() + 1;
+  grouping_.assign_rows(keys, rows, get_max_partition_count(rows.get_batch_size()), arena);
+  return resize_aggregates();
 }
 
-const uint32_t* AggregationState::find_partition_groups(std::span<const Operand> keys,
-                                                        ScratchArena& arena) {
-  const std::span first_rows(arena.allocate_array<uint16_t>(partitions_.size()),
-                             partitions_.size());
-  for (size_t index = 0; index < partitions_.size(); ++index) {
-    first_rows[index] = partitions_[index].rows.find_first_row();
+bool AggregationState::can_change_extreme(size_t aggregate_index,
+                                          const BlockStatistics& statistics) const {
+  const AggregateState& aggregate = aggregates_[aggregate_index];
+  const auto can_change = [&](size_t group) {
+    return aggregate.value_flags[group] == 0 ||
+           aggregate.accumulator->can_change(group, statistics);
+  };
+  if (!grouping_.get_partitions().empty()) {
+    return std::ranges::any_of(grouping_.get_partitions(), can_change, &RowPartition::group);
   }
-  const std::span first_keys(arena.allocate_array<Operand>(keys.size()), keys.size());
-  for (size_t index = 0; index < keys.size(); ++index) {
-    std::construct_at(&first_keys[index], gather_rows(keys[index], first_rows, arena));
-  }
-  return find_row_groups(first_keys, RowSet::make_full(partitions_.size()), arena);
+  // The groups of the batch are not listed, so all are checked, if they are few.
+  constexpr size_t kMaxCheckedGroupCount = 256;
+  return grouping_.get_group_count() > kMaxCheckedGroupCount ||
+         std::ranges::any_of(std::views::iota(size_t{1}, aggregate.value_flags.size()), can_change);
 }
 
 Result<void> AggregationState::reduce_partitions(AggregateState& aggregate,
-                                                 const AggregateInput& input,
-                                                 const uint32_t* partition_groups,
-                                                 ScratchArena& arena) {
+                                                 const AggregateInput& input, ScratchArena& arena) {
   const Operand values =
       aggregate.accumulator->prepare_reduction(input.values, input.rows.get_batch_size(), arena);
   RowPartition restricted;
-  for (size_t index = 0; index < partitions_.size(); ++index) {
+  for (const RowPartition& partition : grouping_.get_partitions()) {
     if (input.is_restricted) {
-      restricted.rows = partitions_[index].rows;
+      restricted.rows = partition.rows;
       restricted.rows.keep_rows(input.rows);
       restricted.row_count = restricted.rows.count_rows();
       if (restricted.row_count == 0) continue;
     }
-    const RowPartition& partition = input.is_restricted ? restricted : partitions_[index];
-    RETURN_IF_ERROR(aggregate.accumulator->reduce_rows(partition_groups[index], values,
-                                                       partition.rows, partition.row_count));
-    if (aggregate.is_nullable()) aggregate.value_flags[partition_groups[index]] = 1;
+    const RowPartition& added = input.is_restricted ? restricted : partition;
+    RETURN_IF_ERROR(
+        aggregate.accumulator->reduce_rows(partition.group, values, added.rows, added.row_count));
+    if (aggregate.is_nullable()) aggregate.value_flags[partition.group] = 1;
   }
   return {};
 }
 
-Result<void> AggregationState::add_batch(std::span<Operand> keys, std::span<AggregateInput> inputs,
+Result<void> AggregationState::add_input(size_t aggregate_index, AggregateInput& input,
                                          const RowSet& rows, ScratchArena& arena) {
-  const size_t batch_size = rows.get_batch_size();
-  const size_t first_new_group = get_group_count() + 1;
-  const bool is_partitioned =
-      partition_rows(keys, rows, get_max_partition_count(inputs, batch_size), partitions_, arena);
-  const uint32_t* partition_groups = is_partitioned ? find_partition_groups(keys, arena) : nullptr;
-  const uint32_t* row_groups = is_partitioned ? nullptr : find_row_groups(keys, rows, arena);
-  RETURN_IF_ERROR(resize_groups());
-
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    AggregateState& aggregate = aggregates_[index];
-    AggregateInput& input = inputs[index];
-    if (aggregate.total_count_index) input = {{}, subtract_rows(rows, input.rows), true};
-    if (input.is_restricted && input.rows.is_empty()) continue;
-    if (is_partitioned && aggregate.accumulator->get_reduction_cost(input.values)) {
-      RETURN_IF_ERROR(reduce_partitions(aggregate, input, partition_groups, arena));
-    } else {
-      if (row_groups == nullptr) row_groups = find_row_groups(keys, rows, arena);
-      const uint32_t* groups =
-          input.is_restricted ? restrict_groups(row_groups, input, arena) : row_groups;
-      RETURN_IF_ERROR(aggregate.accumulator->add_rows(groups, input.values, input.rows, arena));
-      aggregate.flag_groups({groups, input.rows.get_batch_size()}, first_new_group,
-                            !input.is_restricted);
-    }
+  AggregateState& aggregate = aggregates_[aggregate_index];
+  if (aggregate.total_count_index) input = {{}, subtract_rows(rows, input.rows), true};
+  if (input.is_restricted && input.rows.is_empty()) return {};
+  aggregate.reduction_cost = aggregate.accumulator->get_reduction_cost(input.values);
+  if (aggregate.reduction_cost && !grouping_.get_partitions().empty()) {
+    return reduce_partitions(aggregate, input, arena);
   }
-  return check_memory_limit();
+  const uint32_t* groups = grouping_.find_row_groups();
+  if (input.is_restricted) groups = restrict_groups(groups, input, arena);
+  aggregate.flag_groups({groups, input.rows.get_batch_size()}, first_new_group_,
+                        !input.is_restricted);
+  return aggregate.accumulator->add_rows(groups, input.values, input.rows, arena);
 }
 
 void AggregationState::take_state(ByteWriter& writer) {
-  if (index_) writer.write_varint(get_group_count());
-  for (size_t index = 0; index < keys_.size(); ++index) {
-    const GroupIndex::KeyColumn& column = index_->get_key_column(index);
-    keys_[index].encoder.write_interned(writer);
-    keys_[index].encoder = KeyEncoder(output_types_[index]);
-    write_integers(writer, std::span(column.null_flags).subspan(1));
-    std::vector<int64_t> values;
-    if (column.has_nulls) {
-      // The placeholder of a NULL would widen the array.
-      values = column.values;
-      for (size_t group = 1; group < values.size(); ++group) {
-        if (column.null_flags[group] != 0) values[group] = column.bounds.min;
-      }
-    }
-    write_integers(writer, std::span(column.has_nulls ? values : column.values).subspan(1));
-  }
+  grouping_.take_keys(writer);
   for (const AggregateState& aggregate : aggregates_) {
-    if (aggregate.is_nullable())
+    if (aggregate.is_nullable()) {
       write_integers(writer, std::span(aggregate.value_flags).subspan(1));
+    }
     aggregate.accumulator->write_state(writer);
   }
-  reset_groups();
-}
-
-/// Returns the local group of each group of the input.
-Result<std::vector<uint32_t>> AggregationState::merge_keys(ByteReader& reader) {
-  if (!index_) return std::vector<uint32_t>{1};
-  struct SourceKey {
-    KeyEncoder::Translation translation;
-    Operand null_flags;
-    Operand codes;
-  };
-  std::vector<uint32_t> groups(reader.read_count());
-  std::vector<SourceKey> source_keys;
-  for (Key& key : keys_) {
-    source_keys.push_back({key.encoder.read_interned(reader), read_integers(reader, groups.size()),
-                           read_integers(reader, groups.size())});
-  }
-  std::vector<Operand> keys(keys_.size());
-  for_each_slice(groups.size(), [&](const Slice& slice) {
-    for (size_t index = 0; index < keys.size(); ++index) {
-      const SourceKey& source = source_keys[index];
-      RowSet valid_rows = slice.rows;
-      keep_within_bounds(slice.copy_integers(source.null_flags), {0, 0}, valid_rows);
-      keys[index] = KeyEncoder::translate_codes(
-          slice.copy_integers(source.codes), source.translation, valid_rows, reader, slice.arena);
-      keys[index].null_bitmap = make_null_bitmap(slice.rows, valid_rows, slice.arena);
-    }
-    if (reader.has_failed()) return;
-    std::copy_n(index_->find_groups(keys, slice.rows, slice.arena), slice.rows.get_batch_size(),
-                &groups[slice.first_index]);
-  });
-  RETURN_IF_ERROR(check_reader(reader));
-  return groups;
+  reset_aggregates();
 }
 
 Result<void> AggregationState::merge_state(ByteReader& reader) {
-  const size_t first_new_group = get_group_count() + 1;
-  ASSIGN_OR_RETURN(const std::vector<uint32_t> groups, merge_keys(reader));
-  RETURN_IF_ERROR(resize_groups());
+  const size_t first_new_group = grouping_.get_group_count() + 1;
+  const std::vector<uint32_t> groups = grouping_.merge_keys(reader);
+  RETURN_IF_ERROR(check_reader(reader));
+  RETURN_IF_ERROR(resize_aggregates());
   for (AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
       const Operand flags = read_integers(reader, groups.size());
@@ -289,23 +223,15 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
 Result<void> AggregationState::append_output(size_t output_index, std::span<const uint32_t> groups,
                                              Column& column) const {
   column.reserve_rows(groups.size());
-  if (output_index < keys_.size()) {
-    const Key& key = keys_[output_index];
-    const GroupIndex::KeyColumn& codes = index_->get_key_column(output_index);
-    for (const uint32_t group : groups) {
-      if (codes.null_flags[group] != 0) {
-        column.append_null();
-      } else {
-        const int64_t code = codes.values[group];
-        key.encoder.append_decoded(key.bins ? key.bins->restore_timestamp(code) : code, column);
-      }
-    }
+  if (output_index < grouping_.get_key_count()) {
+    grouping_.append_keys(output_index, groups, column);
     return {};
   }
-  const AggregateState& aggregate = aggregates_[output_index - keys_.size()];
+  const AggregateState& aggregate = aggregates_[output_index - grouping_.get_key_count()];
   if (aggregate.total_count_index) {
     Column counts(column.get_type());
-    RETURN_IF_ERROR(append_output(keys_.size() + *aggregate.total_count_index, groups, counts));
+    RETURN_IF_ERROR(
+        append_output(grouping_.get_key_count() + *aggregate.total_count_index, groups, counts));
     RETURN_IF_ERROR(aggregate.accumulator->append_results(groups, counts));
     for (size_t row = 0; row < groups.size(); ++row) {
       // Unsigned, because the counts of a malformed partial result could overflow.
@@ -323,8 +249,8 @@ Result<void> AggregationState::append_output(size_t output_index, std::span<cons
 Result<ColumnBatch> AggregationState::take_result() {
   // Only the sort keys are finalized for every group.
   ColumnBatch sort_columns = make_empty_batch(output_types_);
-  sort_columns.row_count = get_group_count();
-  std::vector<uint32_t> groups(sort_keys_.empty() ? 0 : get_group_count());
+  sort_columns.row_count = grouping_.get_group_count();
+  std::vector<uint32_t> groups(sort_keys_.empty() ? 0 : grouping_.get_group_count());
   std::iota(groups.begin(), groups.end(), 1);
   for (const SortKey& key : sort_keys_) {
     Column& column = sort_columns.columns[key.output_index];
@@ -343,8 +269,7 @@ Result<ColumnBatch> AggregationState::take_result() {
 }
 
 size_t AggregationState::get_size_bytes() const {
-  size_t size_bytes = index_ ? index_->get_size_bytes() : 0;
-  for (const Key& key : keys_) size_bytes += key.encoder.get_size_bytes();
+  size_t size_bytes = grouping_.get_size_bytes();
   for (const AggregateState& aggregate : aggregates_) {
     size_bytes += aggregate.accumulator->get_size_bytes() + aggregate.value_flags.capacity();
   }

@@ -7,11 +7,9 @@
 #include <vector>
 
 #include "exec/accumulator.h"
-#include "exec/group_index.h"
-#include "exec/key_encoder.h"
+#include "exec/block_cursor.h"
+#include "exec/grouping.h"
 #include "exec/result_state.h"
-#include "exec/row_partitioning.h"
-#include "exec/time_bins.h"
 
 namespace nyala::exec {
 
@@ -34,21 +32,21 @@ class AggregationState final : public ResultState {
  public:
   AggregationState(const ScanPlan& plan, size_t memory_limit_bytes);
 
-  /// Adds at least one row. A key that is_binned_key holds bin indexes. It modifies `keys` and
-  /// `inputs`.
-  Result<void> add_batch(std::span<Operand> keys, std::span<AggregateInput> inputs,
-                         const RowSet& rows, ScratchArena& arena);
+  /// Starts a batch, with the arguments of Grouping::assign_rows. Then each aggregate needs
+  /// add_input, unless can_change_extreme is false.
+  Result<void> start_batch(std::span<Operand> keys, const RowSet& rows, ScratchArena& arena);
+  /// False if values within `statistics` leave a kMin or kMax as it is in every group of the batch.
+  bool can_change_extreme(size_t aggregate_index, const BlockStatistics& statistics) const;
+  /// `rows` and `arena` are those of start_batch. It modifies `input`.
+  Result<void> add_input(size_t aggregate_index, AggregateInput& input, const RowSet& rows,
+                         ScratchArena& arena);
+  Result<void> finish_batch() const { return check_memory_limit(); }
 
   Result<ColumnBatch> take_result() override;
   bool is_limit_reached() const override { return limit_ == 0; }
   size_t get_size_bytes() const override;
 
  private:
-  struct Key {
-    KeyEncoder encoder;
-    std::optional<TimeBins> bins;
-  };
-
   struct AggregateState {
     AggregateKind kind;
     Type argument_type;
@@ -59,6 +57,8 @@ class AggregationState final : public ResultState {
     std::vector<uint8_t> value_flags;
     /// Every group before it has a value.
     size_t first_empty_group = 1;
+    /// Accumulator::get_reduction_cost in the last batch, which predicts it for the next.
+    std::optional<size_t> reduction_cost;
 
     bool is_nullable() const {
       return kind != AggregateKind::kCount && kind != AggregateKind::kCountDistinct;
@@ -73,18 +73,15 @@ class AggregationState final : public ResultState {
                      bool covers_new_groups);
   };
 
-  void reset_groups();
-  size_t get_group_count() const { return index_ ? index_->get_group_count() : 1; }
-  Result<void> resize_groups();
-  const uint32_t* find_row_groups(std::span<Operand> keys, const RowSet& rows, ScratchArena& arena);
-  const uint32_t* find_partition_groups(std::span<const Operand> keys, ScratchArena& arena);
-  size_t get_max_partition_count(std::span<const AggregateInput> inputs, size_t batch_size) const;
+  void reset_aggregates();
+  Result<void> resize_aggregates();
+  size_t get_max_partition_count(size_t batch_size) const;
   Result<void> reduce_partitions(AggregateState& aggregate, const AggregateInput& input,
-                                 const uint32_t* partition_groups, ScratchArena& arena);
+                                 ScratchArena& arena);
 
   void take_state(ByteWriter& writer) override;
   Result<void> merge_state(ByteReader& reader) override;
-  Result<std::vector<uint32_t>> merge_keys(ByteReader& reader);
+
   Result<void> append_output(size_t output_index, std::span<const uint32_t> groups,
                              Column& column) const;
 
@@ -92,10 +89,9 @@ class AggregationState final : public ResultState {
   std::vector<SortKey> sort_keys_;
   uint64_t limit_;
   uint64_t max_group_count_;
-  std::vector<Key> keys_;
-  std::optional<GroupIndex> index_;  ///< Unset without keys: then only group 1 exists.
+  Grouping grouping_;
   std::vector<AggregateState> aggregates_;
-  std::vector<RowPartition> partitions_;
+  size_t first_new_group_ = 0;  ///< Of the current batch.
 };
 
 }  // namespace nyala::exec

@@ -115,6 +115,11 @@ CompiledPlan::CompiledPlan(ScanPlan source_plan) : source(std::move(source_plan)
   for (const Aggregate& aggregate : source.aggregates) {
     aggregates.push_back({builder.add_optional_expression(aggregate.argument),
                           builder.add_optional_expression(aggregate.filter)});
+    CompiledAggregate& compiled = aggregates.back();
+    compiled.is_skippable =
+        (aggregate.kind == AggregateKind::kMin || aggregate.kind == AggregateKind::kMax) &&
+        nodes[*compiled.argument].expression->kind == kColumn &&
+        !(compiled.filter && nodes[*compiled.filter].can_fail);
   }
 }
 

@@ -32,6 +32,8 @@ struct Node {
 struct CompiledAggregate {
   std::optional<NodeIndex> argument;
   std::optional<NodeIndex> filter;
+  /// True for a kMin or kMax that may skip the blocks whose statistics cannot change it.
+  bool is_skippable = false;
 };
 
 /// True for a group key that the groups hold as a bin index.

@@ -49,6 +49,15 @@ class NumberExtremeAccumulator final : public Accumulator {
     return {};
   }
 
+  bool can_change(uint32_t group, const BlockStatistics& statistics) const override {
+    const ValueView& bound = kIsMax<IsBetter> ? statistics.max : statistics.min;
+    if (const auto* number = std::get_if<double>(&bound)) {
+      return IsBetter()(order_double(*number), extremes_[group]);
+    }
+    const auto* integer = std::get_if<State>(&bound);
+    return integer == nullptr || IsBetter()(*integer, extremes_[group]);
+  }
+
   void write_state(ByteWriter& writer) const override {
     if constexpr (kIsWide) {
       writer.write_array(std::span(extremes_).subspan(1));
@@ -132,6 +141,12 @@ class StringExtremeAccumulator final : public Accumulator {
         add_value(groups[row], values.get_string(row));
     });
     return {};
+  }
+
+  bool can_change(uint32_t group, const BlockStatistics& statistics) const override {
+    const auto* bound =
+        std::get_if<std::string_view>(&(kIsMax<IsBetter> ? statistics.max : statistics.min));
+    return bound == nullptr || IsBetter()(*bound, std::string_view(*extremes_[group]));
   }
 
   void write_state(ByteWriter& writer) const override {

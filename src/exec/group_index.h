@@ -34,6 +34,9 @@ class GroupIndex {
   const uint32_t* find_groups(std::span<const Operand> keys, const RowSet& rows,
                               ScratchArena& arena);
 
+  /// Announces row_count rows, so that the first of them already get the better index.
+  void expect_rows(size_t row_count) { budget_.add_rows(row_count); }
+
   size_t get_group_count() const { return group_count_; }
   const KeyColumn& get_key_column(size_t index) const { return columns_[index]; }
   size_t get_size_bytes() const;

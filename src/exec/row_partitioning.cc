@@ -46,10 +46,10 @@ void split_partition(const Operand& key, Bounds bounds, const RowPartition& pare
 
 }  // namespace
 
-bool partition_rows(std::span<Operand> keys, const RowSet& rows, size_t max_count,
+void partition_rows(std::span<Operand> keys, const RowSet& rows, size_t max_count,
                     std::vector<RowPartition>& partitions, ScratchArena& arena) {
-  if (!has_few_combinations(keys, rows, max_count)) return false;
   partitions.clear();
+  if (!has_few_combinations(keys, rows, max_count)) return;
   partitions.reserve(2 * max_count + 1);
   partitions.emplace_back(rows, rows.count_rows());
   for (Operand key : keys) {
@@ -68,7 +68,6 @@ bool partition_rows(std::span<Operand> keys, const RowSet& rows, size_t max_coun
     }
     partitions.erase(partitions.begin(), partitions.begin() + static_cast<ptrdiff_t>(parent_count));
   }
-  return true;
 }
 
 }  // namespace nyala::exec

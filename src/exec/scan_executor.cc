@@ -18,8 +18,7 @@ class ScanExecutor::Implementation {
   Implementation(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
       : plan_(std::move(plan)),
         evaluator_(*plan_, memory_limit_bytes),
-        outputs_(plan_->projections.size()),
-        inputs_(plan_->aggregates.size()) {
+        outputs_(plan_->projections.size()) {
     if (plan_->source.is_aggregation) {
       aggregation_.emplace(plan_->source, memory_limit_bytes);
     } else {
@@ -96,7 +95,7 @@ class ScanExecutor::Implementation {
     if (evaluator_.get_selected_count() == 0) return {};
     counters_.matched_row_count += evaluator_.get_selected_count();
     evaluator_.compact_sparse_batch();
-    return aggregation_ ? aggregate_rows() : project_rows();
+    return aggregation_ ? aggregate_rows(cursor) : project_rows();
   }
 
   Result<void> evaluate_outputs() {
@@ -109,7 +108,7 @@ class ScanExecutor::Implementation {
 
   Result<void> evaluate_input(const CompiledAggregate& aggregate, AggregateInput& input) {
     const RowSet& rows = evaluator_.get_selected_rows();
-    input.values = {};
+
     input.rows = rows;
     if (aggregate.filter) {
       ASSIGN_OR_RETURN(input.rows, evaluator_.find_true_rows(*aggregate.filter, rows));
@@ -124,7 +123,7 @@ class ScanExecutor::Implementation {
     return {};
   }
 
-  Result<void> aggregate_rows() {
+  Result<void> aggregate_rows(BlockCursor& cursor) {
     // Without groups each column is read once, so copying its selected rows would not pay.
     const RowSet& rows = evaluator_.get_selected_rows();
     if (!outputs_.empty() &&
@@ -132,10 +131,19 @@ class ScanExecutor::Implementation {
       evaluator_.compact_batch();
     }
     RETURN_IF_ERROR(evaluate_outputs());
-    for (size_t index = 0; index < inputs_.size(); ++index) {
-      RETURN_IF_ERROR(evaluate_input(plan_->aggregates[index], inputs_[index]));
+    RETURN_IF_ERROR(aggregation_->start_batch(outputs_, rows, evaluator_.get_arena()));
+    for (size_t index = 0; index < plan_->aggregates.size(); ++index) {
+      const CompiledAggregate& aggregate = plan_->aggregates[index];
+      if (aggregate.is_skippable &&
+          !aggregation_->can_change_extreme(
+              index, derive_statistics(*plan_, *aggregate.argument, cursor))) {
+        continue;
+      }
+      AggregateInput input;
+      RETURN_IF_ERROR(evaluate_input(aggregate, input));
+      RETURN_IF_ERROR(aggregation_->add_input(index, input, rows, evaluator_.get_arena()));
     }
-    return aggregation_->add_batch(outputs_, inputs_, rows, evaluator_.get_arena());
+    return aggregation_->finish_batch();
   }
 
   Result<void> project_rows() {
@@ -167,7 +175,6 @@ class ScanExecutor::Implementation {
   /// Valid for one block.
   absl::InlinedVector<NodeIndex, 8> block_conjuncts_;
   std::vector<Operand> outputs_;
-  std::vector<AggregateInput> inputs_;
 };
 
 Result<std::shared_ptr<const CompiledPlan>> compile_scan_plan(ScanPlan plan, const Schema& schema) {
@@ -176,6 +183,11 @@ Result<std::shared_ptr<const CompiledPlan>> compile_scan_plan(ScanPlan plan, con
 }
 
 const ScanPlan& get_scan_plan(const CompiledPlan& compiled_plan) { return compiled_plan.source; }
+
+bool prefers_descending_order(const ScanPlan& plan) {
+  if (!plan.is_aggregation) return !plan.sort_keys.empty() && plan.sort_keys[0].is_descending;
+  return std::ranges::contains(plan.aggregates, AggregateKind::kMax, &Aggregate::kind);
+}
 
 ScanExecutor::ScanExecutor(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
     : implementation_(std::make_unique<Implementation>(std::move(plan), memory_limit_bytes)) {}

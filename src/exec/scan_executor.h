@@ -23,6 +23,10 @@ Result<std::shared_ptr<const CompiledPlan>> compile_scan_plan(ScanPlan plan, con
 
 const ScanPlan& get_scan_plan(const CompiledPlan& compiled_plan);
 
+/// True if the plan looks for the greatest values. Times and counters grow with insertion, so it
+/// then skips more blocks if the cursors start with the newest rows.
+bool prefers_descending_order(const ScanPlan& plan);
+
 enum class ScanProgress : uint8_t {
   kPaused,        ///< max_block_count was reached. Call again with the same cursor.
   kCursorEnded,   ///< Continue with the next cursor.

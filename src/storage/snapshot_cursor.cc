@@ -58,19 +58,27 @@ Result<size_t> SnapshotCursor::advance_block() {
   return end_row_ - first_row_;
 }
 
-Block* SnapshotCursor::find_next_block() {
+const Rowset& SnapshotCursor::get_current_rowset() const {
   const RowsetList& rowsets = snapshot_->version->get_rowsets();
-  for (; rowset_index_ < rowsets.size(); ++rowset_index_, block_index_ = 0) {
-    const Rowset& rowset = *rowsets[rowset_index_];
-    // Skipping must not depend on the tail's key bounds, which may differ between the parts.
-    if (block_index_ == 0 && &rowset != snapshot_->version->get_tail() &&
-        !selection_.key_ranges.empty() &&
-        get_overlapping_ranges(rowset.min_key, rowset.max_key).empty()) {
-      continue;
-    }
-    while (block_index_ < rowset.blocks.size()) {
-      Block& block = *rowset.blocks[block_index_++];
-      if (block.summary.created_at > snapshot_->timestamp) break;
+  return *rowsets[selection_.is_descending ? rowsets.size() - 1 - rowset_index_ : rowset_index_];
+}
+
+size_t SnapshotCursor::count_blocks_to_visit() const {
+  const Rowset& rowset = get_current_rowset();
+  // Skipping must not depend on the tail's key bounds, which may differ between the parts.
+  const bool is_skipped = &rowset != snapshot_->version->get_tail() &&
+                          !selection_.key_ranges.empty() &&
+                          get_overlapping_ranges(rowset.min_key, rowset.max_key).empty();
+  return is_skipped ? 0 : rowset.blocks.size();
+}
+
+Block* SnapshotCursor::find_next_block() {
+  for (; rowset_index_ < snapshot_->version->get_rowsets().size();
+       ++rowset_index_, block_index_ = 0) {
+    if (block_index_ == 0) block_count_ = count_blocks_to_visit();
+    while (block_index_++ < block_count_) {
+      Block& block = *peek_block(0);
+      if (block.summary.created_at > snapshot_->timestamp) continue;
       if (passed_block_count_++ % part_count_ != part_index_) continue;
       if (const Block* ahead = peek_block(kPrefetchDistance); ahead && statistics_slot_) {
         __builtin_prefetch(&ahead->slots[*statistics_slot_]);
@@ -86,9 +94,11 @@ Block* SnapshotCursor::find_next_block() {
 }
 
 Block* SnapshotCursor::peek_block(size_t distance) const {
-  const auto& blocks = snapshot_->version->get_rowsets()[rowset_index_]->blocks;
   const size_t index = block_index_ - 1 + distance * part_count_;
-  return index < blocks.size() ? blocks[index].get() : nullptr;
+  if (index >= block_count_) return nullptr;
+  return get_current_rowset()
+      .blocks[selection_.is_descending ? block_count_ - 1 - index : index]
+      .get();
 }
 
 void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {

@@ -33,6 +33,8 @@ class SnapshotCursor final : public BlockCursor {
   Result<bool> advance_scan(StoreLock& lock);
   Result<bool> advance_key_list(StoreLock& lock);
 
+  const Rowset& get_current_rowset() const;
+  size_t count_blocks_to_visit() const;
   Block* find_next_block();
   /// Returns the block of this part that is `distance` after the current one in its rowset, or
   /// null.
@@ -54,9 +56,10 @@ class SnapshotCursor final : public BlockCursor {
   const size_t part_count_;
 
   // The position of a scan. A part takes every part_count_-th block, so that parts have similar
-  // cost even when most blocks are pruned.
+  // cost even when most blocks are pruned. Both indexes count in visiting order.
   size_t rowset_index_ = 0;
   size_t block_index_ = 0;
+  size_t block_count_ = 0;
   size_t passed_block_count_ = 0;
   /// The slot whose statistics are prefetched: the first that was asked for.
   std::optional<size_t> statistics_slot_;

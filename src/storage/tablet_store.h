@@ -57,12 +57,14 @@ class StorageContext {
   virtual void set_block_cache_limit(size_t limit_bytes) = 0;
 };
 
-/// The rows to read: all of them by default. At most one member may be set.
+/// The rows to read: all of them by default. At most one of key_ranges and keys may be set.
 struct RowSelection {
   /// Sorted and disjoint.
   std::span<const KeyRange> key_ranges;
   /// Encoded keys, sorted and distinct.
   std::span<const std::string> keys;
+  /// Without `keys`: visits the blocks in reverse, which is roughly from the newest to the oldest.
+  bool is_descending = false;
 };
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.

@@ -89,9 +89,10 @@ inline Result<void> read_cursor(
 }
 
 inline Result<TableContents> read_snapshot(
-    const TabletSnapshot& snapshot, const RowSelection& selection = {}, size_t part_count = 1,
+    const TabletSnapshot& snapshot, RowSelection selection = {}, size_t part_count = 1,
     const std::function<void()>& between_calls = [] {}) {
   TableContents contents;
+  selection.is_descending = part_count % 2 == 0;
   for (size_t part = 0; part < part_count; ++part) {
     RETURN_IF_ERROR(read_cursor(*snapshot.open_cursor(selection, part, part_count),
                                 snapshot.get_schema(), contents, between_calls));

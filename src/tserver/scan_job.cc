@@ -122,11 +122,13 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
     }
   } else if (!selection_.is_empty()) {
     const bool is_whole_table = selection_.ranges.front() == KeyRange{};
+    RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
+    if (!is_whole_table) selection.key_ranges = selection_.ranges;
     const bool uses_small_morsels =
         get_resources().environment.should_inject_fault("tserver.small_morsels");
     for (const ReadTarget& target : targets) {
       const size_t row_count = target.snapshot->get_row_count_bound();
-      add_morsels(target, is_whole_table ? RowSelection{} : RowSelection{selection_.ranges},
+      add_morsels(target, selection,
                   uses_small_morsels ? 3 : divide_rounding_up(row_count, kMorselRowCount));
     }
     if (uses_small_morsels) add_worker(std::make_unique<Worker>(*this));

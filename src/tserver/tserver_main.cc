@@ -32,12 +32,25 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
 #endif
 }
 
+/// Returns the resident size. Once that is large, new memory gets huge pages, which make scans and
+/// writes faster but would multiply the size of a small server. See journal/scan-memory-access.md.
+size_t monitor_resident_size() {
+  constexpr size_t kGrowthStepBytes = 32 << 20;
+  static size_t next_advice_bytes = 256 << 20;
+  const size_t resident_bytes = nyala::read_resident_bytes();
+  if (resident_bytes >= next_advice_bytes) {
+    nyala::advise_huge_pages();
+    next_advice_bytes = resident_bytes + kGrowthStepBytes;
+  }
+  return resident_bytes;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   nyala::TabletServerOptions options{
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
-      .read_resident_bytes = nyala::read_resident_bytes};
+      .read_resident_bytes = monitor_resident_size};
   const auto add_flags = [&](CLI::App& app) {
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
