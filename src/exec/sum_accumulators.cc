@@ -147,15 +147,19 @@ class ExactSumAccumulator final : public Accumulator {
         const uint32_t group = groups[row];
         int64_t sum = 0;
         if (__builtin_add_overflow(sums[group], get_value(row), &sum)) [[unlikely]] {
-          // The sum wrapped by 2^64, to the opposite sign.
-          if (group != 0) add_wide(group, sum < 0 ? Int128{1} << 64 : -(Int128{1} << 64));
+          carry_sum(group, sum);
         }
         sums[group] = sum;
       }
     });
   }
 
-  [[gnu::noinline]] void add_wide(uint32_t group, Int128 value) {
+  /// A sum that overflows wraps by 2^64, to the opposite sign.
+  [[gnu::noinline, gnu::cold]] void carry_sum(uint32_t group, int64_t wrapped_sum) {
+    if (group != 0) add_wide(group, wrapped_sum < 0 ? Int128{1} << 64 : -(Int128{1} << 64));
+  }
+
+  void add_wide(uint32_t group, Int128 value) {
     if (wide_sums_.empty()) wide_sums_.resize(sums_.size());
     wide_sums_[group].add_sum(WideSum::make_from(value));
   }

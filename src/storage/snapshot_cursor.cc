@@ -63,42 +63,51 @@ const Rowset& SnapshotCursor::get_current_rowset() const {
   return *rowsets[selection_.is_descending ? rowsets.size() - 1 - rowset_index_ : rowset_index_];
 }
 
-size_t SnapshotCursor::count_blocks_to_visit() const {
+void SnapshotCursor::enter_rowset() {
   const Rowset& rowset = get_current_rowset();
-  // Skipping must not depend on the tail's key bounds, which may differ between the parts.
-  const bool is_skipped = &rowset != snapshot_->version->get_tail() &&
-                          !selection_.key_ranges.empty() &&
-                          get_overlapping_ranges(rowset.min_key, rowset.max_key).empty();
-  return is_skipped ? 0 : rowset.blocks.size();
+  first_block_index_ = (part_index_ + rowset_index_) % part_count_;
+  block_count_ = (rowset.blocks.size() + part_count_ - 1 - first_block_index_) / part_count_;
+  if (&rowset != snapshot_->version->get_tail() && !selection_.key_ranges.empty() &&
+      get_overlapping_ranges(rowset.min_key, rowset.max_key).empty()) {
+    block_count_ = 0;
+  }
 }
 
 Block* SnapshotCursor::find_next_block() {
   for (; rowset_index_ < snapshot_->version->get_rowsets().size();
        ++rowset_index_, block_index_ = 0) {
-    if (block_index_ == 0) block_count_ = count_blocks_to_visit();
+    if (block_index_ == 0) enter_rowset();
     while (block_index_++ < block_count_) {
-      Block& block = *peek_block(0);
-      if (block.summary.created_at > snapshot_->timestamp) continue;
-      if (passed_block_count_++ % part_count_ != part_index_) continue;
-      if (const Block* ahead = peek_block(kPrefetchDistance); ahead && statistics_slot_) {
-        __builtin_prefetch(&ahead->slots[*statistics_slot_]);
-      }
-      if (const Block* ahead = peek_block(2 * kPrefetchDistance)) {
-        __builtin_prefetch(ahead);
-        __builtin_prefetch(&ahead->summary.appended_at);
-      }
-      return &block;
+      prefetch_metadata(block_index_ == 1);
+      if (Block* block = peek_block(0); block->summary.created_at <= snapshot_->timestamp)
+        return block;
     }
   }
   return nullptr;
 }
 
 Block* SnapshotCursor::peek_block(size_t distance) const {
-  const size_t index = block_index_ - 1 + distance * part_count_;
+  size_t index = block_index_ - 1 + distance;
   if (index >= block_count_) return nullptr;
-  return get_current_rowset()
-      .blocks[selection_.is_descending ? block_count_ - 1 - index : index]
-      .get();
+  if (selection_.is_descending) index = block_count_ - 1 - index;
+  return get_current_rowset().blocks[first_block_index_ + index * part_count_].get();
+}
+
+[[gnu::always_inline]] inline void SnapshotCursor::prefetch_metadata(
+    bool includes_nearer_blocks) const {
+  for (size_t distance = includes_nearer_blocks ? 0 : 2 * kPrefetchDistance;
+       distance <= 2 * kPrefetchDistance; ++distance) {
+    if (const Block* block = peek_block(distance)) {
+      __builtin_prefetch(block);
+      __builtin_prefetch(&block->summary.appended_at);
+    }
+  }
+  if (!statistics_slot_) return;
+  for (size_t distance = includes_nearer_blocks ? 0 : kPrefetchDistance;
+       distance <= kPrefetchDistance; ++distance) {
+    if (const Block* block = peek_block(distance))
+      __builtin_prefetch(&block->slots[*statistics_slot_]);
+  }
 }
 
 void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
@@ -224,8 +233,11 @@ void SnapshotCursor::select_row(size_t row) {
 BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
   const ColumnInfo* column = layout_.find_column(column_id);
   if (column == nullptr) return {};
-  if (!statistics_slot_) statistics_slot_ = column->slot;
   StoreLock lock(state_.mutex);
+  if (!statistics_slot_) {
+    statistics_slot_ = column->slot;
+    prefetch_metadata(true);
+  }
   const Slot& slot = reader_.get_block().slots[column->slot];
   if (snapshot_->timestamp < std::min(slot.updated_at, state_.flush_time)) return {};
   const ValueBounds bounds = slot.bounds;

@@ -34,11 +34,12 @@ class SnapshotCursor final : public BlockCursor {
   Result<bool> advance_key_list(StoreLock& lock);
 
   const Rowset& get_current_rowset() const;
-  size_t count_blocks_to_visit() const;
+  void enter_rowset();
   Block* find_next_block();
   /// Returns the block of this part that is `distance` after the current one in its rowset, or
   /// null.
   Block* peek_block(size_t distance) const;
+  void prefetch_metadata(bool includes_nearer_blocks) const;
   /// Returns the ranges that overlap [min_key, max_key].
   std::span<const KeyRange> get_overlapping_ranges(std::string_view min_key,
                                                    std::string_view max_key) const;
@@ -56,11 +57,12 @@ class SnapshotCursor final : public BlockCursor {
   const size_t part_count_;
 
   // The position of a scan. A part takes every part_count_-th block, so that parts have similar
-  // cost even when most blocks are pruned. Both indexes count in visiting order.
+  // cost even when most blocks are pruned. The first two count in visiting order, and the second
+  // and third count this part's blocks only.
   size_t rowset_index_ = 0;
   size_t block_index_ = 0;
   size_t block_count_ = 0;
-  size_t passed_block_count_ = 0;
+  size_t first_block_index_ = 0;
   /// The slot whose statistics are prefetched: the first that was asked for.
   std::optional<size_t> statistics_slot_;
   const Block* prefetched_block_ = nullptr;
