@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 #include <new>
+#include <numeric>
 
+#include "storage/expansion_kernels.h"
 #include "storage/tablet_store.h"
 
 namespace nyala::storage {
@@ -14,28 +16,12 @@ constexpr size_t kCapacityStep = 8;
 /// A kString page is compacted when its arena exceeds twice its values by this much.
 constexpr size_t kArenaSlackBytes = 4096;
 /// A page whose values keep leaving the frame is widened, although they would fit a moved frame.
-constexpr uint32_t kMaxFrameChangeCount = 40;
+constexpr uint32_t kMaxFrameChangeCount = 64;
 
 uint16_t round_capacity(size_t row_count) {
   NYALA_CHECK(row_count <= kMaxBlockRows, "row_count={}", row_count);
   return static_cast<uint16_t>(std::max(row_count + kCapacityStep - 1, kCapacityStep) /
                                kCapacityStep * kCapacityStep);
-}
-
-uint8_t get_width_for(uint64_t max_element) {
-  const unsigned byte_count = (std::bit_width(max_element) + 7) / 8;
-  return byte_count == 0 ? 0 : static_cast<uint8_t>(std::bit_ceil(byte_count));
-}
-
-/// Returns a base for elements up to `max_element` that covers [min, max]. It leaves equal room on
-/// both sides, so that a drifting column changes its frame a logarithmic number of times.
-uint64_t choose_base(int64_t min, int64_t max, uint64_t max_element) {
-  using Limits = std::numeric_limits<int64_t>;
-  if (max_element == std::numeric_limits<uint64_t>::max()) return 0;
-  if (min >= 0 && static_cast<uint64_t>(max) <= max_element) return 0;
-  const Int128 centered = min - (max_element - (Int128{max} - min)) / 2;
-  return static_cast<uint64_t>(
-      std::clamp<Int128>(centered, Limits::min(), Int128{Limits::max()} - max_element));
 }
 
 size_t get_array_bytes(size_t capacity, size_t width) {
@@ -54,14 +40,14 @@ Page::Page(const Fields& fields) : fields_(fields) {
 }
 
 Page::Page(PhysicalType type, StringDictionary* dictionary, size_t capacity) {
-  Fields fields{.dictionary = dictionary, .capacity = round_capacity(capacity)};
+  Fields fields{.capacity = round_capacity(capacity)};
   if (type == PhysicalType::kDouble) {
-    fields.kind = PageKind::kDouble;
-    fields.width = sizeof(double);
+    fields.kind = PageKind::kScaledDouble;
   } else if (type == PhysicalType::kInt128) {
     fields.kind = PageKind::kInt128;
     fields.width = sizeof(Int128);
   } else if (type == PhysicalType::kBytes) {
+    fields.dictionary = dictionary;
     fields.kind = dictionary != nullptr ? PageKind::kCode : PageKind::kString;
     fields.width = dictionary != nullptr ? 1 : sizeof(std::string_view);
   }
@@ -96,13 +82,18 @@ Page Page::create_uninitialized(PageKind kind, size_t row_count, const uint64_t*
   return {kind, width, row_count, null_bitmap};
 }
 
-Page Page::create_uninitialized(int64_t min, Int128 range, size_t row_count,
+Page Page::create_uninitialized(IntegerFrame frame, size_t row_count, const uint64_t* null_bitmap) {
+  Page page(PageKind::kInteger, frame.width, row_count, null_bitmap);
+  page.fields_.base = frame.base;
+  page.fields_.multiplier = frame.multiplier;
+  return page;
+}
+
+Page Page::create_uninitialized(IntegerFrame frame, uint8_t exponent, size_t row_count,
                                 const uint64_t* null_bitmap) {
-  const auto max =
-      static_cast<int64_t>(std::min<Int128>(min + range, std::numeric_limits<int64_t>::max()));
-  const uint8_t width = get_width_for(static_cast<uint64_t>(max) - static_cast<uint64_t>(min));
-  Page page(PageKind::kInteger, width, row_count, null_bitmap);
-  page.fields_.base = choose_base(min, max, get_max_element(width));
+  Page page = create_uninitialized(frame, row_count, null_bitmap);
+  page.fields_.kind = PageKind::kScaledDouble;
+  page.fields_.exponent = exponent;
   return page;
 }
 
@@ -134,14 +125,30 @@ size_t Page::get_size_bytes() const {
          arena_bytes;
 }
 
-Vector Page::get_vector(size_t first_row) const {
+Vector Page::convert_to_vector(size_t first_row, size_t end_row) {
+  const uint64_t* null_bitmap = fields_.has_nulls ? get_nulls() + first_row / 64 : nullptr;
+  if (fields_.kind == PageKind::kScaledDouble || fields_.multiplier != 1) {
+    const IntegerFrame frame{fields_.base, fields_.multiplier, fields_.width};
+    const bool is_double = fields_.kind == PageKind::kScaledDouble;
+    const size_t row_count = end_row - first_row;
+    Page page(is_double ? PageKind::kDouble : PageKind::kInteger, 8, row_count, null_bitmap);
+    if (is_double) {
+      expand_doubles(get_element_address(first_row), frame, kPowersOfTen[fields_.exponent],
+                     row_count, page.get_elements<double>());
+    } else {
+      expand_integers(get_element_address(first_row), frame, row_count,
+                      page.get_elements<uint64_t>());
+    }
+    *this = std::move(page);
+    return convert_to_vector(0, row_count);
+  }
   Vector vector{.encoding = VectorEncoding::kPlain,
                 .width = fields_.width,
-                .base = static_cast<int64_t>(fields_.base),
                 .data = get_element_address(first_row),
-                .null_bitmap = fields_.has_nulls ? get_nulls() + first_row / 64 : nullptr};
+                .null_bitmap = null_bitmap};
   if (fields_.kind == PageKind::kInteger) {
     vector.encoding = VectorEncoding::kFrameOfReference;
+    vector.base = static_cast<int64_t>(fields_.base);
   } else if (fields_.kind == PageKind::kCode) {
     vector.encoding = VectorEncoding::kDictionary;
     vector.dictionary = fields_.dictionary->get_dictionary();
@@ -149,50 +156,121 @@ Vector Page::get_vector(size_t first_row) const {
   return vector;
 }
 
+template <class Fill>
+void Page::replace_buffer(const Fields& fields, Fill fill) {
+  Page page(fields);
+  page.fields_.has_nulls = fields_.has_nulls;
+  if (fields_.has_nulls) {
+    std::copy_n(get_nulls(), get_word_count(fields_.row_count), page.get_nulls());
+  }
+  fill(page);
+  *this = std::move(page);
+}
+
 void Page::set_any_value(size_t row, const ValueView& value) {
   make_exclusive();
-  if (const auto* integer = std::get_if<int64_t>(&value)) {
-    set_integer(row, *integer);
-  } else if (const auto* bytes = std::get_if<std::string_view>(&value)) {
-    set_string(row, *bytes);
-  } else if (const auto* real = std::get_if<double>(&value)) {
-    get_elements<double>()[row] = *real;
-  } else if (const auto* wide = std::get_if<Int128>(&value)) {
-    get_elements<Int128>()[row] = *wide;
-  } else {
+  if (nyala::is_null(value)) {
     if (fields_.kind == PageKind::kString) set_string(row, {});
     set_bit(get_nulls(), row);
     fields_.has_nulls = true;
     return;
   }
   if (fields_.has_nulls) clear_bit(get_nulls(), row);
+  if (uint64_t element = 0; try_encode_element(value, element)) {
+    store_unsigned(row, element);
+  } else if (const auto* integer = std::get_if<int64_t>(&value)) {
+    set_integer(row, *integer);
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    set_double(row, *real);
+  } else if (const auto* bytes = std::get_if<std::string_view>(&value)) {
+    set_string(row, *bytes);
+  } else {
+    get_elements<Int128>()[row] = std::get<Int128>(value);
+  }
 }
 
 void Page::set_integer(size_t row, int64_t value) {
-  if (static_cast<uint64_t>(value) - fields_.base > get_max_element(fields_.width)) {
-    int64_t min = value;
-    int64_t max = value;
-    for (size_t other_row = 0; other_row < fields_.row_count; ++other_row) {
-      if (other_row == row || is_null(other_row)) continue;
-      min = std::min(min, get_int64(other_row));
-      max = std::max(max, get_int64(other_row));
-    }
-    const uint32_t change_count = buffer_->frame_change_count + 1;
-    const uint8_t previous_width = fields_.width;
-    const auto width = static_cast<uint8_t>(std::max<int>(
-        get_width_for(static_cast<uint64_t>(max) - static_cast<uint64_t>(min)),
-        change_count > kMaxFrameChangeCount ? std::max(1, 2 * previous_width) : previous_width));
-    change_frame(choose_base(min, max, get_max_element(width)), width);
-    if (width == previous_width) buffer_->frame_change_count = change_count;
+  std::vector<int64_t> integers(fields_.row_count);
+  for (size_t index = 0; index < integers.size(); ++index) integers[index] = get_int64(index);
+  integers[row] = value;
+  NYALA_CHECK(try_change_frame(integers, 0));
+}
+
+void Page::set_double(size_t row, double value) {
+  std::vector<double> values(fields_.row_count);
+  visit_non_null_rows(values.size(), [&](size_t index) { values[index] = get_double(index); });
+  values[row] = value;
+  std::vector<int64_t> integers(values.size());
+  for (uint8_t exponent = fields_.exponent; exponent < kPowersOfTen.size(); ++exponent) {
+    if (!try_scale_double(value, exponent, integers[row])) continue;
+    if (try_scale_doubles(values, exponent, integers) && try_change_frame(integers, exponent))
+      return;
+    break;
   }
-  store_unsigned(row, static_cast<uint64_t>(value) - fields_.base);
+  const Fields fields{.row_count = fields_.row_count,
+                      .capacity = fields_.capacity,
+                      .kind = PageKind::kDouble,
+                      .width = sizeof(double)};
+  replace_buffer(fields,
+                 [&](Page& page) { std::ranges::copy(values, page.get_elements<double>()); });
+}
+
+bool Page::try_change_frame(std::span<const int64_t> integers, uint8_t exponent) {
+  IntegerSpread spread{std::numeric_limits<int64_t>::max(), std::numeric_limits<int64_t>::min()};
+  visit_non_null_rows(integers.size(), [&](size_t row) {
+    spread.min = std::min(spread.min, integers[row]);
+    spread.max = std::max(spread.max, integers[row]);
+  });
+  const auto get_offset = [](int64_t value, uint64_t base) {
+    return static_cast<uint64_t>(value) - base;
+  };
+  if (fields_.kind == PageKind::kInteger &&
+      get_width_for(get_offset(spread.max, spread.min)) == 8) {
+    spread.divisor = get_offset(spread.max, spread.min);
+    visit_non_null_rows(integers.size(), [&](size_t row) {
+      if (spread.divisor == 1) return;
+      const uint64_t remainder = get_offset(integers[row], spread.min) % spread.divisor;
+      if (remainder != 0) spread.divisor = std::gcd(spread.divisor, remainder);
+    });
+  }
+  const uint32_t change_count = buffer_->frame_change_count + 1;
+  const bool is_unstable = change_count > kMaxFrameChangeCount;
+  // Only a new multiplier may narrow the page.
+  const uint8_t min_width = is_unstable ? static_cast<uint8_t>(std::max(1, 2 * fields_.width))
+                            : spread.divisor != fields_.multiplier ? 0
+                                                                   : fields_.width;
+  const IntegerFrame frame = choose_integer_frame(spread, min_width);
+  if (fields_.kind == PageKind::kScaledDouble && frame.width == 8) return false;
+
+  Fields fields = fields_;
+  fields.base = frame.base;
+  fields.multiplier = frame.multiplier;
+  fields.exponent = exponent;
+  fields.width = frame.width;
+  replace_buffer(fields, [&](Page& page) {
+    page.buffer_->frame_change_count = is_unstable ? kMaxFrameChangeCount / 2 : change_count;
+    page.visit_unsigned_elements([&]<class Element>(Element* elements) {
+      for (const int64_t integer : integers) {
+        const uint64_t offset = get_offset(integer, frame.base);
+        *elements++ =
+            static_cast<Element>(frame.multiplier == 1 ? offset : offset / frame.multiplier);
+      }
+    });
+  });
+  return true;
 }
 
 void Page::set_string(size_t row, std::string_view value) {
   if (fields_.kind == PageKind::kCode) {
     if (const size_t code = fields_.dictionary->intern_string(value);
         code != StringDictionary::kNoCode) {
-      if (code > get_max_element(fields_.width)) change_frame(0, sizeof(uint16_t));
+      Fields fields = fields_;
+      fields.width = sizeof(uint16_t);
+      replace_buffer(fields, [&](Page& page) {
+        for (size_t index = 0; index < fields.row_count; ++index) {
+          page.get_elements<uint16_t>()[index] = static_cast<uint16_t>(get_code(index));
+        }
+      });
       store_unsigned(row, code);
       return;
     }
@@ -223,30 +301,13 @@ void Page::make_exclusive() {
 void Page::reallocate_buffer(size_t capacity) {
   Fields fields = fields_;
   fields.capacity = static_cast<uint16_t>(capacity);
-  Page page(fields);
-  std::memcpy(page.get_element_address(0), get_element_address(0),
-              size_t{fields.row_count} * fields.width);
-  page.copy_nulls_from(*this);
-  page.buffer_->frame_change_count = buffer_->frame_change_count;
-  if (fields.kind == PageKind::kString) {
+  replace_buffer(fields, [&](Page& page) {
+    std::memcpy(page.get_element_address(0), get_element_address(0),
+                size_t{fields.row_count} * fields.width);
+    page.buffer_->frame_change_count = buffer_->frame_change_count;
     page.buffer_->live_string_bytes = buffer_->live_string_bytes;
     page.buffer_->arena.share_chunks(buffer_->arena);
-  }
-  *this = std::move(page);
-}
-
-void Page::change_frame(uint64_t base, uint8_t width) {
-  Fields fields = fields_;
-  fields.base = base;
-  fields.width = width;
-  Page page(fields);
-  page.visit_unsigned_elements([&]<class Element>(Element* elements) {
-    for (size_t row = 0; row < fields.row_count; ++row) {
-      elements[row] = static_cast<Element>(static_cast<uint64_t>(get_int64(row)) - base);
-    }
   });
-  page.copy_nulls_from(*this);
-  *this = std::move(page);
 }
 
 void Page::rebuild_strings(size_t excluded_row) {
@@ -255,13 +316,6 @@ void Page::rebuild_strings(size_t excluded_row) {
     if (row != excluded_row && !is_null(row)) values[row] = get_string(row);
   }
   *this = create_strings(values, get_null_bitmap());
-}
-
-void Page::copy_nulls_from(const Page& source) {
-  fields_.has_nulls = source.fields_.has_nulls;
-  if (fields_.has_nulls) {
-    std::copy_n(source.get_nulls(), get_word_count(fields_.row_count), get_nulls());
-  }
 }
 
 }  // namespace nyala::storage

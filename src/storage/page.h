@@ -1,4 +1,4 @@
-// The values of one column of one block, in the form that scan kernels read.
+// The values of one column of one block, in or near the form that scan kernels read.
 #pragma once
 
 #include <algorithm>
@@ -12,13 +12,15 @@
 #include "common/types.h"
 #include "exec/block_cursor.h"
 #include "storage/bitmap.h"
+#include "storage/numeric_frame.h"
 #include "storage/string_arena.h"
 #include "storage/string_dictionary.h"
 
 namespace nyala::storage {
 
 enum class PageKind : uint8_t {
-  kInteger,  ///< A frame of reference, with elements of 0, 1, 2, 4 or 8 bytes.
+  kInteger,       ///< In an IntegerFrame.
+  kScaledDouble,  ///< Integers of up to 4 bytes without a multiplier, over a power of ten.
   kDouble,
   kInt128,
   kCode,    ///< Codes of a StringDictionary, of 1 or 2 bytes.
@@ -59,8 +61,10 @@ class Page {
   static Page create_strings(std::span<const std::string_view> values, const uint64_t* null_bitmap);
   /// For kDouble and kInt128.
   static Page create_uninitialized(PageKind kind, size_t row_count, const uint64_t* null_bitmap);
-  /// For the values from `min` to `min + range`.
-  static Page create_uninitialized(int64_t min, Int128 range, size_t row_count,
+  static Page create_uninitialized(IntegerFrame frame, size_t row_count,
+                                   const uint64_t* null_bitmap);
+  /// For kScaledDouble.
+  static Page create_uninitialized(IntegerFrame frame, uint8_t exponent, size_t row_count,
                                    const uint64_t* null_bitmap);
   static Page create_uninitialized(StringDictionary& dictionary, size_t max_code, size_t row_count,
                                    const uint64_t* null_bitmap);
@@ -68,16 +72,16 @@ class Page {
   /// and moves them to their rows. Element must have the page's width.
   template <class Element, class Fill>
   void fill_elements(size_t value_count, Fill fill);
-  /// The same for kInteger and kCode, with the unsigned type of the page's width.
+  /// The same for the other kinds, with the unsigned type of the page's width.
   template <class Fill>
   void fill_unsigned_elements(size_t value_count, Fill fill);
-  /// A kInteger element is its value minus this, wrapping.
-  uint64_t get_base() const { return fields_.base; }
 
   explicit operator bool() const { return buffer_ != nullptr; }
   PageKind get_kind() const { return fields_.kind; }
   /// Returns nullptr unless the kind is kCode.
-  StringDictionary* get_dictionary() const { return fields_.dictionary; }
+  StringDictionary* get_dictionary() const {
+    return fields_.kind == PageKind::kCode ? fields_.dictionary : nullptr;
+  }
   size_t get_row_count() const { return fields_.row_count; }
   size_t get_size_bytes() const;
 
@@ -89,9 +93,14 @@ class Page {
   void visit_non_null_rows(size_t row_count, Visit visit) const;
   // The typed accessors require the matching kind, and return an arbitrary value for a NULL.
   int64_t get_int64(size_t row) const {
-    return static_cast<int64_t>(fields_.base + load_unsigned(row));
+    return static_cast<int64_t>(fields_.base + fields_.multiplier * load_unsigned(row));
   }
-  double get_double(size_t row) const { return get_elements<double>()[row]; }
+  double get_double(size_t row) const {
+    return fields_.kind == PageKind::kDouble ? get_elements<double>()[row]
+                                             : unscale_double(get_int64(row), fields_.exponent);
+  }
+  /// For kScaledDouble, whose integers get_int64 returns.
+  uint8_t get_exponent() const { return fields_.exponent; }
   Int128 get_int128(size_t row) const { return get_elements<Int128>()[row]; }
   size_t get_code(size_t row) const { return load_unsigned(row); }
   /// For kCode and kString. Requires that `row` is not NULL.
@@ -101,8 +110,9 @@ class Page {
   }
   /// A string is valid until the page is modified or destroyed.
   ValueView get_value(size_t row) const;
-  /// Returns the rows from `first_row`, a multiple of 64, on.
-  Vector get_vector(size_t first_row) const;
+  /// Returns the rows from `first_row`, a multiple of 64, to `end_row`. A page with a multiplier or
+  /// an exponent is first replaced by the expansion of those rows.
+  Vector convert_to_vector(size_t first_row, size_t end_row);
   PageExtent get_extent() const {
     if (buffer_ == nullptr) return {};
     return {
@@ -129,7 +139,7 @@ class Page {
   /// Invariant: the elements and null bits from row_count up to the capacity are zero.
   struct alignas(16) Buffer {
     std::atomic<uint32_t> reference_count = 1;
-    /// kInteger: how often the base has moved at the present width.
+    /// How often the frame has changed.
     uint32_t frame_change_count = 0;
     /// kString: the total size of the current values.
     size_t live_string_bytes = 0;
@@ -137,8 +147,12 @@ class Page {
   };
 
   struct Fields {
-    uint64_t base = 0;
-    StringDictionary* dictionary = nullptr;
+    union {
+      uint64_t base = 0;
+      StringDictionary* dictionary;  ///< kCode.
+    };
+    uint32_t multiplier = 1;
+    uint8_t exponent = 0;
     uint16_t row_count = 0;
     uint16_t capacity = 0;
     PageKind kind = PageKind::kInteger;
@@ -153,9 +167,6 @@ class Page {
   Page(PageKind kind, uint8_t width, size_t row_count, const uint64_t* null_bitmap);
   void release_buffer();
 
-  static constexpr uint64_t get_max_element(size_t width) {
-    return (uint64_t{1} << (4 * width) << (4 * width)) - 1;
-  }
   template <class T>
   T* get_elements() const {
     return reinterpret_cast<T*>(buffer_ + 1);
@@ -174,7 +185,7 @@ class Page {
         (load_unaligned<uint64_t>(address) & ~get_max_element(fields_.width)) | element;
     std::memcpy(address, &word, sizeof word);
   }
-  /// Calls `function` with the element array of a kInteger or kCode page whose width is not 0.
+  /// Calls `function` with the array of unsigned elements, unless the width is 0.
   template <class Function>
   void visit_unsigned_elements(Function function) const;
 
@@ -182,16 +193,23 @@ class Page {
   /// Requires that `value` is not NULL. With std::optional, GCC stalls on a store for each cell.
   bool try_encode_element(const ValueView& value, uint64_t& element) const;
   bool try_set_null(size_t row);
+  /// Returns false if `integer` is outside the frame.
+  bool try_encode_integer(int64_t integer, uint64_t& element) const;
   void set_any_value(size_t row, const ValueView& value);
   void set_integer(size_t row, int64_t value);
+  void set_double(size_t row, double value);
   void set_string(size_t row, std::string_view value);
   void grow_capacity();
   void make_exclusive();
   void reallocate_buffer(size_t capacity);
-  void change_frame(uint64_t base, uint8_t width);
+  /// Stores `integers`, one per row, in a new frame that fits those of the rows that are not NULL.
+  /// Returns false, and changes nothing, if that does not suit the kind.
+  bool try_change_frame(std::span<const int64_t> integers, uint8_t exponent);
+  /// Replaces the buffer by one for `fields`, which `fill(Page&)` gives its elements.
+  template <class Fill>
+  void replace_buffer(const Fields& fields, Fill fill);
   /// Converts to kString, with an arena that holds only the current values of the other rows.
   void rebuild_strings(size_t excluded_row);
-  void copy_nulls_from(const Page& source);
 
   Buffer* buffer_ = nullptr;
   Fields fields_;
@@ -258,23 +276,36 @@ template <class Visit>
 [[gnu::always_inline]] inline ValueView Page::get_value(size_t row) const {
   if (is_null(row)) return {};
   if (fields_.kind == PageKind::kInteger) return get_int64(row);
-  if (fields_.kind == PageKind::kDouble) return get_double(row);
+  if (fields_.kind <= PageKind::kDouble) return get_double(row);
   if (fields_.kind == PageKind::kInt128) return get_int128(row);
   return get_string(row);
 }
 
+[[gnu::always_inline]] inline bool Page::try_encode_integer(int64_t integer,
+                                                            uint64_t& element) const {
+  element = static_cast<uint64_t>(integer) - fields_.base;
+  if (fields_.multiplier != 1) {
+    if (element % fields_.multiplier != 0) return false;
+    element /= fields_.multiplier;
+  }
+  return element <= get_max_element(fields_.width);
+}
+
 [[gnu::always_inline]] inline bool Page::try_encode_element(const ValueView& value,
                                                             uint64_t& element) const {
-  if (const auto* integer = std::get_if<int64_t>(&value)) {
-    element = static_cast<uint64_t>(*integer) - fields_.base;
-  } else if (const auto* real = std::get_if<double>(&value)) {
+  if (fields_.may_be_shared) return false;
+  if (const auto* integer = std::get_if<int64_t>(&value))
+    return try_encode_integer(*integer, element);
+  if (const auto* real = std::get_if<double>(&value)) {
     element = std::bit_cast<uint64_t>(*real);
-  } else if (fields_.kind == PageKind::kCode) {
-    element = fields_.dictionary->intern_string(*std::get_if<std::string_view>(&value));
-  } else {
-    return false;
+    int64_t integer = 0;
+    return fields_.kind == PageKind::kDouble ||
+           (try_scale_double(*real, fields_.exponent, integer) &&
+            try_encode_integer(integer, element));
   }
-  return !fields_.may_be_shared && element <= get_max_element(fields_.width);
+  if (fields_.kind != PageKind::kCode) return false;
+  element = fields_.dictionary->intern_string(*std::get_if<std::string_view>(&value));
+  return element <= get_max_element(fields_.width);
 }
 
 [[gnu::always_inline]] inline bool Page::try_set_null(size_t row) {

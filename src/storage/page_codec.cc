@@ -20,7 +20,6 @@ constexpr uint8_t kFloatBitsEncoding = 254;
 constexpr uint8_t kDoubleBitsEncoding = 255;
 enum class StringEncoding : uint8_t { kPlain = 1, kDictionary };
 
-constexpr std::array kPowersOfTen = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10};
 /// The search for repeated strings ends if this many leading values are nearly all distinct.
 constexpr size_t kDistinctSampleCount = 512;
 
@@ -32,6 +31,10 @@ auto collect_values(const Page& page, size_t row_count, GetValue get_value) {
   page.visit_non_null_rows(row_count, [&](size_t row) { *output++ = get_value(row); });
   values.resize(output - values.data());
   return values;
+}
+
+std::vector<int64_t> collect_integers(const Page& page, size_t row_count) {
+  return collect_values(page, row_count, [&](size_t row) { return page.get_int64(row); });
 }
 
 std::vector<int64_t> read_integer_vector(ByteReader& reader, size_t count) {
@@ -71,66 +74,73 @@ NullMask read_null_mask(ByteReader& reader) {
   return mask;
 }
 
+/// Returns a frame for `integers`. `may_multiply` allows it a multiplier.
+IntegerFrame choose_frame_for(const PackedIntegers& integers, bool may_multiply) {
+  const auto min = static_cast<int64_t>(integers.get_min());
+  const uint64_t divisor = std::max<uint64_t>(integers.get_divisor(), 1);
+  const uint64_t max_offset = std::numeric_limits<int64_t>::max() - integers.get_min();
+  const uint64_t range = std::min(integers.get_max_element(), max_offset / divisor) * divisor;
+  return choose_integer_frame(
+      {min, static_cast<int64_t>(integers.get_min() + range), may_multiply ? divisor : 1}, 0);
+}
+
+void fill_frame(Page& page, IntegerFrame frame, const PackedIntegers& integers, size_t count) {
+  const uint64_t offset = (integers.get_min() - frame.base) / frame.multiplier;
+  const uint64_t step = integers.get_divisor() / frame.multiplier;
+  page.fill_unsigned_elements(count, [&]<class Element>(Element* output) {
+    integers.unpack_elements(
+        output, [=](uint64_t element) { return static_cast<Element>(offset + step * element); });
+  });
+}
+
 Page read_integers(ByteReader& reader, const NullMask& mask) {
   const PackedIntegers integers(reader, mask.value_count);
-  uint64_t range = 0;
-  if (__builtin_mul_overflow(integers.get_divisor(), integers.get_max_element(), &range)) {
-    range = ~uint64_t{0};
-  }
-  Page page = Page::create_uninitialized(static_cast<int64_t>(integers.get_min()), range,
-                                         mask.row_count, mask.get_bitmap());
-  page.fill_unsigned_elements(mask.value_count, [&]<class Element>(Element* output) {
-    integers.unpack_values(output, [base = page.get_base()](int64_t value) {
-      return static_cast<Element>(static_cast<uint64_t>(value) - base);
-    });
-  });
+  const IntegerFrame frame = choose_frame_for(integers, true);
+  Page page = Page::create_uninitialized(frame, mask.row_count, mask.get_bitmap());
+  fill_frame(page, frame, integers, mask.value_count);
   return page;
 }
 
-/// Returns the integer that decodes to exactly `value` under `exponent`, if there is one.
-std::optional<int64_t> scale_double(double value, size_t exponent) {
-  const double scaled = value * kPowersOfTen[exponent];
-  if (!(std::fabs(scaled) < 0x1p52)) return std::nullopt;
-  const auto integer = static_cast<int64_t>(scaled + std::copysign(0.5, scaled));
-  const double decoded = static_cast<double>(integer) / kPowersOfTen[exponent];
-  if (std::bit_cast<uint64_t>(decoded) != std::bit_cast<uint64_t>(value)) return std::nullopt;
-  return integer;
-}
-
-std::optional<int64_t> get_float_bits(double value) {
-  if (!(std::fabs(value) <= std::numeric_limits<float>::max())) return std::nullopt;
-  const auto narrow = static_cast<float>(value);
-  return narrow == value ? std::optional(std::bit_cast<int32_t>(narrow)) : std::nullopt;
-}
-
-void write_doubles(ByteWriter& writer, std::span<const double> values) {
-  std::vector<int64_t> integers(values.size());
-  const auto try_write = [&](uint8_t encoding, auto convert_value) {
-    for (size_t index = 0; index < values.size(); ++index) {
-      const std::optional<int64_t> integer = convert_value(values[index]);
-      if (!integer) return false;
-      integers[index] = *integer;
-    }
-    writer.write_fixed(encoding);
-    write_integers(writer, integers);
-    return true;
-  };
-  for (uint8_t exponent = 0; exponent < kPowersOfTen.size(); ++exponent) {
-    if (try_write(exponent, [=](double value) { return scale_double(value, exponent); })) return;
+void write_doubles(ByteWriter& writer, const Page& page, size_t row_count) {
+  if (page.get_kind() == PageKind::kScaledDouble) {
+    writer.write_fixed(page.get_exponent());
+    return write_integers(writer, collect_integers(page, row_count));
   }
-  if (try_write(kFloatBitsEncoding, get_float_bits)) return;
-  try_write(kDoubleBitsEncoding, [](double value) { return std::bit_cast<int64_t>(value); });
+  const std::vector<double> values =
+      collect_values(page, row_count, [&](size_t row) { return page.get_double(row); });
+  std::vector<int64_t> integers(values.size());
+  uint8_t encoding = 0;
+  while (encoding < kPowersOfTen.size() && !try_scale_doubles(values, encoding, integers))
+    ++encoding;
+  if (encoding == kPowersOfTen.size()) {
+    const bool are_floats = std::ranges::all_of(values, [](double value) {
+      return std::fabs(value) <= std::numeric_limits<float>::max() &&
+             static_cast<float>(value) == value;
+    });
+    encoding = are_floats ? kFloatBitsEncoding : kDoubleBitsEncoding;
+    std::ranges::transform(values, integers.begin(), [=](double value) -> int64_t {
+      return are_floats ? std::bit_cast<int32_t>(static_cast<float>(value))
+                        : std::bit_cast<int64_t>(value);
+    });
+  }
+  writer.write_fixed(encoding);
+  write_integers(writer, integers);
 }
 
 Page read_doubles(ByteReader& reader, const NullMask& mask) {
   const auto encoding = reader.read_fixed<uint8_t>();
   const PackedIntegers integers(reader, mask.value_count);
+  if (const IntegerFrame frame = choose_frame_for(integers, false);
+      encoding < kPowersOfTen.size() && frame.width < 8) {
+    Page page = Page::create_uninitialized(frame, encoding, mask.row_count, mask.get_bitmap());
+    fill_frame(page, frame, integers, mask.value_count);
+    return page;
+  }
   Page page = Page::create_uninitialized(PageKind::kDouble, mask.row_count, mask.get_bitmap());
   page.fill_elements<double>(mask.value_count, [&](double* output) {
     if (encoding < kPowersOfTen.size()) {
-      integers.unpack_values(output, [power = kPowersOfTen[encoding]](int64_t integer) {
-        return static_cast<double>(integer) / power;
-      });
+      integers.unpack_values(output,
+                             [=](int64_t integer) { return unscale_double(integer, encoding); });
     } else if (encoding == kFloatBitsEncoding) {
       integers.unpack_values(output, [](int64_t integer) -> double {
         return std::bit_cast<float>(static_cast<int32_t>(integer));
@@ -199,7 +209,7 @@ struct LocalDictionary {
 
 LocalDictionary index_codes(const Page& page, size_t row_count) {
   LocalDictionary local;
-  std::vector<int16_t> index_by_code(page.get_vector(0).dictionary.entries.size(), -1);
+  std::vector<int16_t> index_by_code(page.get_dictionary()->get_dictionary().entries.size(), -1);
   local.indexes = collect_values(page, row_count, [&](size_t row) -> int64_t {
     int16_t& index = index_by_code[page.get_code(row)];
     if (index < 0) {
@@ -324,12 +334,10 @@ void encode_page(std::string& output, const Page& page, size_t row_count) {
   write_null_mask(writer, page, row_count);
   switch (page.get_kind()) {
     case PageKind::kInteger:
-      return write_integers(
-          writer, collect_values(page, row_count, [&](size_t row) { return page.get_int64(row); }));
+      return write_integers(writer, collect_integers(page, row_count));
+    case PageKind::kScaledDouble:
     case PageKind::kDouble:
-      return write_doubles(writer, collect_values(page, row_count, [&](size_t row) {
-                             return page.get_double(row);
-                           }));
+      return write_doubles(writer, page, row_count);
     case PageKind::kInt128:
       return write_wide_integers(writer, collect_values(page, row_count, [&](size_t row) {
                                    return page.get_int128(row);

@@ -46,7 +46,8 @@ class PageTest : public ::testing::Test {
 
   static void expect_values(const std::vector<Value>& expected, Type type, const Page& page) {
     ASSERT_EQ(expected.size(), page.get_row_count());
-    const Vector vector = page.get_vector(0);
+    Page converted = page;
+    const Vector vector = converted.convert_to_vector(0, expected.size());
     ValueBounds::StringScratch scratch;
     const BlockStatistics statistics =
         compute_bounds(page, expected.size()).get_statistics(get_physical_type(type), scratch);
@@ -131,6 +132,26 @@ TEST_F(PageTest, encodings_exploit_the_structure_of_values) {
   EXPECT_LT(get_encoded_size({TypeKind::kText},
                              [](int64_t row) { return fmt::format("a long unique name {}", row); }),
             4 * kMaxBlockRows);
+}
+
+TEST_F(PageTest, whole_seconds_and_decimal_fractions_take_two_bytes_in_memory) {
+  std::vector<Value> times;
+  std::vector<Value> fractions;
+  while (times.size() < kPreferredBlockRows) {
+    const auto number = static_cast<int64_t>(random_.draw_below(30'000));
+    times.emplace_back((1'800'000'000 + number) * 1'000'000);
+    fractions.emplace_back(static_cast<double>(number) / 100);
+  }
+  for (const auto& [type, values] :
+       {std::pair{Type{TypeKind::kTimestamp}, times}, {Type{TypeKind::kFloat64}, fractions}}) {
+    const Page page = create_page(type, values);
+    std::string encoded;
+    encode_page(encoded, page, values.size());
+    EXPECT_EQ(8192, page.get_size_bytes());
+    EXPECT_EQ(8192,
+              check_ok(decode_page(encoded, get_physical_type(type), nullptr)).get_size_bytes());
+    expect_values(values, type, page);
+  }
 }
 
 TEST_F(PageTest, overwritten_strings_do_not_accumulate) {

@@ -282,7 +282,7 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id, std::span<const u
                       layout_.get_schema().version);
   }
   ASSIGN_OR_RETURN(Page page, reader_.read_page(*column));
-  return pages_.emplace_back(std::move(page)).get_vector(first_row_);
+  return pages_.emplace_back(std::move(page)).convert_to_vector(first_row_, end_row_);
 }
 
 }  // namespace nyala::storage

@@ -61,8 +61,12 @@ class ConcurrentRun {
   bool is_finished() const { return applied_count_ == kEntryCount; }
 
   void write_entries() {
+    size_t seen_flush_count = 0;
     for (const PlannedEntry& entry : entries_) {
-      while (applied_count_ >= kMaxEntriesPerFlush * (flush_count_ + 1)) std::this_thread::yield();
+      if (applied_count_ % kMaxEntriesPerFlush == 0) {
+        flush_count_.wait(seen_flush_count);
+        seen_flush_count = flush_count_;
+      }
       const std::scoped_lock lock(writer_mutex_);
       std::vector<RowOutcome> outcomes;
       if (entry.operations.empty()) {
@@ -74,6 +78,7 @@ class ConcurrentRun {
       }
       EXPECT_EQ(entry.outcomes, outcomes);
       ++applied_count_;
+      applied_count_.notify_all();
     }
   }
 
@@ -85,6 +90,7 @@ class ConcurrentRun {
       check_ok(job->run_flush());
       job.reset();
       ++flush_count_;
+      flush_count_.notify_one();
       if (store_->get_status().compaction_score >= 1) check_ok(store_->run_compaction());
     }
   }
@@ -94,6 +100,8 @@ class ConcurrentRun {
     do {
       const size_t applied_count = applied_count_;
       const size_t lag = random.draw_bool(0.5) ? 0 : random.draw_below(100);
+      // A reader takes one snapshot per write at most, so it does not spin while the writer waits.
+      if (applied_count < kEntryCount) applied_count_.wait(applied_count);
       if (applied_count <= lag) continue;
       const Timestamp timestamp = entries_[applied_count - 1 - lag].timestamp;
       const auto snapshot = store_->open_snapshot(timestamp);

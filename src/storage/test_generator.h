@@ -28,7 +28,7 @@ inline Int128 draw_integer(Random& random, Type type, uint64_t style) {
   } else if (style % 5 == 1) {
     value = Int128{random.draw_below(600)} - 300;
   } else if (style % 5 == 2) {
-    value = 1000 * Int128{random.draw_below(100000)} + 7;
+    value = (style % 2 == 0 ? 1000 : 3'000'000) * Int128{random.draw_below(100000)} - 7;
   } else if (style % 5 == 3) {
     value = static_cast<Int128>(static_cast<unsigned __int128>(random()) << 64 | random()) >>
             random.draw_below(127);

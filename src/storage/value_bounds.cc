@@ -56,7 +56,7 @@ ValueBounds compute_bounds(const Page& page, size_t row_count) {
   };
   if (page.get_kind() == PageKind::kInteger) {
     add_rows([&](size_t row) { return page.get_int64(row); });
-  } else if (page.get_kind() == PageKind::kDouble) {
+  } else if (page.get_kind() <= PageKind::kDouble) {
     add_rows([&](size_t row) { return get_sort_prefix(page.get_double(row)); });
   } else {
     add_rows([&](size_t row) { return get_sort_prefix(page.get_value(row)); });
