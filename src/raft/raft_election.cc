@@ -84,6 +84,20 @@ void RaftGroup::start_election() {
   count_vote(server_id_);
 }
 
+LogIndex RaftGroup::force_sole_voter(std::string address) {
+  // No election has granted this term, so it must be one that the lost members never reached.
+  constexpr uint64_t kTermGap = 1'000'000;
+  advance_term(get_term() + kTermGap);
+  const LogIndex index = log_.get_last_index() + 1;
+  const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};
+  LogEntry entry{get_term(), index, driver_.issue_timestamp(), EntryKind::kConfiguration,
+                 SharedBytes(encode_configuration(configuration))};
+  driver_.persist_entry(entry, /*is_deferrable=*/false);
+  log_.append_entry(std::move(entry));
+  start_election();
+  return index;
+}
+
 void RaftGroup::handle_vote_request(ServerId sender, const RaftMessage& message) {
   // Membership is not checked: the candidate may know a later configuration (section 4.1).
   if (leader_id_ || (hard_state_.voted_for && hard_state_.voted_for != sender) ||

@@ -132,6 +132,11 @@ class RaftGroup {
   /// Asks the leader for a transfer to this replica.
   void request_leadership();
 
+  /// Appends a configuration whose only member is this replica, at `address`, and elects it.
+  /// Entries that only other members have are lost. Requires has_data(). Returns the
+  /// configuration's index.
+  LogIndex force_sole_voter(std::string address);
+
   /// Requires `index` <= commit_index.
   void discard_through(LogIndex index);
   /// Evicts durable entries from the cache.

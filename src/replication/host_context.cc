@@ -95,6 +95,13 @@ void HostContext::run_when_durable(WalPosition position, Task task) {
   schedule_flush();
 }
 
+void HostContext::defer_error(Error error, CompletionCallback on_done) {
+  if (!on_done) return;
+  loop.defer_task([error = std::move(error), on_done = std::move(on_done)]() mutable {
+    on_done(std::unexpected(std::move(error)));
+  });
+}
+
 void HostContext::handle_wal_write(Duration write_time) {
   copy_throttle.record_latency(CopyThrottle::Signal::kWalWrite, write_time);
   for (BatchedWorker* worker : workers_awaiting_sync_) {

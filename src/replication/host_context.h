@@ -54,6 +54,8 @@ class HostContext {
   void schedule_send_retry(BatchedWorker& worker);
   /// Runs `task` once the record at `position` is durable, but not inside this call.
   void run_when_durable(WalPosition position, Task task);
+  /// Passes `error` to `on_done`, unless that is null, after the current task.
+  void defer_error(Error error, CompletionCallback on_done);
   /// Runs `work` on the executor, and then `on_done` with its result on the event loop.
   template <class Work, class Callback>
   void run_blocking(TaskPriority priority, Work work, Callback on_done) {

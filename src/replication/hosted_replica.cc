@@ -113,9 +113,22 @@ void HostedReplica::change_configuration(const ConfigurationChange& change,
       check_leadership().and_then([&] { return group_.change_configuration(change); });
   context_.schedule_worker(*this);
   if (index) return applier_->add_proposal(*index, 0, std::move(on_done));
-  context_.loop.defer_task([error = index.error(), on_done = std::move(on_done)]() mutable {
-    if (on_done) on_done(std::unexpected(error));
-  });
+  context_.defer_error(index.error(), std::move(on_done));
+}
+
+void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback on_done) {
+  const LogIndex actual_index = get_status().configuration.index;
+  if (actual_index != expected_index || group_.get_leader_id()) {
+    return context_.defer_error(
+        make_error(ErrorCode::kConflict,
+                   "tablet_id={} has a leader or another configuration: leader_id={} "
+                   "expected_index={} actual_index={}",
+                   tablet_id_, group_.get_leader_id(), expected_index, actual_index)
+            .error(),
+        std::move(on_done));
+  }
+  applier_->add_proposal(group_.force_sole_voter(context_.options.address), 0, std::move(on_done));
+  context_.schedule_worker(*this);
 }
 
 Result<void> HostedReplica::transfer_leadership(ServerId target) {

@@ -30,6 +30,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void change_configuration(const ConfigurationChange& change, CompletionCallback on_done) override;
   Result<void> transfer_leadership(ServerId target) override;
 
+  /// Requires is_running().
+  void force_sole_voter(LogIndex expected_index, CompletionCallback on_done);
+
   ReplicaState get_state() const;
   bool is_running() const { return applier_ && !has_failed_; }
   const RaftGroup& get_group() const { return group_; }

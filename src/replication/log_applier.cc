@@ -144,12 +144,11 @@ void LogApplier::abandon_proposals(LogIndex index) {
     Proposal proposal = take_proposal();
     if (proposal.index <= index) {
       add_proposal(proposal.index, proposal.size_bytes, std::move(proposal.on_done));
-    } else if (proposal.on_done) {
-      context_.loop.defer_task([proposal = std::move(proposal)]() mutable {
-        proposal.on_done(make_error(ErrorCode::kOutcomeUnknown,
-                                    "the replica stopped leading before it applied index={}",
-                                    proposal.index));
-      });
+    } else {
+      context_.defer_error(
+          {ErrorCode::kOutcomeUnknown,
+           fmt::format("the replica stopped leading before it applied index={}", proposal.index)},
+          std::move(proposal.on_done));
     }
   }
 }

@@ -113,6 +113,17 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     get_or_add_replica(tablet_id).drop_replica(std::move(on_done));
   }
 
+  void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
+                        CompletionCallback on_done) override {
+    if (HostedReplica* replica = find_running_replica(tablet_id)) {
+      return replica->force_sole_voter(expected_index, std::move(on_done));
+    }
+    context_->defer_error(
+        make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id)
+            .error(),
+        std::move(on_done));
+  }
+
   Replica* find_replica(TabletId tablet_id) override { return find_running_replica(tablet_id); }
 
   std::vector<ReplicaStatus> get_replica_statuses() const override {
@@ -206,7 +217,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void handle_message(ServerId sender, TabletId tablet_id, const RaftMessage& message) override {
     if (HostedReplica* replica = find_hosted_replica(tablet_id)) [[likely]] {
       replica->handle_message(sender, message);
-    } else if (message.kind == MessageKind::kCopyOffer) {
+    } else if (message.kind == MessageKind::kCopyOffer ||
+               // A member whose creation was missed votes with an empty log, or the group could be
+               // left without a majority. A candidate whose own log is empty waits for the creation
+               // instead.
+               (message.kind == MessageKind::kPreVoteRequest && message.id.index)) {
       get_or_add_replica(tablet_id).handle_message(sender, message);
     } else if (message.kind == MessageKind::kAppend) {
       context_->transport->send_message(sender, tablet_id,

@@ -204,6 +204,13 @@ class ReplicaHost {
   /// Deletes the data because the whole group is deleted. The replica is never created again.
   virtual void drop_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
 
+  /// For the permanent loss of a majority: makes this replica the only member and the leader.
+  /// Writes that it lacks are lost, and the other members must never run with their old data again.
+  /// Errors: kNotFound unless it is running; kConflict unless `expected_index` is that of
+  /// ReplicaStatus::configuration and it knows no leader; kOutcomeUnknown.
+  virtual void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
+                                CompletionCallback on_done) = 0;
+
   /// Returns null unless the replica is kRunning.
   virtual Replica* find_replica(TabletId tablet_id) = 0;
   /// Ordered by tablet ID. Includes tombstones, but no kDropped replica.

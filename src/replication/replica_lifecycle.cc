@@ -29,10 +29,10 @@ void HostedReplica::finish_operation() {
 void HostedReplica::enqueue_request(std::move_only_function<void(CompletionCallback)> operation,
                                     CompletionCallback on_done) {
   if (operations_.get_size() >= kMaxQueuedOperationCount) {
-    return context_.loop.defer_task([this, on_done = std::move(on_done)]() mutable {
-      on_done(make_error(ErrorCode::kResourceExhausted, "tablet_id={} has {} queued operations",
-                         tablet_id_, kMaxQueuedOperationCount));
-    });
+    return context_.defer_error(
+        {ErrorCode::kResourceExhausted, fmt::format("tablet_id={} has {} queued operations",
+                                                    tablet_id_, kMaxQueuedOperationCount)},
+        std::move(on_done));
   }
   enqueue_operation(
       [this, operation = std::move(operation), on_done = std::move(on_done)]() mutable {

@@ -206,6 +206,38 @@ TEST(Membership, a_group_of_one_grows_and_moves) {
   EXPECT_TRUE(cluster.has_converged(kTabletId));
 }
 
+TEST(Membership, a_member_that_missed_its_creation_votes_and_copies) {
+  SimulatedHosts cluster(3, {});
+  const Configuration configuration{.members = {cluster.get_host(0).get_member(),
+                                                cluster.get_host(1).get_member(),
+                                                cluster.get_host(2).get_member()}};
+  cluster.get_host(2).machine->kill_process();
+  for (const size_t index : {0, 1}) {
+    cluster.get_host(index).host->create_replica(kTabletId, configuration, "", [](Result<void>) {});
+  }
+  ASSERT_TRUE(cluster.write_value(kTabletId));
+  cluster.wait_for_leader(kTabletId).machine->kill_process();
+  check_ok(cluster.start_host(cluster.get_host(2)));
+  EXPECT_TRUE(cluster.write_value(kTabletId));
+}
+
+TEST(Membership, the_only_survivor_can_be_forced_to_lead_and_the_group_grows_again) {
+  SmallLogHosts cluster;
+  SimulatedHost& survivor = cluster.get_host(1);
+  const auto force_survivor = [&](CompletionCallback on_done) {
+    survivor.host->force_sole_voter(kTabletId, {}, std::move(on_done));
+  };
+  EXPECT_EQ(cluster.wait_for_result(force_survivor).error().code, ErrorCode::kConflict);
+  cluster.wipe_host(cluster.get_host(0));
+  cluster.wipe_host(cluster.get_host(2));
+  cluster.get_simulation().run_for(5s);
+  check_ok(cluster.wait_for_result(force_survivor));
+  cluster.restart_host(1);
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, cluster.get_host(0)));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kPromoteLearner, cluster.get_host(0)));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.has_converged(kTabletId); }));
+}
+
 TEST(Recovery, a_missing_wal_is_reported_as_corruption) {
   SmallLogHosts cluster;
   SimulatedHost& host = cluster.get_host(1);
