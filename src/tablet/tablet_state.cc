@@ -1,5 +1,7 @@
 #include "tablet/tablet_state.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 
 namespace nyala {
@@ -18,6 +20,7 @@ Result<void> TabletState::create_state(StorageContext& context, const std::strin
   std::unique_ptr<TabletStore> store =
       TabletStore::create_store(context, directory, descriptor.schema);
   TabletState state(std::move(store), std::move(descriptor));
+  if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
   state.update_history_policy();
   return state.begin_flush()->run_flush();
 }
@@ -35,6 +38,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, const std::
   TabletState state(std::move(store), std::move(descriptor));
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
+  state.empty_until_ = reader.read_fixed<Timestamp>();
   state.leases_ = SnapshotLeases::read_leases(reader);
   state.retry_records_ = RetryRecords::read_records(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
@@ -51,6 +55,7 @@ std::unique_ptr<FlushJob> TabletState::begin_flush() {
   writer.write_fixed(kFormatVersion);
   writer.write_string(encode_descriptor(*descriptor_));
   writer.write_fixed(log_time_);
+  writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
   retry_records_.write_records(writer);
   return store_->begin_flush(std::move(mark));
@@ -75,9 +80,8 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   } else if (auto* alter = std::get_if<AlterCommand>(&*command)) {
     apply_alter(std::move(*alter));
   } else if (const auto* lease = std::get_if<LeaseCommand>(&*command)) {
-    const auto leased = leases_.apply_command(*lease, entry.timestamp, descriptor_->history_window);
+    const Result<void> leased = apply_lease(*lease, entry.timestamp);
     if (!leased) result = std::unexpected(leased.error());
-    update_history_policy();
   }
   store_->advance_log_time(entry.timestamp);
   applied_index_ = entry.index;
@@ -108,6 +112,7 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
     if (!is_done) return false;
   }
   retry_records_.record_write(command.identity, timestamp, outcomes);
+  empty_until_ = std::min(empty_until_, timestamp);
   result->commit_timestamp = timestamp;
   result->outcomes.assign(outcomes.begin(), outcomes.end());
   applied_row_count_ += outcomes.size();
@@ -122,6 +127,13 @@ void TabletState::apply_alter(AlterCommand command) {
   update_history_policy();
 }
 
+Result<void> TabletState::apply_lease(const LeaseCommand& command, Timestamp timestamp) {
+  if (command.timestamp < std::min(empty_until_, timestamp)) return {};
+  RETURN_IF_ERROR(leases_.apply_command(command, timestamp, descriptor_->history_window));
+  update_history_policy();
+  return {};
+}
+
 void TabletState::update_history_policy() {
   store_->set_history_policy({descriptor_->history_window, leases_.get_leased_timestamps()});
 }
@@ -129,6 +141,7 @@ void TabletState::update_history_policy() {
 StateSummary TabletState::get_summary() const {
   return {.applied_index = applied_index_,
           .log_time = log_time_,
+          .empty_until = empty_until_,
           .applied_row_count = applied_row_count_,
           .applied_bytes = applied_bytes_,
           .retry_record_bytes = retry_records_.get_size_bytes(),

@@ -22,6 +22,9 @@ struct StateSummary {
   LogIndex applied_index;
   /// The timestamp of the last applied entry.
   Timestamp log_time;
+  /// Earlier snapshots have no rows and are always servable, so that adding a range to a table does
+  /// not invalidate its leased snapshots. Zero unless the table has ranges.
+  Timestamp empty_until;
   /// The rows and payload bytes of the writes that were applied since the state was opened.
   uint64_t applied_row_count = 0;
   uint64_t applied_bytes = 0;
@@ -58,6 +61,7 @@ class TabletState {
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
   void apply_alter(AlterCommand command);
+  Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
 
   std::shared_ptr<TabletStore> store_;
@@ -66,6 +70,7 @@ class TabletState {
   SnapshotLeases leases_;
   LogIndex applied_index_;
   Timestamp log_time_;
+  Timestamp empty_until_;
   uint64_t applied_row_count_ = 0;
   uint64_t applied_bytes_ = 0;
 };

@@ -7,6 +7,8 @@
 namespace nyala {
 namespace {
 
+/// Keeps a tablet whose cleanup score a flush does not lower from occupying the flush slot.
+constexpr Duration kMinCleanupInterval = std::chrono::seconds(1);
 constexpr Duration kFlushRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCompactionRetryDelay = std::chrono::seconds(10);
 
@@ -39,14 +41,14 @@ MaintenanceScheduler::TabletSchedule& MaintenanceScheduler::get_schedule(TabletI
   return entry->second;
 }
 
-MaintenanceCandidate MaintenanceScheduler::make_candidate(const Tablet& tablet) {
+MaintenanceCandidate MaintenanceScheduler::make_candidate(const Tablet& tablet, MonotonicTime now) {
   TabletSchedule& schedule = get_schedule(tablet.get_tablet_id());
   MaintenanceCandidate candidate{.store = tablet.get_store()->get_status(),
                                  .unflushed_bytes = tablet.get_unflushed_bytes(),
                                  .is_flush_requested = tablet.is_flush_requested(),
                                  .jitter_factor = schedule.jitter_factor};
+  if (now < schedule.next_cleanup_time) candidate.store.cleanup_score = 0;
   if (candidate.unflushed_bytes != 0) {
-    const MonotonicTime now = environment_.get_loop().get_monotonic_time();
     if (!schedule.first_unflushed_time) schedule.first_unflushed_time = now;
     candidate.unflushed_age = now - *schedule.first_unflushed_time;
     candidate.is_flush_requested |= environment_.should_inject_fault("tserver.flush_early");
@@ -85,10 +87,18 @@ void MaintenanceScheduler::start_operations() {
   std::vector<MaintenanceCandidate> candidates;
   tablets.reserve(registry_.get_tablets().size());
   candidates.reserve(registry_.get_tablets().size());
+  size_t total_buffer_bytes = 0;
   for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+    const MaintenanceCandidate candidate = make_candidate(*tablet, now);
+    total_buffer_bytes += candidate.store.buffer_bytes;
     if (tablet->is_in_maintenance()) continue;
     tablets.push_back(tablet);
-    candidates.push_back(make_candidate(*tablet));
+    candidates.push_back(candidate);
+  }
+  // While the large buffers are in maintenance, flushing the small ones would release little.
+  const size_t min_buffer_bytes = total_buffer_bytes / (2 * registry_.get_tablets().size() + 1);
+  for (MaintenanceCandidate& candidate : candidates) {
+    if (candidate.store.buffer_bytes < min_buffer_bytes) candidate.store.buffer_bytes = 0;
   }
   // Compaction chooses first, or a tablet that is always due for a flush would never be compacted.
   const double write_pressure = registry_.get_write_pressure();
@@ -119,6 +129,8 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
       TabletSchedule& schedule = get_schedule(tablet_id);
       schedule.jitter_factor = draw_jitter_factor();
       schedule.first_unflushed_time.reset();
+      schedule.next_cleanup_time =
+          environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
     } else if (is_disk_full_error(flushed)) {
       if (!is_disk_full()) spdlog::warn("refusing writes: {}", flushed.error());
       flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;

@@ -30,12 +30,13 @@ class MaintenanceScheduler {
   struct TabletSchedule {
     double jitter_factor = 1;
     std::optional<MonotonicTime> first_unflushed_time;
+    MonotonicTime next_cleanup_time;
     bool is_advancing_time = false;
   };
 
   TabletSchedule& get_schedule(TabletId tablet_id);
   double draw_jitter_factor();
-  MaintenanceCandidate make_candidate(const Tablet& tablet);
+  MaintenanceCandidate make_candidate(const Tablet& tablet, MonotonicTime now);
   void start_operations();
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);

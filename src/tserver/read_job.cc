@@ -1,5 +1,6 @@
 #include "tserver/read_job.h"
 
+#include "tablet/empty_snapshot.h"
 #include "tserver/tablet_registry.h"
 
 namespace nyala {
@@ -33,24 +34,32 @@ void ReadJob::submit_worker(WorkerState state) {
 }
 
 void ReadJob::run_worker(WorkerState state) {
+  // Reading this clock is a system call, so a job of one step does it only twice.
   const Executor& executor = resources_.environment.get_executor();
   const Duration task_start = executor.get_thread_cpu_time();
   Duration step_start = task_start;
-  Result<bool> is_finished = false;
-  for (size_t step = 0; step < kMaxTaskStepCount && step_start - task_start < kMaxTaskCpuTime &&
-                        !is_finished.value_or(true);
-       ++step) {
-    is_finished = run_step(state);
+  for (size_t step = 1;; ++step) {
+    Result<bool> is_finished = run_step(state);
+    const bool has_more_steps = !is_finished.value_or(true);
+    if (!has_more_steps) finish_worker(std::move(state.worker), std::move(is_finished));
     const Duration step_end = executor.get_thread_cpu_time();
     cpu_nanoseconds_ += (step_end - std::exchange(step_start, step_end)).count();
+    if (has_more_steps && step < kMaxTaskStepCount && step_end - task_start < kMaxTaskCpuTime) {
+      continue;
+    }
+    resources_.metrics.scan_cpu_seconds.Increment(convert_to_seconds(step_end - task_start));
+    if (has_more_steps) submit_worker(std::move(state));
+    return;
   }
-  if (!is_finished.value_or(true)) return submit_worker(std::move(state));
-  if (!is_finished) {
+}
+
+void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step) {
+  if (!last_step) {
     const std::scoped_lock lock(failure_mutex_);
-    if (!error_) error_ = std::move(is_finished).error();
+    if (!error_) error_ = std::move(last_step).error();
     has_failed_ = true;
   }
-  state.worker.reset();
+  worker.reset();
   if (--worker_count_ == 0) finish_job();
 }
 
@@ -100,7 +109,8 @@ void ReadJob::open_snapshots() {
 }
 
 Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
-  auto snapshot = target.store->open_snapshot(input_.snapshot);
+  auto snapshot = target.is_empty ? create_empty_snapshot(target.store->get_schema())
+                                  : target.store->open_snapshot(input_.snapshot);
   if (!snapshot) {
     // Any other error has already failed the replica at apply or at a flush.
     const bool is_too_old = snapshot.error().code == ErrorCode::kSnapshotTooOld;
@@ -135,16 +145,12 @@ void ReadJob::add_counters(const ScanCounters& counters) {
 }
 
 void ReadJob::finish_job() {
-  const Executor& executor = resources_.environment.get_executor();
-  const Duration start = executor.get_thread_cpu_time();
   Outcome outcome{.response = error_ ? std::unexpected(*std::move(error_)) : encode_response(),
                   .damaged_tablet = damaged_tablet_};
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);
   resources_.memory_bytes -= memory_bytes_;
-  resources_.metrics.scan_cpu_seconds.Increment(
-      convert_to_seconds(get_cpu_time() + executor.get_thread_cpu_time() - start));
   resources_.environment.get_loop().post_task(
       [on_done = std::move(on_done_), outcome = std::move(outcome)] mutable {
         on_done(std::move(outcome));

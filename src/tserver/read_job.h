@@ -33,6 +33,8 @@ struct ReadTarget {
   size_t request_index = 0;
   std::shared_ptr<TabletStore> store;
   std::shared_ptr<const TabletDescriptor> descriptor;
+  /// The snapshot is below StateSummary::empty_until.
+  bool is_empty = false;
   /// Set by ReadJob before prepare_job.
   std::shared_ptr<const TabletSnapshot> snapshot;
 };
@@ -113,6 +115,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void run_worker(WorkerState state);
   Result<bool> run_step(WorkerState& state);
   Result<void> account_memory(WorkerState& state);
+  void finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step);
   void finish_job();
 
   ReadResources& resources_;

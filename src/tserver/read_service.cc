@@ -164,7 +164,8 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
       input.errors.push_back(make_absent_tablet_error(host_, tablet_id));
       continue;
     }
-    input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor()});
+    input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
+                             grant.timestamp < tablet->get_summary().empty_until});
     if (read.has_plan &&
         tablet->get_descriptor()->table_id != input.targets.front().descriptor->table_id) {
       return make_error(ErrorCode::kInvalidArgument, "tablets {} and {} are of different tables",

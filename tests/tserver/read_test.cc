@@ -242,6 +242,20 @@ TEST_F(ReadTest, serves_a_leased_snapshot_after_a_failover_until_its_client_stop
   EXPECT_EQ(scan_totals(find_leader(), timestamp).error().code, ErrorCode::kSnapshotTooOld);
 }
 
+TEST_F(ReadTest, serves_a_range_partition_as_empty_before_its_first_write) {
+  has_range_partition_ = true;
+  start_cluster(1, 2s);
+  const Timestamp first_write = write_keys(0, 100);
+  EXPECT_EQ(scan_totals(find_leader(), first_write), (Totals{100, 100}));
+  write_keys(0, 100);
+  run_for(1min);
+  for (SimulatedNode& node : cluster_->get_tservers()) restart_node(node);
+  EXPECT_EQ(scan_totals(find_leader(), first_write).error().code, ErrorCode::kSnapshotTooOld);
+  EXPECT_EQ(scan_totals(find_leader(), first_write - 1), (Totals{0, 0}));
+  EXPECT_TRUE(send_lease(first_write - 1, 60s).empty());
+  EXPECT_TRUE(stream_keys(make_row_plan(), first_write - 1, 1000).empty());
+}
+
 TEST_F(ReadTest, abandons_a_scan_whose_client_has_disconnected) {
   options_.simulation.max_executor_delay = 50ms;
   start_cluster();

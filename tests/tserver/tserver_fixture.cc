@@ -44,6 +44,11 @@ void TabletServerTest::start_cluster(uint32_t tablet_count, Duration history_win
   pb::CreateTable& create_table = *change.mutable_create_table();
   create_table.set_schema(encode_schema(schema_));
   create_table.mutable_partition_schema()->set_bucket_count(tablet_count);
+  if (has_range_partition_) {
+    create_table.mutable_partition_schema()->set_hash_column_count(1);
+    create_table.mutable_partition_schema()->set_range_key_index(0);
+    create_table.add_ranges();
+  }
   create_table.set_history_window_ms(history_window / 1ms);
   change_table(std::move(change));
   find_leader();

@@ -90,6 +90,8 @@ class TabletServerTest : public testing::Test {
   [[nodiscard]] bool wait_until_replicas_agree(Timestamp timestamp);
 
   SimulatedClusterOptions options_;
+  /// The table has one unbounded range.
+  bool has_range_partition_ = false;
   std::optional<SimulatedCluster> cluster_;
   std::optional<RpcClient> rpc_client_;
   std::optional<MasterClient> master_client_;

@@ -1,0 +1,28 @@
+# Threads per scan
+
+**Problem.** One request can be a point read, 50 tablets of 10,000 rows, or 8 tablets of 600,000. Row counts do
+not predict the cost, because a filter on recent rows prunes five sixths of the blocks.
+
+**Design.** A scan starts with one worker. Before each step it extrapolates the CPU time so far to the unclaimed
+morsels and starts more workers while each would have enough to do. It uses thread CPU time: with elapsed time, an
+overloaded machine would look like a large scan and get still more threads.
+
+**How much is enough.** The benchmark's queries without writes, 12 servers with 50 leaders each, 6 million rows,
+2 scan threads a server. Two alternating runs each; the machine was too busy for latencies to mean anything:
+
+| Least work per worker | Scan CPU per scanned row |
+|---|---|
+| 0.3 ms | 9.8 and 8.9 ns |
+| 0.8 ms, plus 1 ms per MB of state | 7.5 and 8.8 ns |
+| Never a second worker | 7.5 and 7.3 ns |
+
+With 3 servers of 8 large tablets it was 8.0 and 6.8 ns at 0.3 ms, and 7.2 and 5.9 ns at 0.8 ms.
+
+The first guess of 0.3 ms was too low. In its profile, merging the second worker's state took 6% of the scan
+threads' time, and waking and sleeping another 8%. The choice is 0.8 ms with the term for the state's size, which
+still gives a 10 ms scan all its threads.
+
+Reading the thread's CPU clock is a system call, and four of them were 10% of a point read's time on the pool
+thread. A job of one step now makes two, the second after its response is on its way.
+
+**Not done.** Running point reads on the event loop would save two wake-ups, but a cursor may have to read a file.
