@@ -13,6 +13,7 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
 
 void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
+    cached_route_reader_.reset();
     readers_.clear();
     writers_.clear();
     process_.reset();
@@ -23,6 +24,7 @@ void ClientHost::start_process() {
   writers_.emplace_back(*process_, workload_.scenario.has_truncation ? nullptr : &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
+  cached_route_reader_.emplace(*process_, options_);
   if (workload_.scenario.has_schema_changes) refresh_table();
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "simulation/cached_route_reader.h"
 #include "simulation/reader.h"
 #include "simulation/writer.h"
 
@@ -31,6 +32,7 @@ class ClientHost {
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;
+  std::optional<CachedRouteReader> cached_route_reader_;
 };
 
 }  // namespace nyala::simulation

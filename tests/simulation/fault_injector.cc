@@ -175,8 +175,8 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
   const std::string host_name = draw_host_name();
   if (kind == FaultKind::kConnectionReset) return simulation_.reset_connections(host_name);
   // A leader that is paused meanwhile does not notice that its term has ended.
-  if (kind == FaultKind::kIsolation && random_.draw_bool(0.4)) {
-    pause_machine(host_name, duration * 3 / 4);
+  if (kind == FaultKind::kIsolation && duration > 1500ms && random_.draw_bool(0.6)) {
+    pause_machine(host_name, std::max<Duration>(duration - 1s, 1300ms));
   }
   const bool blocks_output = random_.draw_bool(0.5);
   const bool spares_clients = random_.draw_bool(0.6);

@@ -129,7 +129,7 @@ RecordedScan::Request Reader::draw_request() {
   if (request.uses_key_list) {
     record.keys.resize(draw_element<size_t>(random_, {1, 1, 1, 3, 30}));
     for (RowKey& key : record.keys)
-      key = random_.draw_below(random_.draw_bool(0.5) ? 4 : key_count);
+      key = random_.draw_below(random_.draw_bool(0.5) ? kHotKeyCount : key_count);
     std::ranges::sort(record.keys);
     record.keys.erase(std::ranges::unique(record.keys).begin(), record.keys.end());
   } else if (random_.draw_bool(0.4)) {

@@ -13,6 +13,9 @@
 
 namespace nyala::simulation {
 
+/// The keys below this get a large share of the writes and point reads.
+inline constexpr RowKey kHotKeyCount = 4;
+
 /// Event counts by name, which show what a range of seeds has exercised.
 using Statistics = std::map<std::string, uint64_t, std::less<>>;
 

@@ -76,7 +76,7 @@ std::vector<RowKey> Writer::draw_keys(const ReadRecord* source_read) {
   const Table& table = producer_log_ ? *workload_.initial_table : *process_.table;
   std::vector<RowKey> keys;
   for (size_t count = 1 + random_.draw_below(scenario.max_batch_row_count); count > 0; --count) {
-    const uint64_t bound = random_.draw_bool(0.3) ? 4 : scenario.key_count;
+    const uint64_t bound = random_.draw_bool(0.3) ? kHotKeyCount : scenario.key_count;
     const RowKey key = source_read ? draw_element(random_, source_read->keys)
                                    : static_cast<RowKey>(random_.draw_below(bound));
     // One slot is left for increment_all_rows.

@@ -1,0 +1,41 @@
+#include "simulation/cached_route_reader.h"
+
+namespace nyala::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxReadCount = 32;
+
+}  // namespace
+
+CachedRouteReader::CachedRouteReader(ClientProcess& process, ClientOptions options)
+    : process_(process), options_(std::move(options)) {
+  update_routes();
+  start_read();
+}
+
+void CachedRouteReader::update_routes() {
+  cached_table_ = process_.client.get_current_routes(process_.table);
+  process_.schedule_task(5s * process_.workload.scenario.time_scale, [this] { update_routes(); });
+}
+
+void CachedRouteReader::start_read() {
+  Workload& workload = process_.workload;
+  std::erase_if(reads_, [](const Read& read) { return read.is_finished; });
+  if (workload.is_stopped) return;
+  process_.schedule_task(150ms * workload.scenario.time_scale, [this] { start_read(); });
+  if (reads_.size() >= kMaxReadCount) return;
+
+  Read& read = reads_.emplace_back();
+  read.backend.emplace(workload, process_.environment, options_).table = cached_table_;
+  RecordedScan::Request request = make_full_scan(*read.backend);
+  request.uses_key_list = true;
+  request.record.keys = {static_cast<RowKey>(process_.get_random().draw_below(kHotKeyCount))};
+  read.scan.emplace(*read.backend, std::move(request), [&](const Result<void>& result) {
+    if (!result) workload.check_error("read", result.error());
+    read.is_finished = true;
+  });
+}
+
+}  // namespace nyala::simulation
