@@ -13,5 +13,6 @@ inline constexpr size_t kMaxRowBytes = 32 << 20;
 inline constexpr size_t kMaxMessageBytes = 256 << 20;
 inline constexpr size_t kMaxExpressionDepth = 200;
 inline constexpr size_t kMaxTabletsPerTable = 30000;
+inline constexpr size_t kMaxTabletsPerCluster = 200000;
 
 }  // namespace nyala

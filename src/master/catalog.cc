@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "common/limits.h"
 #include "master/table_change.h"
 #include "server/witness.h"
 
@@ -32,6 +33,7 @@ class Catalog::Transaction {
       : catalog_(catalog), timestamp_(timestamp), next_id_(catalog.next_id_) {}
 
   Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change) {
+    const uint64_t first_free_id = next_id_;
     ASSIGN_OR_RETURN(const TableId table_id,
                      change.has_create_table() ? create_table(change) : stage_table(change));
     std::optional<pb::TableRecord>& table = staged_tables_[table_id];
@@ -42,6 +44,7 @@ class Catalog::Transaction {
         return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
       }
     }
+    if (next_id_ > first_free_id) RETURN_IF_ERROR(check_tablet_count());
     pb::DdlEntry::AppliedChange applied;
     *applied.mutable_change() = change;
     applied.mutable_change()->set_table_id(table_id.value);
@@ -81,6 +84,15 @@ class Catalog::Transaction {
   Result<void> check_name_is_free(const std::string& name) const {
     if (!find_table_id(name)) return {};
     return make_error(ErrorCode::kAlreadyExists, "table \"{}\" already exists", name);
+  }
+
+  /// Counts dropped tablets too, whose records remain until they are fenced.
+  Result<void> check_tablet_count() const {
+    const size_t tablet_count = catalog_.tablets_.size() + (next_id_ - catalog_.next_id_);
+    if (tablet_count <= kMaxTabletsPerCluster) return {};
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the cluster would have {} tablets; the limit is {}", tablet_count,
+                      kMaxTabletsPerCluster);
   }
 
   Result<TableId> create_table(const pb::TableChange& change) {

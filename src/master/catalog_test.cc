@@ -168,6 +168,15 @@ TEST_F(CatalogTest, refuses_invalid_changes) {
   EXPECT_EQ(apply_changes({make_range_addition(0, 10)}), ErrorCode::kInvalidArgument);
 }
 
+TEST_F(CatalogTest, limits_the_tablets_of_one_request) {
+  pb::CatalogEntry entry = make_entry({});
+  for (size_t count = 0; count < kMaxTabletsPerCluster; count += kMaxTabletsPerTable) {
+    *entry.mutable_change_tables()->mutable_request()->add_changes() =
+        make_creation(std::to_string(count), kMaxTabletsPerTable);
+  }
+  EXPECT_EQ(apply_entry(entry), ErrorCode::kLimitExceeded);
+}
+
 TEST_F(CatalogTest, keeps_ranges_ordered_and_disjoint) {
   pb::TableChange creation = make_creation("events");
   creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);

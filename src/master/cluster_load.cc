@@ -52,7 +52,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .rack_index = intern_label(rack_indexes, record.rack().empty() ? host : record.rack()),
          .host_index = intern_label(host_indexes, host),
          .is_live = is_live,
-         .has_failed = !is_live && (record.is_replaced() || is_overdue)});
+         .has_failed = !is_live && (record.is_replaced() || is_overdue),
+         .is_disk_full = view.get_server(server_id).is_disk_full});
   }
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());

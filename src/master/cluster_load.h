@@ -30,6 +30,7 @@ struct ServerLoad {
   bool is_live = false;
   /// Its replicas must be replaced: it has been silent beyond the grace period, or was replaced.
   bool has_failed = false;
+  bool is_disk_full = false;
   ReplicaCounts total;
   absl::btree_map<TableId, ReplicaCounts> tables;
   uint32_t incoming_copy_count = 0;
@@ -39,7 +40,7 @@ struct ServerLoad {
 
   bool is_active() const { return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed; }
   /// True if it may be given replicas and leaderships.
-  bool is_assignable() const { return is_live && is_active(); }
+  bool is_assignable() const { return is_live && is_active() && !is_disk_full; }
   /// True if its replicas do not count towards the replication factor.
   bool is_leaving() const {
     return has_failed || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;

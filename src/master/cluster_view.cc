@@ -31,6 +31,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       request.is_full_report() ||
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
   server.heartbeat_time = now_;
+  server.is_disk_full = request.is_disk_full();
   server.incarnation = request.incarnation();
   server.sequence = request.sequence();
   server.wal_position = std::max(server.wal_position, request.durable_wal_position());

@@ -43,6 +43,7 @@ struct ServerView {
   uint64_t wal_position = 0;
   /// The views of its replicas are complete.
   bool has_full_report = false;
+  bool is_disk_full = false;
   std::set<TabletId> tablet_ids;
   google::protobuf::RepeatedPtrField<pb::Metric> metrics;
 };

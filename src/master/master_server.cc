@@ -163,6 +163,7 @@ class MasterServer final : public Server {
                    format_hex_id(core_->get_server_id().value),
                    format_hex_id(core_->get_cluster_id().value));
       is_voter_ = true;
+      core_->get_directory().remove_suspect_data();
       return;
     }
     join_step_delay_ = std::min(join_step_delay_ * 9 / 8, kMaxJoinStepDelay);

@@ -131,7 +131,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
     const ServerId learner_id{learner->server_id()};
     const ServerLoad& server = load_.get_server(learner_id);
     const bool is_needed = needs_repair || (has_move && move->second.target_id == learner_id);
-    if (!is_needed || server.is_leaving()) return make_removal(learner_id);
+    if (!is_needed || server.is_leaving() || server.is_disk_full) return make_removal(learner_id);
     if (!std::ranges::contains(leader.caught_up_ids, learner_id)) return std::nullopt;
     change.set_promote_learner(learner_id.value);
     return change;

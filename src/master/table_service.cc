@@ -74,6 +74,12 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
 Result<void> TableService::fill_defaults(pb::CreateTable& request) {
   const MasterOptions& options = coordinator_.get_options();
   ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options);
+  if (request.replication_factor() >
+      std::max<size_t>(options.replication_factor, load.get_servers().size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "replication_factor={} exceeds the {} tablet servers",
+                      request.replication_factor(), load.get_servers().size());
+  }
   if (request.replication_factor() == 0) request.set_replication_factor(options.replication_factor);
   pb::PartitionSchema& partition_schema = *request.mutable_partition_schema();
   if (partition_schema.bucket_count() == 0) {

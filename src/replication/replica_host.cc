@@ -156,6 +156,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
+  bool is_disk_hung() const override { return get_health().is_disk_hung; }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
 
   void observe_server_timestamp(Timestamp timestamp) override {

@@ -243,6 +243,8 @@ class ReplicaHost {
   /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
   virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
 
+  /// True while one WAL write has taken longer than disk_hang_timeout.
+  virtual bool is_disk_hung() const = 0;
   /// Returns the durable position.
   virtual WalPosition get_wal_position() const = 0;
   /// Returns the servers that share a group with this one or have contacted it, ordered by ID.

@@ -14,6 +14,7 @@ constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kReportDelay = 5ms;
 constexpr Duration kStatisticsInterval = 2s;
 constexpr Duration kHeartbeatTimeout = 5s;
+constexpr uint64_t kMinFreeBytes = 256 << 20;
 
 pb::ReplicaState convert_to_message(ReplicaState state) {
   switch (state) {
@@ -68,6 +69,8 @@ void Heartbeater::schedule_heartbeat(Duration delay) {
 void Heartbeater::send_heartbeat() {
   timer_ = {};
   ReplicaHost& host = core_.get_host();
+  // A server that cannot write is as useless as a dead one, so it lets the master replace it.
+  if (host.is_disk_hung()) return schedule_heartbeat(kHeartbeatInterval);
   pb::HeartbeatRequest request;
   request.set_cluster_id(core_.get_cluster_id().value);
   request.set_server_id(core_.get_server_id().value);
@@ -98,6 +101,7 @@ void Heartbeater::send_heartbeat() {
   if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
     add_statistics(request);
   }
+  request.set_is_disk_full(is_disk_full_);
   master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
                            std::bind_front(&Heartbeater::handle_response, this));
 }
@@ -130,6 +134,11 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
 
 void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
   next_statistics_time_ = loop_.get_monotonic_time() + kStatisticsInterval;
+  core_.get_environment().get_executor().submit_task(TaskPriority::kLongScan, [this] {
+    const Result<uint64_t> free_bytes = core_.get_environment().get_file_system().get_free_bytes(
+        core_.get_options().data_directory);
+    is_disk_full_ = free_bytes.value_or(0) < kMinFreeBytes;
+  });
   for (const TabletId tablet_id : led_tablets_) {
     Replica* replica = core_.get_host().find_replica(tablet_id);
     if (replica == nullptr) continue;

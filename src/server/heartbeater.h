@@ -1,6 +1,7 @@
 // A tablet server's heartbeats to the leading master.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "protocol/master_client.h"
@@ -49,6 +50,8 @@ class Heartbeater {
   std::set<TabletId> led_tablets_;
   MonotonicTime next_statistics_time_;
   MetricsSummary metrics_summary_;
+  /// Written by the executor.
+  std::atomic<bool> is_disk_full_ = false;
 };
 
 }  // namespace nyala

@@ -57,6 +57,31 @@ TEST_F(MembershipTest, a_returning_server_deletes_its_replaced_replicas_and_is_r
   EXPECT_EQ(count_rows(table_), kRowCount);
 }
 
+TEST_F(MembershipTest, replaces_a_server_whose_disk_hangs_and_avoids_one_whose_disk_is_full) {
+  start_with_rows(1, 5, 20);
+  get_tserver(0).get_machine().set_disk_hung(true);
+  get_tserver(1).get_machine().set_disk_full(true);
+  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+  run_for(options_.replication.disk_hang_timeout + 1s);
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 0);
+  EXPECT_EQ(get_server_status(get_tserver(1)).replica_count(), 12);
+  EXPECT_EQ(count_rows(table_), 2 * kRowCount);
+}
+
+TEST_F(MembershipTest, a_disk_that_moves_to_another_address_keeps_its_replicas) {
+  start_with_rows(1, 3, 6);
+  const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
+  get_tserver(0).get_machine().kill_process();
+  SimulatedNode& moved = cluster_->add_tserver();
+  restart_with_disk(moved, get_tserver(0).get_machine().save_disk());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(moved).server_id(), server_id);
+  get_tserver(1).get_machine().kill_process();
+  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+  EXPECT_EQ(count_rows(table_), 2 * kRowCount);
+}
+
 TEST_F(MembershipTest, repair_continues_across_master_failovers) {
   options_.master.repair_grace_period = 4s;
   options_.master.max_copies_per_server = 1;
