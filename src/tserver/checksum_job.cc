@@ -47,7 +47,8 @@ Result<std::shared_ptr<const CompiledPlan>> compile_all_columns_plan(const Schem
 
 class ChecksumJob final : public ReadJob {
  public:
-  using ReadJob::ReadJob;
+  ChecksumJob(ReadResources& resources, ReadInput input)
+      : ReadJob(resources, std::move(input), TaskPriority::kLongScan) {}
 
  private:
   class Worker;

@@ -63,10 +63,16 @@ Result<KeyInterval> select_ranges(const std::vector<KeyRange>& ranges,
   return interval;
 }
 
+/// A stream that has not ended with its first chunk is a long scan.
+TaskPriority choose_priority(const ReadChunkRequest& request) {
+  return std::ranges::all_of(request.start_keys, &std::string::empty) ? TaskPriority::kShortScan
+                                                                      : TaskPriority::kLongScan;
+}
+
 class ChunkJob final : public ReadJob {
  public:
   ChunkJob(ReadResources& resources, ReadInput input, ReadChunkRequest request)
-      : ReadJob(resources, std::move(input)),
+      : ReadJob(resources, std::move(input), choose_priority(request)),
         request_(std::move(request)),
         target_bytes_(
             std::clamp<size_t>(request_.target_bytes, 1,

@@ -26,7 +26,7 @@ void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
 
 void ReadJob::submit_worker(WorkerState state) {
   const TaskPriority priority =
-      get_cpu_time() < kShortScanCpuTime ? TaskPriority::kShortScan : TaskPriority::kLongScan;
+      get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
   resources_.environment.get_executor().submit_task(
       priority, [self = shared_from_this(), state = std::move(state)] mutable {
         self->run_worker(std::move(state));

@@ -77,8 +77,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   };
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 
-  ReadJob(ReadResources& resources, ReadInput input)
-      : resources_(resources), input_(std::move(input)) {}
+  ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority)
+      : resources_(resources), input_(std::move(input)), initial_priority_(initial_priority) {}
   virtual ~ReadJob() = default;
 
   /// `on_done` runs on the event loop.
@@ -120,6 +120,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
 
   ReadResources& resources_;
   ReadInput input_;
+  const TaskPriority initial_priority_;
   OutcomeCallback on_done_;
 
   std::atomic<size_t> worker_count_ = 0;

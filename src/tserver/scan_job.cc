@@ -33,7 +33,8 @@ struct Morsel {
 class ScanJob final : public ReadJob {
  public:
   ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan)
-      : ReadJob(resources, std::move(input)), encoded_plan_(std::move(encoded_plan)) {}
+      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
+        encoded_plan_(std::move(encoded_plan)) {}
 
  private:
   class Worker;
