@@ -121,11 +121,15 @@ Result<Operand> BatchEvaluator::compute_node(NodeIndex node, const RowSet& rows)
   switch (expression.kind) {
     case kColumn:
       return load_column(node);
-    case kConstant:
-      return make_constant_operand(expression.type, view_value(expression.values[0]), arena_);
+    case kConstant: {
+      Operand constant =
+          make_constant_operand(expression.type, view_value(expression.values[0]), arena_);
+      constant.dictionary.id = get_first_dictionary_id(node);
+      return constant;
+    }
     case kCase:
     case kCoalesce:
-      return compute_choice(plan_.nodes[node], rows);
+      return compute_choice(node, rows);
     default:
       return is_predicate(expression.kind) ? compute_boolean(node, rows)
                                            : compute_strict_operation(node, rows);
@@ -162,7 +166,8 @@ Result<Operand> BatchEvaluator::compute_strict_operation(NodeIndex index, const 
   return result;
 }
 
-Result<Operand> BatchEvaluator::compute_choice(const Node& node, const RowSet& rows) {
+Result<Operand> BatchEvaluator::compute_choice(NodeIndex choice, const RowSet& rows) {
+  const Node& node = plan_.nodes[choice];
   const bool is_case = node.expression->kind == kCase;
   std::vector<Branch> branches;
   RowSet remaining_rows = rows;
@@ -180,7 +185,8 @@ Result<Operand> BatchEvaluator::compute_choice(const Node& node, const RowSet& r
     if (!branch.valid_rows.is_empty()) branches.push_back(branch);
   }
   if (branches.empty()) return make_constant_operand(node.expression->type, {}, arena_);
-  Operand result = merge_branches(branches, arena_);
+  Operand result = states_[choice].branch_merger.merge_branches(
+      branches, get_first_dictionary_id(choice), arena_);
   result.null_bitmap = make_null_bitmap(rows, valid_rows, arena_);
   return result;
 }

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "exec/block_cursor.h"
+#include "exec/branch_merger.h"
 #include "exec/compiled_plan.h"
 #include "exec/dictionary_cache.h"
 #include "exec/operand.h"
@@ -57,13 +58,14 @@ class BatchEvaluator {
     uint64_t block_number = 0;
     DictionaryCache<uint8_t> flag_cache;
     DictionaryCache<uint32_t> code_cache;
+    BranchMerger branch_merger;
   };
 
   bool is_sparse() const;
   Result<Operand> load_column(NodeIndex node);
   Result<Operand> compute_node(NodeIndex node, const RowSet& rows);
   Result<Operand> compute_strict_operation(NodeIndex node, const RowSet& rows);
-  Result<Operand> compute_choice(const Node& node, const RowSet& rows);
+  Result<Operand> compute_choice(NodeIndex node, const RowSet& rows);
   Result<Operand> compute_boolean(NodeIndex predicate, const RowSet& rows);
 
   Result<void> evaluate_predicate(NodeIndex predicate, const RowSet& rows, Truth& truth);

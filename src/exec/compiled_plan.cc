@@ -39,8 +39,7 @@ class NodeBuilder {
             : operation_nodes_.try_emplace(encode_identity(node), index).first->second;
     if (existing_index != index) return existing_index;
     if (expression.kind == kIn || expression.kind == kLookup || expression.kind == kRangeLookup) {
-      // Storage counts its dictionary IDs up from the other end.
-      node.lookup_table = std::make_unique<LookupTable>(expression, ~uint64_t{index});
+      node.lookup_table = std::make_unique<LookupTable>(expression, get_first_dictionary_id(index));
     } else if (expression.kind == kLike) {
       node.like_pattern = std::make_unique<LikePattern>(std::get<std::string>(expression.values[0]),
                                                         std::span(expression.values).subspan(1));

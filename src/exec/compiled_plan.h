@@ -36,6 +36,11 @@ struct CompiledAggregate {
   bool is_skippable = false;
 };
 
+/// The first of the 2^32 IDs that a node may give to its dictionaries. Storage counts up from 1.
+constexpr uint64_t get_first_dictionary_id(NodeIndex node) {
+  return uint64_t{1} << 63 | uint64_t{node} << 32;
+}
+
 /// True for a group key that the groups hold as a bin index.
 inline bool is_binned_key(const Expression& key) {
   return key.kind == ExpressionKind::kDateBin || key.kind == ExpressionKind::kMonthBin;

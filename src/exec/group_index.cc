@@ -32,7 +32,8 @@ struct BatchKeys {
     return finish_hash(hash);
   }
   uint32_t get_stored_group(uint32_t group) const { return group * (group < first_new_group); }
-  void prefetch_key(uint32_t group) const {
+  void prefetch_key_contents(uint32_t) const {}
+  [[gnu::always_inline]] void prefetch_key(uint32_t group) const {
     for (const ProbeColumn& column : columns) {
       __builtin_prefetch(column.group_values + get_stored_group(group));
     }

@@ -32,11 +32,12 @@ class HashTable {
   /// Stores in ids[row] the ID of each row's key. `Keys` provides:
   ///   uint32_t compute_hash(size_t row);
   ///   void prefetch_key(uint32_t id);
+  ///   void prefetch_key_contents(uint32_t id);  // What the key points to.
   ///   bool is_match(size_t row, uint32_t id);  // May give a false negative. `id` may be 0.
   ///   uint32_t find_or_add(size_t row, uint32_t hash);
   ///
-  /// It makes four passes over each 64 rows, so that their cache misses overlap and the keys that
-  /// are already present cost no mispredicted branch.
+  /// It makes several passes over each 64 rows, so that their cache misses overlap and the keys
+  /// that are already present cost no mispredicted branch.
   template <class Keys>
   void probe_rows(const RowSet& rows, Keys& keys, uint32_t* ids) {
     for (size_t word = 0; word < rows.get_word_count(); ++word) {
@@ -50,6 +51,9 @@ class HashTable {
       for_each_set_bit(&row_bits, 1, [&](size_t bit) {
         keys.prefetch_key(ids[first_row + bit] = guess_id(hashes[bit]));
       });
+      for (uint64_t bits = row_bits; bits != 0; bits &= bits - 1) {
+        keys.prefetch_key_contents(ids[first_row + std::countr_zero(bits)]);
+      }
       uint64_t unresolved_bits = 0;
       for_each_set_bit(&row_bits, 1, [&](size_t bit) {
         const uint32_t id = ids[first_row + bit];

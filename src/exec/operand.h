@@ -114,6 +114,13 @@ inline std::string_view view_bytes(const Int128& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+/// The bytes of consecutive rows need not be adjacent. An arbitrary element is harmless here.
+[[gnu::always_inline]] inline void prefetch_later_string(const std::string_view* strings,
+                                                         size_t row, size_t batch_size) {
+  constexpr size_t kDistance = 24;
+  __builtin_prefetch(strings[std::min(row + kDistance, batch_size - 1)].data());
+}
+
 /// Returns the rows of `rows` in which `operand` is not NULL.
 inline RowSet find_valid_rows(const Operand& operand, RowSet rows) {
   rows.remove_rows(operand.null_bitmap);

@@ -23,55 +23,6 @@ void copy_wide_element(const void* source, size_t source_row, void* output, size
               static_cast<const char*>(source) + source_row * kWideBytes, kWideBytes);
 }
 
-/// Blends the branches' packed integers, each plus its offset, into `output`.
-Operand blend_branches(std::span<const Branch> branches, PackedOutput output,
-                       bool concatenates_dictionaries) {
-  const size_t batch_size = branches[0].valid_rows.get_batch_size();
-  convert_integers(make_integer_constant(output.base), batch_size, output);
-  int64_t offset = 0;
-  for (const Branch& branch : branches) {
-    Operand values = branch.values;
-    values.base += offset;
-    blend_integers(values, branch.valid_rows, output);
-    if (concatenates_dictionaries) offset += std::ssize(values.dictionary.entries);
-  }
-  return output.get_operand();
-}
-
-template <class Element>
-Operand copy_branches(std::span<const Branch> branches, Layout layout,
-                      Element (Operand::*get_element)(size_t) const, ScratchArena& arena) {
-  auto* elements = arena.allocate_array<Element>(branches[0].valid_rows.get_batch_size());
-  for (const Branch& branch : branches) {
-    branch.valid_rows.for_each_row(
-        [&](size_t row) { elements[row] = (branch.values.*get_element)(row); });
-  }
-  return make_array_operand(elements, layout);
-}
-
-/// Concatenates small dictionaries, which may repeat a string, so that the codes stay narrow.
-Operand merge_string_branches(std::span<const Branch> branches, ScratchArena& arena) {
-  const size_t batch_size = branches[0].valid_rows.get_batch_size();
-  size_t entry_count = 0;
-  for (const Branch& branch : branches) {
-    const bool has_dictionary = branch.values.layout == Layout::kDictionary;
-    entry_count += has_dictionary ? branch.values.dictionary.entries.size() : batch_size;
-  }
-  if (entry_count > batch_size / 2) {
-    return copy_branches(branches, Layout::kStrings, &Operand::get_string, arena);
-  }
-  auto* entries = arena.allocate_array<std::string_view>(entry_count);
-  std::string_view* next_entry = entries;
-  for (const Branch& branch : branches) {
-    next_entry = std::ranges::copy(branch.values.dictionary.entries, next_entry).out;
-  }
-  const Bounds codes{0, static_cast<int64_t>(entry_count) - 1};
-  Operand merged = blend_branches(branches, allocate_packed(codes, 1, batch_size, arena), true);
-  merged.layout = Layout::kDictionary;
-  merged.dictionary.entries = {entries, entry_count};
-  return merged;
-}
-
 }  // namespace
 
 Operand make_constant_operand(Type type, const ValueView& value, ScratchArena& arena) {
@@ -228,26 +179,6 @@ const uint64_t* make_null_bitmap(const RowSet& rows, const RowSet& valid_rows,
   auto* bitmap = arena.allocate_array<uint64_t>(rows.get_word_count());
   std::copy_n(null_rows.get_words(), rows.get_word_count(), bitmap);
   return bitmap;
-}
-
-Operand merge_branches(std::span<const Branch> branches, ScratchArena& arena) {
-  Operand merged = branches[0].values;
-  merged.null_bitmap = nullptr;
-  if (branches.size() == 1) return merged;
-  if (merged.has_strings()) return merge_string_branches(branches, arena);
-  Bounds bounds;
-  for (const Branch& branch : branches) {
-    if (!branch.values.is_packed()) {
-      return copy_branches(branches, Layout::kWideIntegers, &Operand::get_wide_integer, arena);
-    }
-    bounds.include_bounds(estimate_bounds(branch.values));
-  }
-  if (merged.layout == Layout::kDoubles) bounds = kAllIntegers;
-  const size_t batch_size = branches[0].valid_rows.get_batch_size();
-  merged = blend_branches(branches, allocate_packed(bounds, 1, batch_size, arena), false);
-  merged.layout = branches[0].values.layout;
-  merged.known_bounds = bounds;
-  return merged;
 }
 
 void append_operand(const Operand& values, size_t row_count, Column& column) {

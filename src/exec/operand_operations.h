@@ -43,14 +43,6 @@ Operand compress_rows(const Operand& values, const RowSet& rows, size_t row_coun
 /// Returns the bitmap in which `rows` except `valid_rows` are NULL, or nullptr if none is.
 const uint64_t* make_null_bitmap(const RowSet& rows, const RowSet& valid_rows, ScratchArena& arena);
 
-/// One outcome of kCase or kCoalesce.
-struct Branch {
-  Operand values;
-  RowSet valid_rows;  ///< Not empty.
-};
-/// Combines at least one disjoint branch. The result has no null bitmap.
-Operand merge_branches(std::span<const Branch> branches, ScratchArena& arena);
-
 void append_operand(const Operand& values, size_t row_count, Column& column);
 
 }  // namespace nyala::exec

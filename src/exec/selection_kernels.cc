@@ -143,13 +143,14 @@ void keep_substring_candidates(const std::string_view* strings, std::string_view
                                RowSet& rows) {
   // The test needs masked byte loads, which only AVX-512 has.
   if (HWY_MAX_BYTES < 64) return;
-  const hn::CappedTag<uint8_t, 32> tag;
+  const Tag<uint8_t> tag;
   const size_t last_offset = literal.size() - 1;
   const auto first = hn::Set(tag, literal.front());
   const auto last = hn::Set(tag, literal.back());
   rows.keep_rows_if([&](size_t row) HWY_ATTR {
     const auto* bytes = reinterpret_cast<const uint8_t*>(strings[row].data());
     const size_t size = strings[row].size();
+    prefetch_later_string(strings, row, rows.get_batch_size());
     auto candidates = hn::MaskFalse(tag);
     for (size_t offset = 0; offset + last_offset < size; offset += hn::Lanes(tag)) {
       const auto starts = hn::FirstN(tag, std::min(hn::Lanes(tag), size - last_offset - offset));

@@ -72,12 +72,22 @@ uint32_t StringPool::intern_string(std::string_view string) {
 struct StringPool::BatchKeys {
   StringPool& pool;
   const std::string_view* strings;
+  size_t batch_size;
   Record* records;  ///< Of the current 64 rows.
 
   uint32_t compute_hash(size_t row) const {
+    prefetch_later_string(strings, row, batch_size);
     return (records[row % kWordBits] = make_record(strings[row])).hash;
   }
-  void prefetch_key(uint32_t code) const { __builtin_prefetch(&pool.records_[code]); }
+  [[gnu::always_inline]] void prefetch_key(uint32_t code) const {
+    __builtin_prefetch(&pool.records_[code]);
+  }
+  [[gnu::always_inline]] void prefetch_key_contents(uint32_t code) const {
+    if (pool.long_strings_.empty()) return;
+    const std::string_view string = pool.get_string(code);
+    __builtin_prefetch(string.data());
+    __builtin_prefetch(string.data() + string.size());
+  }
   bool is_match(size_t row, uint32_t code) const {
     return pool.is_match(records[row % kWordBits], strings[row], code);
   }
@@ -88,7 +98,7 @@ struct StringPool::BatchKeys {
 
 void StringPool::intern_rows(const std::string_view* strings, const RowSet& rows, uint32_t* codes) {
   Record records[kWordBits];
-  BatchKeys keys{*this, strings, records};
+  BatchKeys keys{*this, strings, rows.get_batch_size(), records};
   table_.reserve_entries(records_.size() + rows.count_rows());
   table_.probe_rows(rows, keys, codes);
 }
