@@ -165,7 +165,8 @@ def main() -> None:
             row_count, seconds = SCENARIOS[name](benchmark)
             cpu_seconds = benchmark.read_backend_cpu_seconds() - initial_cpu_seconds
             print(
-                f"{name:8}{row_count / seconds:10.0f} rows/s{cpu_seconds / row_count * 1e6:8.2f} us of gateway CPU per row"
+                f"{name:8}{row_count / seconds:10.0f} rows/s"
+                f"{cpu_seconds / row_count * 1e6:8.2f} us of gateway CPU per row"
             )
 
 

@@ -16,5 +16,5 @@ set_target_properties(nyala_gateway PROPERTIES PREFIX "" OUTPUT_NAME nyala
 # Not SYSTEM, which would let src/storage/block.h hide PostgreSQL's storage/block.h.
 target_include_directories(nyala_gateway BEFORE PRIVATE compat ${CMAKE_PREFIX_PATH}/include/server)
 # PostgreSQL's headers require these options.
-target_compile_options(nyala_gateway PRIVATE -fno-strict-aliasing -fwrapv)
+target_compile_options(nyala_gateway PRIVATE -fno-strict-aliasing -fwrapv -Wno-volatile)
 target_link_libraries(nyala_gateway PRIVATE nyala_client -Wl,--exclude-libs,ALL)

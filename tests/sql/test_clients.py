@@ -71,7 +71,8 @@ def test_psql_cancels_a_write(orders, schema_dsn):
 def test_pgbench_runs_a_script(orders, schema_dsn, tmp_path, protocol):
     (tmp_path / "script.sql").write_text(
         "\\set id random(1, 10)\n"
-        "INSERT INTO orders VALUES (:id, 'x', 1) ON CONFLICT (id) DO UPDATE SET total = orders.total + 1;\n"
+        "INSERT INTO orders VALUES (:id, 'x', 1)"
+        " ON CONFLICT (id) DO UPDATE SET total = orders.total + 1;\n"
         "BEGIN;\nUPDATE orders SET total = total + 1 WHERE id = :id;\n"
         "SELECT total FROM orders WHERE id = :id;\nEND;\n"
     )

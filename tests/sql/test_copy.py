@@ -63,8 +63,8 @@ def test_copy_from_matches_postgresql(comparison, clause, data):
 def test_copy_round_trips(session, format_name):
     session.execute(f"CREATE TABLE source ({COLUMNS}); CREATE TABLE target ({COLUMNS})")
     session.execute(
-        "INSERT INTO source SELECT id, nullif(repeat(E'\"\\n,', id % 4), ''), id / 7.0, now(), random()"
-        " FROM generate_series(1, 500) AS id"
+        "INSERT INTO source SELECT id, nullif(repeat(E'\"\\n,', id % 4), ''), id / 7.0,"
+        " now(), random() FROM generate_series(1, 500) AS id"
     )
     data = read_copy_output(session, f"COPY source TO STDOUT (FORMAT {format_name})")
     assert observe_copy(session, f"COPY target FROM STDIN (FORMAT {format_name})", data) == 500

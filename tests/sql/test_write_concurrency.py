@@ -1,6 +1,7 @@
 """Concurrent writers lose no update, and a failed commit says what it did."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -128,6 +129,24 @@ def test_partial_commit_reports_row_counts(counters):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match=expected_message):
         counters.execute("UPDATE t SET value = value + 1")
     assert fetch_value(counters, "SELECT count(*) FROM t WHERE value = 1") == 7
+
+
+@pytest.mark.parametrize("expression", ["value + 1", "value * 1 + 1"])
+def test_cancelled_statement_is_not_applied_unless_it_says_so(counters, open_session, expression):
+    writer = open_session()
+    statement = f"UPDATE t SET value = {expression} WHERE id = 1"
+    barrier = "UPDATE t SET kind = 1 WHERE id = 1"
+    with ThreadPoolExecutor(1) as pool:
+        for attempt in range(200):
+            before = fetch_value(counters, "SELECT value FROM t WHERE id = 1")
+            result = pool.submit(observe_statement, writer, statement, prepare=False)
+            time.sleep(attempt * 1e-5)
+            counters.execute("SELECT pg_cancel_backend(%s)", (writer.info.backend_pid,))
+            outcome = str(result.result())
+            # A later write of the session to the row orders any unknown write before it.
+            wait_until(lambda: observe_statement(writer, barrier) == ("UPDATE 1", []))
+            change = fetch_value(counters, "SELECT value FROM t WHERE id = 1") - before
+            assert change in {"57014": [0], "40003": [0, 1]}.get(outcome, [1])
 
 
 def test_acknowledged_increments_apply_once_while_servers_crash(create_cluster):

@@ -14,7 +14,8 @@ ITEM_COLUMNS = """
     low integer CHECK (low >= 0), high integer, CHECK (low <= high)
 """
 ITEM_ROWS = """
-    INSERT INTO items VALUES (1, 10, 'one', 1, 1.50, 0.5, 0, 5), (2, 20, 'two', 32000, -2.25, 'NaN', 1, 1),
+    INSERT INTO items VALUES (1, 10, 'one', 1, 1.50, 0.5, 0, 5),
+        (2, 20, 'two', 32000, -2.25, 'NaN', 1, 1),
         (3, 30, NULL, NULL, NULL, NULL, NULL, NULL), (4, 40, 'four', -30000, 999999.99, 1e308, 3, 9)
 """
 PAIR_ROWS = "INSERT INTO pairs VALUES (1, 'a', 1), (2, 'a', 2), (3, 'b', 1), (4, '', 1)"
@@ -101,7 +102,8 @@ EVALUATED_STATEMENTS = [
     UPSERT + "label = 'x' WHERE items IS DISTINCT FROM excluded",
     UPSERT + "low = 2",
     UPSERT + "id = excluded.id",
-    "INSERT INTO items (id) VALUES (7), (7) ON CONFLICT (id) DO UPDATE SET version = items.version * 2",
+    "INSERT INTO items (id) VALUES (7), (7) ON CONFLICT (id)"
+    " DO UPDATE SET version = items.version * 2",
     "UPDATE items SET version = version * 2 WHERE id = 1",
     "UPDATE items SET low = high, high = low WHERE id IN (2, 3)",
     "UPDATE items SET low = low + 1 WHERE id IN (1, 2)",

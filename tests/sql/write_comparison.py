@@ -23,7 +23,7 @@ def observe_statement(connection, statement, parameters=None, **options):
 
 
 class WriteComparison:
-    """In the reference connection, temporary heap tables hide the Nyala tables of the same names."""
+    """In the reference connection, temporary heap tables hide the Nyala tables."""
 
     def __init__(self, connection, reference_connection):
         self.connection = connection

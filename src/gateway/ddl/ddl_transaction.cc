@@ -193,7 +193,6 @@ bool commit_ddl() {
         .message = "the DDL was committed, but has not yet taken effect on all tablets",
         .detail = format_as(table.error()) + ". The transaction's writes were not applied."};
   }
-  QueryCancelPending = false;
   return true;
 }
 

@@ -180,16 +180,19 @@ Duration get_commit_timeout() {
       StatementTimeout > 0 ? std::min(StatementTimeout, commit_timeout_ms) : commit_timeout_ms);
 }
 
+int get_partial_commit_sqlstate(int cause) {
+  const int category = ERRCODE_TO_CATEGORY(cause);
+  return category == ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION || category == ERRCODE_DATA_EXCEPTION
+             ? cause
+             : ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN;
+}
+
 void WriteSummary::throw_if_failed() const {
   if (!failure) return;
   SqlError error = *failure;
   if (applied_count + unknown_count > 0) {
-    const bool is_constraint_error =
-        ERRCODE_TO_CATEGORY(error.sqlstate) == ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION ||
-        ERRCODE_TO_CATEGORY(error.sqlstate) == ERRCODE_DATA_EXCEPTION;
-    if (unknown_count > 0 || !is_constraint_error) {
-      error.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN;
-    }
+    error.sqlstate = unknown_count > 0 ? ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN
+                                       : get_partial_commit_sqlstate(error.sqlstate);
     error.message = fmt::format("{} ({} rows applied, {} rejected, {} unknown): {}",
                                 unknown_count > 0 ? "outcome unknown" : "partial commit",
                                 applied_count, rejected_count, unknown_count, error.message);

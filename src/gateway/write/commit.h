@@ -20,6 +20,9 @@ WriteSession& get_write_session();
 /// PostgreSQL itself does not apply statement_timeout to a commit.
 Duration get_commit_timeout();
 
+/// Returns the SQLSTATE for an error after some rows were applied. It never invites a retry.
+int get_partial_commit_sqlstate(int cause);
+
 /// The result of one or more calls of send_writes.
 struct WriteSummary {
   uint64_t applied_count = 0;
@@ -29,7 +32,7 @@ struct WriteSummary {
   /// The cause of the first rejected or unknown row.
   std::optional<SqlError> failure;
 
-  /// Throws `failure` with the counts. Its SQLSTATE never invites a retry if rows may have applied.
+  /// Throws `failure` with the counts.
   void throw_if_failed() const;
 };
 

@@ -6,8 +6,8 @@
 
 namespace nyala {
 
-/// Throws if a row that `buffer` writes with compare-and-set has changed or, in a transaction block,
-/// if a key that it inserts has appeared. Requires C++ mode.
+/// Throws if a row that `buffer` writes with compare-and-set has changed or, in a transaction
+/// block, if a key that it inserts has appeared. Requires C++ mode.
 void check_for_conflicts(WriteBuffer& buffer);
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "gateway/transaction.h"
 #include "gateway/write/write_errors.h"
 
 extern "C" {
@@ -17,7 +18,10 @@ constexpr int kMaxBackoffMicroseconds = 32'000;
 
 void report_partial_commit(void* writes) {
   const uint64_t row_count = static_cast<StatementWrites*>(writes)->get_sent_count();
-  if (row_count > 0) errcontext("partial commit: " UINT64_FORMAT " rows applied", row_count);
+  if (row_count == 0) return;
+  errcontext("partial commit: " UINT64_FORMAT " rows applied", row_count);
+  if (geterrcode() != ERRCODE_SUCCESSFUL_COMPLETION)
+    errcode(get_partial_commit_sqlstate(geterrcode()));
 }
 
 }  // namespace
@@ -101,7 +105,8 @@ void WriteExecutor::send_and_retry_rows() {
        backoff = std::min(backoff * 2, kMaxBackoffMicroseconds)) {
     const std::vector<RowNumber> conflicting_rows = writes_.send_rows();
     pg_call([&] { returning_.output_applied_rows(writes_); });
-    if (conflicting_rows.empty() || plan_.command == WriteCommand::kInsertOrSkip) return;
+    if (conflicting_rows.empty() || plan_.command == WriteCommand::kInsertOrSkip)
+      return ignore_cancellation();
     if (conflicting_rows.size() !=
         std::exchange(previous_conflict_count, conflicting_rows.size())) {
       deadline = Clock::now() + get_commit_timeout();

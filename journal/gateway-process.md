@@ -1,0 +1,46 @@
+# The gateway's process and catalog
+
+## Running PostgreSQL when root starts it
+
+**Problem.** PostgreSQL refuses to run as root, and an unprivileged user cannot reach a toolchain or a
+cluster below a mode-0700 directory such as `/root`. Changing that directory's mode is not ours to do.
+
+| Option | Result |
+|---|---|
+| Bind mounts in a mount namespace | Needs `CAP_SYS_ADMIN`, which containers lack. Not tried. |
+| Keep `CAP_DAC_OVERRIDE` | The server could then read and write any file. Not tried. |
+| Reach the programs through `/proc/self/fd` | PostgreSQL calls `realpath` on its executable, which walks the private directory. Not tried. |
+| **Stage the programs publicly; enter the data directory before dropping privileges and call it `/proc/self/cwd`** | Works with umask 077 and without `CAP_SYS_ADMIN`, `CAP_SYS_PTRACE` and `CAP_DAC_READ_SEARCH`. The staged tree has 103 MB, mostly hard links. A first cluster start with a full copy took 1.2 s. |
+
+conda's build has its prefix compiled in, so the two staged programs are patched. The same code makes
+a moved package work.
+
+Running as `nobody` would share the secrets with every other service of that account. The server gets a
+user ID without an account. Only `initdb`, which needs a passwd entry, runs as `nobody`, before any
+secret is written. Processes are recognized by a name in their command line: without `CAP_SYS_PTRACE`
+root cannot read their working directory, and a PID file does not list orphaned backends.
+
+## A new data directory at every start
+
+| Option | Cost |
+|---|---|
+| Keep it, with `fsync` | `initdb` takes 3.3 s instead of 0.7 s. Stale PID files, crash recovery and major version upgrades all need handling. |
+| Keep it without `fsync`, and rebuild after an unclean stop | A power loss after a clean stop would corrupt it unnoticed. |
+| **Always rebuild** | 1.6 s with 1,000 log entries. Every restart tests the replay. A gateway cannot start while the masters are down. |
+
+The log is never compacted, so statements that change nothing (`IF NOT EXISTS`) are left out of it.
+
+## Ordering DDL
+
+The first design took a cluster-wide DDL lease. Deferring every table change to the commit made that
+unnecessary: one request appends the statements and applies the changes, if the log has not grown. It
+also makes `ROLLBACK` free. The cost is error 40001 when two gateways overlap.
+
+Replay first retried any failure forever, on the theory that skipping a statement is unsafe. But
+`GRANT ... ON ALL TABLES IN SCHEMA pg_temp` succeeds for any role and fails in every replay, so any role
+could have stopped all gateways from starting. Replay now retries only errors that depend on locks or
+resources. After skipping a statement, it hides any table whose columns differ from the masters'.
+
+A request for an exclusive lock makes new queries queue behind the longest running scan. So DDL first
+waits for the current users of the table without requesting the lock, and replay requests it for 200 ms
+in every second.
