@@ -16,15 +16,15 @@ CachedRouteReader::CachedRouteReader(ClientProcess& process, ClientOptions optio
 }
 
 void CachedRouteReader::update_routes() {
-  cached_table_ = process_.client.get_current_routes(process_.table);
-  process_.schedule_task(5s * process_.workload.scenario.time_scale, [this] { update_routes(); });
+  cached_table_ = process_.table;
+  process_.schedule_task(3s * process_.workload.scenario.time_scale, [this] { update_routes(); });
 }
 
 void CachedRouteReader::start_read() {
   Workload& workload = process_.workload;
   std::erase_if(reads_, [](const Read& read) { return read.is_finished; });
   if (workload.is_stopped) return;
-  process_.schedule_task(150ms * workload.scenario.time_scale, [this] { start_read(); });
+  process_.schedule_task(80ms * workload.scenario.time_scale, [this] { start_read(); });
   if (reads_.size() >= kMaxReadCount) return;
 
   Read& read = reads_.emplace_back();

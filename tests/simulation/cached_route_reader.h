@@ -12,7 +12,7 @@ namespace nyala::simulation {
 
 class CachedRouteReader {
  public:
-  /// `process` supplies the routes.
+  /// `process` supplies the routes, and refreshes them from the master.
   CachedRouteReader(ClientProcess& process, ClientOptions options);
 
  private:

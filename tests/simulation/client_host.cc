@@ -4,10 +4,12 @@ namespace nyala::simulation {
 
 using namespace std::chrono_literals;
 
-ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions options)
+ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions options,
+                       bool is_gateway)
     : workload_(workload),
       host_name_(std::move(host_name)),
       options_(std::move(options)),
+      is_gateway_(is_gateway),
       machine_(workload.simulation.get_machine(host_name_)),
       producer_log_{.client_id = {hash_bytes(host_name_)}} {}
 
@@ -19,13 +21,16 @@ void ClientHost::start_process() {
     process_.reset();
   });
   process_.emplace(workload_, environment, options_);
+  if (workload_.scenario.has_schema_changes || is_gateway_) refresh_table();
+  if (is_gateway_) {
+    cached_route_reader_.emplace(*process_, options_);
+    return;
+  }
   writers_.emplace_back(*process_, nullptr);
   // A truncation discards the retry records with the rows, so a resent write would apply again.
   writers_.emplace_back(*process_, workload_.scenario.has_truncation ? nullptr : &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
-  cached_route_reader_.emplace(*process_, options_);
-  if (workload_.scenario.has_schema_changes) refresh_table();
 }
 
 void ClientHost::refresh_table() {

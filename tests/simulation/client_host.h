@@ -1,4 +1,4 @@
-// A machine that runs writers and readers, and can crash and restart.
+// A machine that runs a client process, which can crash and restart.
 #pragma once
 
 #include <list>
@@ -11,9 +11,12 @@
 
 namespace nyala::simulation {
 
+inline constexpr std::string_view kGatewayHostName = "gateway";
+
 class ClientHost {
  public:
-  ClientHost(Workload& workload, std::string host_name, ClientOptions options);
+  /// A gateway runs only a CachedRouteReader, and any other host runs writers and readers.
+  ClientHost(Workload& workload, std::string host_name, ClientOptions options, bool is_gateway);
   ~ClientHost() { machine_.kill_process(); }
 
   /// Requires that the machine runs no process.
@@ -27,6 +30,7 @@ class ClientHost {
   Workload& workload_;
   const std::string host_name_;
   const ClientOptions options_;
+  const bool is_gateway_;
   SimulatedMachine& machine_;
   ProducerLog producer_log_;
   std::optional<ClientProcess> process_;

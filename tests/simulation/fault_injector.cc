@@ -179,10 +179,11 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
     pause_machine(host_name, std::max<Duration>(duration - 1s, 1300ms));
   }
   const bool blocks_output = random_.draw_bool(0.5);
-  const bool spares_clients = random_.draw_bool(0.6);
   for (size_t index = 0; index < host_names_.size(); ++index) {
-    // A deposed leader that some clients still reach is the case that confirmation exists for.
-    if (index >= nodes_.size() && spares_clients && random_.draw_bool(0.6)) continue;
+    // Confirmation exists for a deposed leader that readers still reach. If writers reach it too,
+    // its uncommitted entries already block every read.
+    const double spare_probability = host_names_[index] == kGatewayHostName ? 0.8 : 0.25;
+    if (index >= nodes_.size() && random_.draw_bool(spare_probability)) continue;
     if (kind == FaultKind::kOneWayPartition && random_.draw_bool(0.3)) continue;
     if (kind == FaultKind::kIsolation || blocks_output)
       block_link(host_name, host_names_[index], duration);

@@ -97,8 +97,9 @@ class Simulator {
   Result<void> run_checked_phases() {
     RETURN_IF_ERROR(create_table());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
-      clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_);
+      clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
     }
+    clients_.emplace_back(workload_, std::string(kGatewayHostName), client_options_, true);
     schema_changer_.emplace(*process_);
     injector_.emplace(workload_, cluster_, clients_, process_->client.get_master_client());
     simulation_.run_for(300ms);
