@@ -143,7 +143,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     servers_[{server.claim().server_id()}] = server;
   }
   for (const pb::DdlEntry& entry : state.ddl_log()) {
-    ddl_indexes_by_request_[entry.request_id()] = ddl_log_.size();
+    if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = ddl_log_.size();
     ddl_log_.push_back(entry);
   }
 }
@@ -177,6 +177,12 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return register_server(entry.register_server());
     case pb::CatalogEntry::kSetServerMode:
       return set_server_mode(entry.set_server_mode());
+    case pb::CatalogEntry::kAbandonServers:
+      abandon_servers(entry.abandon_servers());
+      return {};
+    case pb::CatalogEntry::kSkipToVersion:
+      skip_to_version(entry.skip_to_version());
+      return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
       return {};
@@ -336,6 +342,30 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
   }
   for (pb::ServerRecord* server : selected) server->set_mode(request.mode());
   return {};
+}
+
+void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
+  for (const uint64_t server_id : entry.server_ids()) {
+    if (const auto server = servers_.find({server_id}); server != servers_.end()) {
+      server->second.set_is_replaced(true);
+      server->second.mutable_claim()->set_incarnation(UINT64_MAX);
+    }
+  }
+  for (const pb::TabletRecord& update : entry.tablets()) {
+    if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
+      pb::Membership& membership = *tablet->second.mutable_membership();
+      membership.set_index(std::min(membership.index(), update.membership().index()));
+    }
+  }
+}
+
+void Catalog::skip_to_version(uint64_t version) {
+  // One change allocates at most kMaxTabletsPerCluster IDs.
+  while (get_version() < version) {
+    next_id_ += kMaxTabletsPerCluster;
+    pb::DdlEntry& entry = ddl_log_.emplace_back();
+    entry.set_position(get_version());
+  }
 }
 
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id) {

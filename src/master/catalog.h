@@ -58,6 +58,8 @@ class Catalog {
   void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
   Result<void> register_server(const pb::RegisterServerRequest& request);
   Result<void> set_server_mode(const pb::SetServerModeRequest& request);
+  void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);
+  void skip_to_version(uint64_t version);
 
   ClusterId cluster_id_;
   uint64_t next_id_;

@@ -61,6 +61,8 @@ class ClusterView {
   void apply_heartbeat(const pb::HeartbeatRequest& request);
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_silent(ServerId server_id);
+  /// Forgets a membership that may have been reported by servers that are lost.
+  void forget_membership(TabletId tablet_id) { tablets_[tablet_id].newest_membership.Clear(); }
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.
   void remove_dropped_replicas(TabletId tablet_id);
 

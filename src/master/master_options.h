@@ -1,6 +1,8 @@
 // The master's policies.
 #pragma once
 
+#include <optional>
+
 #include "common/ids.h"
 
 namespace nyala {
@@ -20,6 +22,11 @@ struct MasterOptions {
   Duration balance_delay = std::chrono::seconds(5);
   /// Bounds the replicas that one server receives at a time.
   uint32_t max_copies_per_server = 4;
+  /// Makes this master the only voter, and gives up the catalog changes that it has missed. It
+  /// restores service after the permanent loss of a majority of the masters, and is off because it
+  /// splits the cluster if they are only unreachable. It must equal the incarnation of this start,
+  /// so that it cannot apply twice. See journal/server-identity.md.
+  std::optional<uint64_t> recovery_incarnation;
 };
 
 }  // namespace nyala

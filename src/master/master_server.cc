@@ -43,6 +43,14 @@ class MasterServer final : public Server {
     ASSIGN_OR_RETURN(
         core_, ServerCore::open_core(environment_, server_options, pb::ServerIdentity::ROLE_MASTER,
                                      is_sole_master, replica_, nullptr));
+    const uint64_t incarnation = core_->get_directory().get_identity().incarnation();
+    if (options_.recovery_incarnation &&
+        (*options_.recovery_incarnation != incarnation || count_known_voters() == 0)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--recover-incarnation needs a catalog and the current incarnation: "
+                        "expected={} actual={} voter_count={}",
+                        incarnation, *options_.recovery_incarnation, count_known_voters());
+    }
     master_client_.add_addresses(core_->list_peer_addresses());
     present_claim();
     return {};
@@ -99,9 +107,12 @@ class MasterServer final : public Server {
                        format_hex_id(core_->get_cluster_id().value))});
     }
     if (core_->get_cluster_id() || poll_->get_cluster_id()) {
-      if (poll_->has_waited_for_all() && 2 * (poll_->get_acceptance_count() + 1) > master_count) {
-        start_replica(poll_->get_cluster_id());
+      if (!poll_->has_waited_for_all()) return;
+      if (2 * (poll_->get_acceptance_count() + 1) > master_count || options_.recovery_incarnation) {
+        return start_replica(poll_->get_cluster_id());
       }
+      spdlog::warn("waiting for a majority of the masters: incarnation={}",
+                   core_->get_directory().get_identity().incarnation());
     } else if (poll_->get_acceptance_count() == poll_->get_witness_count()) {
       // Only an answer from every master shows that no cluster exists.
       start_replica({});
@@ -116,9 +127,26 @@ class MasterServer final : public Server {
   void start_replica(ClusterId cluster_id) {
     poll_.reset();
     if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
-    core_->get_host().start_replication();
+    core_->get_host().start_replication([this] {
+      if (options_.recovery_incarnation) force_sole_voter();
+    });
     const bool is_first = get_address() == std::ranges::min(core_->get_options().master_addresses);
     !core_->get_cluster_id() && is_first ? create_cluster() : start_services();
+  }
+
+  void force_sole_voter() {
+    ReplicaHost& host = core_->get_host();
+    host.force_sole_voter(
+        kCatalogTabletId, host.get_replica_status(kCatalogTabletId)->configuration.index,
+        [this](const Result<void>& forced) {
+          if (forced) return;
+          if (forced.error().code != ErrorCode::kNotFound) {
+            // As for a sole master, which has elected itself already.
+            return spdlog::warn("did not force the masters' membership: {}", forced.error());
+          }
+          // The replica is still being opened.
+          environment_.get_loop().start_timer(kMaxJoinStepDelay, [this] { force_sole_voter(); });
+        });
   }
 
   void create_cluster() {

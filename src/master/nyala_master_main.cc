@@ -32,6 +32,9 @@ void add_master_flags(CLI::App& app, MasterOptions& options) {
                  "Replicas that one tablet server receives at a time")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
+  app.add_option(
+      "--recover-incarnation", options.recovery_incarnation,
+      "Continue without the other masters, which are lost for good; see docs/operations.md");
   add_seconds_flag(app, "--repair-grace-seconds", options.repair_grace_period,
                    "Silence after which a tablet server's replicas are replaced");
   add_seconds_flag(app, "--balance-delay-seconds", options.balance_delay,

@@ -1,7 +1,6 @@
 #include "master/reconciler.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "master/membership_planner.h"
 #include "master/placement.h"
@@ -206,54 +205,11 @@ class ReconciliationPass {
   ReconciliationPlan plan_;
 };
 
-/// Returns the healthy voter with the most advanced log, or null.
-const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tablet_view,
-                                 const ServerList& voters) {
-  const ReplicaView* survivor = nullptr;
-  for (const ServerLoad* voter : voters) {
-    if (!view.is_replica_healthy(tablet_view, voter->server_id)) continue;
-    const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
-    if (survivor == nullptr || std::tie(replica->term, replica->last_index) >
-                                   std::tie(survivor->term, survivor->last_index)) {
-      survivor = replica;
-    }
-  }
-  return survivor;
-}
-
 }  // namespace
 
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state) {
   return ReconciliationPass(catalog, view, options, state).run_pass();
-}
-
-pb::RecoverTabletsResponse plan_recoveries(const Catalog& catalog, const ClusterView& view,
-                                           const MasterOptions& options, bool is_confirmed,
-                                           ReconcilerState& state) {
-  ClusterLoad load(catalog, view, options);
-  pb::RecoverTabletsResponse response;
-  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    const ServerList voters = load.list_voters(tablet.membership());
-    const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
-    const TabletView& tablet_view = view.get_tablet(tablet_id);
-    if (tablet.is_dropped() || voters.empty() || 2 * failed_count < voters.size() ||
-        view.find_leader(tablet_view) != nullptr) {
-      continue;
-    }
-    pb::RecoverTabletsResponse::Tablet& entry = *response.add_tablets();
-    entry.set_tablet_id(tablet_id.value);
-    entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
-    const ReplicaView* survivor = find_survivor(view, tablet_view, voters);
-    if (survivor == nullptr) continue;
-    entry.set_survivor_address(load.get_server(survivor->server_id).record->address());
-    if (!is_confirmed) continue;
-    PlannedCommand& recovery = state.recoveries[tablet_id] = {survivor->server_id};
-    recovery.command.set_tablet_id(tablet_id.value);
-    recovery.command.mutable_force_sole_voter()->set_expected_index(
-        survivor->membership_index.value_or(LogIndex{}).value);
-  }
-  return response;
 }
 
 bool is_view_complete(const Catalog& catalog, const ClusterView& view) {

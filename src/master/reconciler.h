@@ -35,11 +35,6 @@ struct ReconcilerState {
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state);
 
-/// Lists the tablets whose majority has failed. If `is_confirmed`, starts their recovery.
-pb::RecoverTabletsResponse plan_recoveries(const Catalog& catalog, const ClusterView& view,
-                                           const MasterOptions& options, bool is_confirmed,
-                                           ReconcilerState& state);
-
 /// True once every server that may be running has had the time to report to this master.
 bool is_view_complete(const Catalog& catalog, const ClusterView& view);
 

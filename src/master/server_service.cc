@@ -4,6 +4,7 @@
 
 #include "master/cluster_report.h"
 #include "master/master_group.h"
+#include "master/tablet_recovery.h"
 #include "server/membership_conversion.h"
 
 namespace nyala {
@@ -31,15 +32,21 @@ Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t 
                       format_hex_id(catalog.get_cluster_id().value));
   }
   if (catalog_version <= catalog.get_version()) return {};
-  stop_if_catalog_is_outdated(catalog_version);
+  handle_later_catalog_version(catalog_version);
   return make_error(ErrorCode::kNotLeader, "the catalog is outdated: expected={} actual={}",
                     catalog_version, catalog.get_version());
 }
 
-void ServerService::stop_if_catalog_is_outdated(uint64_t catalog_version) {
+void ServerService::handle_later_catalog_version(uint64_t catalog_version) {
   // A deposed leader is behind too, but cannot confirm its leadership.
   gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
     if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
+    if (coordinator_.get_options().recovery_incarnation) {
+      spdlog::error("giving up the lost catalog changes through version {}", catalog_version);
+      pb::CatalogEntry entry;
+      entry.set_skip_to_version(catalog_version);
+      return replica_.propose_entry(entry, [](const Result<void>&) {});
+    }
     core_.get_environment().abort_process(
         {ErrorCode::kCorruption,
          fmt::format("the masters' disks are older than the tablet servers': a tablet server has "
@@ -153,9 +160,20 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   if (!is_view_complete(replica_.get_catalog(), coordinator_.get_view())) {
     return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
   }
-  coordinator_.schedule_pass();
-  reply(plan_recoveries(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options(),
-                        request.accepts_data_loss(), coordinator_.get_reconciler_state()));
+  RecoveryPlan plan =
+      plan_recovery(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options());
+  if (!request.accepts_data_loss() || plan.commands.empty()) return reply(plan.description);
+  for (const auto& [tablet_id, command] : plan.commands)
+    coordinator_.get_view().forget_membership(tablet_id);
+  pb::CatalogEntry entry;
+  *entry.mutable_abandon_servers() = plan.abandonment;
+  replica_.propose_entry(entry, [this, plan = std::move(plan), reply](const Result<void>& applied) {
+    if (applied && replica_.is_leader()) {
+      coordinator_.get_reconciler_state().recoveries = plan.commands;
+      coordinator_.schedule_pass();
+    }
+    reply(applied.transform([&] { return plan.description; }));
+  });
 }
 
 }  // namespace nyala

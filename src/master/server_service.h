@@ -26,7 +26,8 @@ class ServerService {
 
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
   Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version);
-  void stop_if_catalog_is_outdated(uint64_t catalog_version);
+  /// Stops the process if the catalog has lost changes, unless the operator is recovering it.
+  void handle_later_catalog_version(uint64_t catalog_version);
 
   ServerCore& core_;
   LeaderGate& gate_;

@@ -71,6 +71,10 @@ Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& 
       leader->change_configuration(change, make_completion(tablet_id));
       return {};
     }
+    case pb::TabletCommand::kForceSoleVoter:
+      core_.get_host().force_sole_voter(tablet_id, {command.force_sole_voter().expected_index()},
+                                        make_completion(tablet_id));
+      return {};
     default:
       return make_error(ErrorCode::kUnsupported, "unknown command");
   }

@@ -164,3 +164,19 @@ def test_a_directory_from_another_cluster_is_refused(create_cluster):
         result = second.run_command("cluster", "start", "--node", name, check=False)
         assert result.returncode == 1
         assert "the data directory belongs to cluster" in result.stderr
+
+
+def test_tablets_recover_from_the_loss_of_two_disks_only_on_request(create_cluster):
+    cluster = create_cluster(masters=1)
+    create_counters(cluster)
+    cluster.run_command("check")
+    cluster.kill_nodes("tserver-1", "tserver-2")
+    for name in ("tserver-1", "tserver-2"):
+        cluster.wipe_node(name)
+    cluster.start_nodes("tserver-1", "tserver-2")
+    wait_until(lambda: cluster.run_command("recover", check=False).stdout.count("survives") == 12)
+    assert "--accept-data-loss" in cluster.run_command("recover", check=False).stderr
+    assert "Recovered 12" in cluster.run_command("recover", "--accept-data-loss").stdout
+    wait_until_healthy(cluster)
+    with cluster.open_connection() as connection:
+        assert connection.execute("SELECT count(*) FROM counters").fetchone() == (ROW_COUNT,)

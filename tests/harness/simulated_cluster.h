@@ -57,6 +57,9 @@ class SimulatedCluster {
   std::deque<SimulatedNode>& get_tservers() { return tservers_; }
   const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
 
+  /// Applies to masters that start later.
+  MasterOptions& get_master_options() { return options_.master; }
+
   /// Starts one more tablet server.
   SimulatedNode& add_tserver();
   /// Starts a process without components on a new machine.
@@ -67,7 +70,7 @@ class SimulatedCluster {
  private:
   ServerOptions make_server_options(const std::string& host_name) const;
 
-  const SimulatedClusterOptions options_;
+  SimulatedClusterOptions options_;
   std::vector<Address> master_addresses_;
   std::deque<SimulatedNode> masters_;
   std::deque<SimulatedNode> tservers_;

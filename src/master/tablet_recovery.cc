@@ -1,0 +1,61 @@
+#include "master/tablet_recovery.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace nyala {
+namespace {
+
+/// Returns the healthy voter with the most advanced log, or null.
+const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tablet_view,
+                                 const ServerList& voters) {
+  const ReplicaView* survivor = nullptr;
+  for (const ServerLoad* voter : voters) {
+    if (!view.is_replica_healthy(tablet_view, voter->server_id)) continue;
+    const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
+    if (survivor == nullptr || std::tie(replica->term, replica->last_index) >
+                                   std::tie(survivor->term, survivor->last_index)) {
+      survivor = replica;
+    }
+  }
+  return survivor;
+}
+
+}  // namespace
+
+RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
+                           const MasterOptions& options) {
+  ClusterLoad load(catalog, view, options);
+  RecoveryPlan plan;
+  std::set<uint64_t> lost_ids;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    const ServerList voters = load.list_voters(tablet.membership());
+    const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
+    const TabletView& tablet_view = view.get_tablet(tablet_id);
+    if (tablet.is_dropped() || voters.empty() || 2 * failed_count < voters.size() ||
+        view.find_leader(tablet_view) != nullptr) {
+      continue;
+    }
+    pb::RecoverTabletsResponse::Tablet& entry = *plan.description.add_tablets();
+    entry.set_tablet_id(tablet_id.value);
+    entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+    const ReplicaView* survivor = find_survivor(view, tablet_view, voters);
+    if (survivor == nullptr) continue;
+    entry.set_survivor_address(load.get_server(survivor->server_id).record->address());
+    for (const ServerLoad* voter : voters) {
+      if (voter->has_failed) lost_ids.insert(voter->server_id.value);
+    }
+    pb::TabletRecord& reset = *plan.abandonment.add_tablets();
+    reset.set_tablet_id(tablet_id.value);
+    reset.mutable_membership()->set_index(survivor->last_index.value);
+    PlannedCommand& planned = plan.commands[tablet_id] = {survivor->server_id};
+    planned.command.set_tablet_id(tablet_id.value);
+    planned.command.mutable_force_sole_voter()->set_expected_index(
+        survivor->membership_index.value_or(LogIndex{}).value);
+  }
+  plan.abandonment.mutable_server_ids()->Add(lost_ids.begin(), lost_ids.end());
+  return plan;
+}
+
+}  // namespace nyala

@@ -1,0 +1,92 @@
+// The operator's recovery from the permanent loss of a majority.
+#include "master_fixture.h"
+
+namespace nyala {
+namespace {
+
+class RecoveryTest : public MasterTest {
+ protected:
+  pb::RecoverTabletsResponse recover_tablets(bool accepts_data_loss) {
+    pb::RecoverTabletsRequest request;
+    request.set_accepts_data_loss(accepts_data_loss);
+    return check_ok(run_call(kRecoverTabletsMethod, request));
+  }
+
+  /// Restarts a master that is in its first incarnation.
+  Result<void> recover_master(SimulatedNode& master) {
+    if (master.get_machine().is_running()) master.get_machine().kill_process();
+    cluster_->get_master_options().recovery_incarnation = 2;
+    Result<void> started = master.start_server();
+    cluster_->get_master_options().recovery_incarnation.reset();
+    return started;
+  }
+};
+
+TEST_F(RecoveryTest, restarts_tablets_from_a_survivor_and_fences_the_lost_servers) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 6);
+  ASSERT_TRUE(insert_rows(table, 0, 100));
+  run_for(1s);
+  const uint64_t lost_id = get_server_status(get_tserver(1)).server_id();
+  // The survivor misses membership changes and writes.
+  get_tserver(0).get_machine().kill_process();
+  ASSERT_TRUE(insert_rows(table, 100, 100));
+  set_server_mode(get_tserver(1), pb::SERVER_MODE_MAINTENANCE);
+  run_for(5s);
+  set_server_mode(get_tserver(1), pb::SERVER_MODE_ACTIVE);
+  get_tserver(1).get_machine().kill_process();
+  get_tserver(2).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  EXPECT_EQ(recover_tablets(true).tablets_size(), 0);
+
+  run_for(options_.master.repair_grace_period);
+  EXPECT_EQ(recover_tablets(false).tablets_size(), 6);
+  EXPECT_FALSE(count_rows(table, {.timeout = 5s}));
+  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), get_tserver(0).get_address());
+  EXPECT_EQ(count_rows(table), 100);
+
+  check_ok(get_tserver(1).start_server());
+  check_ok(get_tserver(2).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_NE(get_server_status(get_tserver(1)).server_id(), lost_id);
+  get_tserver(0).get_machine().kill_process();
+  EXPECT_EQ(count_rows(table), 100);
+}
+
+TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {
+  start_cluster(1, 3);
+  create_table("events", 2);
+  for (SimulatedNode& node : cluster_->get_tservers()) restart_with_disk(node, nullptr);
+  run_for(5s);
+  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), "");
+  pb::TableChange truncation;
+  truncation.set_table_name("events");
+  truncation.mutable_truncate_table();
+  ASSERT_TRUE(change_table(truncation));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(RecoveryTest, one_master_continues_alone_and_gives_up_the_changes_that_it_missed) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 2);
+  ASSERT_TRUE(insert_rows(table, 0, 100));
+  get_master(2).get_machine().kill_process();
+  const TableHandle lost_table = create_table("lost", 2);
+  get_master(0).get_machine().kill_process();
+  get_master(1).get_machine().kill_process();
+  restart_with_disk(get_master(0), nullptr);
+
+  ASSERT_TRUE(recover_master(get_master(2)));
+  restart_with_disk(get_master(1), nullptr);
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_status().masters_size(), 3);
+  EXPECT_EQ(get_table("lost").error().code, ErrorCode::kNotFound);
+  EXPECT_GT(create_table("new", 2)->id, lost_table->id + 2);
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+  EXPECT_EQ(recover_master(get_master(2)).error_or(Error{}).code, ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace nyala
