@@ -7,8 +7,9 @@
 namespace nyala::workload {
 namespace {
 
-/// The number of answers per query kind that one run_queries call keeps for checking.
-constexpr double kSampledAnswersPerKind = 12;
+/// One answer per query kind is kept for checking at this interval, up to a maximum count.
+constexpr double kSampleIntervalSeconds = 5;
+constexpr double kMaxSampledAnswersPerKind = 20;
 constexpr size_t kWarmUpThreadCount = 4;
 constexpr size_t kFetchRowCount = 2000;
 
@@ -71,6 +72,8 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
   const Duration duration = time_range.end - time_range.start;
   std::vector<ScheduledQuery> schedule(
       static_cast<size_t>(get_seconds(duration) * options_.queries_per_second));
+  const Duration sample_interval = make_duration(
+      std::max(kSampleIntervalSeconds, get_seconds(duration) / kMaxSampledAnswersPerKind));
   std::vector<Clock::time_point> next_sample_times(kMixedQueryKindCount, time_range.start);
   for (size_t index = 0; index < schedule.size(); ++index) {
     ScheduledQuery& query = schedule[index];
@@ -78,8 +81,7 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
     query.due_time = time_range.start + make_duration(index / options_.queries_per_second);
     Clock::time_point& next_sample_time = next_sample_times[std::to_underlying(query.kind)];
     query.keeps_answer = query.due_time >= next_sample_time;
-    if (query.keeps_answer)
-      next_sample_time += make_duration(get_seconds(duration) / kSampledAnswersPerKind);
+    if (query.keeps_answer) next_sample_time += sample_interval;
   }
 
   std::vector<QueryRecord> records(schedule.size());
