@@ -214,20 +214,15 @@ void replicate_entries(benchmark::State& state, const Workload& workload) {
   report_latencies(state, "read", results, &Measurements::read_latencies);
 }
 
-// "third" is 20 hosts, each with the traffic that it has among 60.
 BENCHMARK_CAPTURE(replicate_entries, wide_idle, {60, 50, 0, 0, 0, 0})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, wide, {60, 50, 250, 14, 120, 100})->Iterations(1);
+BENCHMARK_CAPTURE(replicate_entries, wide_deferral_only, {60, 50, 250, 14, 120, 100, 10ms, 0ms})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(replicate_entries, wide_no_delays, {60, 50, 250, 14, 120, 100, 0ms, 0ms})
+    ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, wide_peak, {60, 50, 900, 14, 120, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, third, {20, 50, 250, 14, 120, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, third_undelayed, {20, 50, 250, 14, 120, 100, 10ms, 0ms})
-    ->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, third_undeferred_undelayed,
-                  {20, 50, 250, 14, 120, 100, 0ms, 0ms})
-    ->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, third_peak, {20, 50, 900, 14, 120, 100})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, dense, {6, 8, 250, 8, 1500, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, dense_undeferred_undelayed,
-                  {6, 8, 250, 8, 1500, 100, 0ms, 0ms})
+BENCHMARK_CAPTURE(replicate_entries, dense_no_delays, {6, 8, 250, 8, 1500, 100, 0ms, 0ms})
     ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, bulk, {3, 8, 200, 8, 64'000, 0})->Iterations(1);
 

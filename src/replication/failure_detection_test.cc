@@ -83,6 +83,39 @@ TEST(FailureDetection, reset_connection_elects_successors_at_once_and_in_batches
   }
 }
 
+TEST(FailureDetection, successors_with_deferred_logs_lose_quickly_and_take_over_later) {
+  size_t uneven_failover_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    BalancedHosts cluster({.seed = seed});
+    for (size_t index = 0; index < kGroupCount; index += kHostCount) {
+      check_ok(cluster.start_write(cluster.get_host(0), kFirstTabletId + index));
+    }
+    cluster.get_simulation().run_for(3ms);
+    cluster.get_host(0).machine->kill_process();
+    EXPECT_LT(cluster.measure_failover(), 100ms) << "seed=" << seed;
+    const auto count_fewest_leaderships = [&] {
+      return std::min(cluster.count_leaderships(1), cluster.count_leaderships(2));
+    };
+    uneven_failover_count += count_fewest_leaderships() == kGroupCount / 3;
+    cluster.get_simulation().run_for(3s);
+    EXPECT_GT(count_fewest_leaderships(), kGroupCount / 3);
+  }
+  EXPECT_GT(uneven_failover_count, 0) << "no seed killed the leader while entries were deferred";
+}
+
+TEST(FailureDetection, writes_commit_through_the_deferred_follower_when_the_other_stalls) {
+  for (const size_t stalled_index : {1, 2}) {
+    BalancedHosts cluster;
+    cluster.get_host(stalled_index).machine->set_paused(true);
+    for (const Duration limit : {50ms, 6ms}) {
+      const MonotonicTime start_time = cluster.get_simulation().get_time();
+      ASSERT_TRUE(cluster.write_value(kFirstTabletId));
+      EXPECT_LT(cluster.get_simulation().get_time() - start_time, limit);
+      cluster.get_simulation().run_for(150ms);
+    }
+  }
+}
+
 TEST(FailureDetection, silence_elects_successors_after_the_failure_timeout) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     BalancedHosts cluster({.seed = seed});

@@ -323,6 +323,8 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
   }
   if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
   context_.run_when_durable(*awaited_position, [this, target, message] {
+    // After kCopyNeeded, this would tell the leader that the replica has data again.
+    if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
     context_.transport->send_message(target, tablet_id_, message);
   });
 }

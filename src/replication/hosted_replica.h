@@ -154,6 +154,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool has_failed_ = false;
   bool is_creating_ = false;
   bool is_copying_ = false;
+  size_t copy_count_ = 0;
   SlidingVector<Task> operations_;
   /// Counts removals, each of which cancels a copy.
   uint64_t deletion_count_ = 0;

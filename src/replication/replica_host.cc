@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "replication/log_trimmer.h"
@@ -70,14 +69,14 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->run_when_durable(first_record_position_, [this, join = std::move(join)]() mutable {
       context_->loop.start_timer(context_->clock->get_restart_delay(), std::move(join));
     });
-    for (const auto& replica : get_replicas()) replica->open_replica();
+    for (HostedReplica* replica : live_replicas_) replica->open_replica();
     handle_tick();
   }
 
   void resign_leaderships(Duration timeout, Task on_done) override {
     context_->is_resigning = true;
     bool has_leadership = false;
-    for (const auto& replica : get_replicas()) {
+    for (HostedReplica* replica : live_replicas_) {
       has_leadership = replica->resign_leadership() || has_leadership;
     }
     if (!has_leadership || timeout <= Duration()) {
@@ -177,14 +176,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
  private:
-  std::ranges::values_view<std::ranges::ref_view<ReplicaMap>> get_replicas() {
-    return std::views::values(replicas_);
-  }
-
   HostedReplica& add_replica(RecoveredReplica recovered) {
     const TabletId tablet_id = recovered.record.tablet_id;
     auto& replica = replicas_[tablet_id];
     replica = std::make_unique<HostedReplica>(*context_, copy_target_, std::move(recovered));
+    live_replicas_.push_back(replica.get());
     return *(replica_index_[tablet_id] = replica.get());
   }
 
@@ -231,18 +227,21 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void handle_peer_down(ServerId server_id) override {
-    for (const auto& replica : get_replicas()) replica->handle_peer_down(server_id);
+    for (HostedReplica* replica : live_replicas_) replica->handle_peer_down(server_id);
   }
 
   void handle_peer_up(ServerId server_id) override {
-    for (const auto& replica : get_replicas()) replica->handle_peer_up(server_id);
+    for (HostedReplica* replica : live_replicas_) replica->handle_peer_up(server_id);
   }
 
   void schedule_flush() override { context_->schedule_flush(); }
 
   void update_group_members() {
+    std::erase_if(live_replicas_, [](const HostedReplica* replica) {
+      return replica->get_state() == ReplicaState::kDropped;
+    });
     std::vector<const Member*> members;
-    for (const auto& replica : get_replicas()) {
+    for (HostedReplica* replica : live_replicas_) {
       for (const Member& member : replica->get_group().get_configuration().members) {
         if (member.server_id != context_->options.server_id) members.push_back(&member);
       }
@@ -270,7 +269,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     if (!context_->transport->is_started()) return;
     context_->transport->handle_tick();
     count_followed_groups();
-    for (const auto& replica : get_replicas()) replica->handle_tick();
+    for (HostedReplica* replica : live_replicas_) replica->handle_tick();
     request_preferred_leaderships();
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();
@@ -281,7 +280,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void count_followed_groups() {
     context_->followed_group_counts.clear();
-    for (const auto& replica : get_replicas()) {
+    for (HostedReplica* replica : live_replicas_) {
       if (!replica->is_leader()) continue;
       for (const Progress& progress : replica->get_group().get_progress()) {
         context_->followed_group_counts[progress.server_id] += progress.is_voter;
@@ -294,7 +293,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;
-    for (const auto& replica : get_replicas()) {
+    for (HostedReplica* replica : live_replicas_) {
       if (replica->request_preferred_leadership() &&
           ++request_count == kLeadershipRequestsPerTick) {
         return;
@@ -308,6 +307,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   CopyTarget copy_target_;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
+  /// Without the dropped ones, which accumulate and have no periodic work.
+  std::vector<HostedReplica*> live_replicas_;
   LogTrimmer log_trimmer_;
   ReadCoordinator read_coordinator_;
   std::set<std::string> unused_directories_;

@@ -211,12 +211,18 @@ void HostedReplica::handle_copy_offer(ServerId leader_id, const RaftMessage& off
   }
   membership_index_ = std::max(membership_index_, configuration->index);
 
-  // Followers come first, because the leader has the most other work.
+  // Followers come first, because the leader has the most other work. Repeated copies start with
+  // different sources, since a source's files may be damaged without its knowledge.
   std::vector<ServerId> sources;
   for (const Member& member : configuration->members) {
-    if (member.is_voter && member.server_id != leader_id) sources.push_back(member.server_id);
+    if (member.is_voter && member.server_id != leader_id &&
+        member.server_id != context_.options.server_id) {
+      sources.push_back(member.server_id);
+    }
   }
   sources.push_back(leader_id);
+  std::ranges::rotate(sources,
+                      sources.begin() + static_cast<ptrdiff_t>(copy_count_++ % sources.size()));
   is_copying_ = true;
   copy_target_.start_copy(
       {tablet_id_, std::move(sources), offer.id.index,

@@ -148,6 +148,13 @@ TEST(ReplicaCopy, a_replica_that_cannot_be_opened_is_rebuilt) {
   EXPECT_EQ(cluster.get_host(0).factory->installed_checkpoint_count, 1);
 }
 
+TEST(ReplicaCopy, a_source_with_damaged_files_is_not_used_again_and_again) {
+  SmallLogHosts cluster;
+  ASSERT_TRUE(cluster.get_host(2).machine->corrupt_file("/replicas/2-"));
+  cluster.get_host(1).find_replica(kTabletId)->report_failure({ErrorCode::kCorruption, "injected"});
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_state(1) == ReplicaState::kRunning; }));
+}
+
 // KUDU-1613.
 TEST(Membership, a_wiped_host_accepts_nothing_that_is_sent_to_its_old_identity) {
   SmallLogHosts cluster;
