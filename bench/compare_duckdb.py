@@ -25,6 +25,7 @@ from typing import Any
 
 import duckdb
 import psycopg
+import pyarrow
 from comparison_datasets import DATASETS, MACROS, Dataset, Table
 
 NYALA = Path(__file__).resolve().parent.parent / "build/release/bin/nyala"
@@ -82,8 +83,9 @@ def copy_table(systems: Systems, table: Table, csv_path: Path) -> None:
 
 def is_same_value(left: object, right: object) -> bool:
     """DuckDB averages in floating point, and rounds an average of intervals differently."""
-    if isinstance(left, timedelta) and isinstance(right, timedelta):
-        return abs(left - right) <= timedelta(milliseconds=1)
+    if isinstance(left, timedelta) and isinstance(right, pyarrow.MonthDayNano):
+        duration = timedelta(days=30 * right.months + right.days, seconds=right.nanoseconds / 1e9)
+        return abs(left - duration) <= timedelta(milliseconds=1)
     if isinstance(left, float | Decimal) and isinstance(right, float):
         return math.isclose(left, right, rel_tol=1e-9)
     return left == right
@@ -94,7 +96,8 @@ def is_same_answer(systems: Systems, query: str) -> bool:
     order = ", ".join(f"{position} NULLS LAST" for position in positions)
     ordered_query = f"SELECT * FROM ({query}) AS answer ORDER BY {order}"
     actual_rows = systems.nyala.execute(ordered_query).fetchall()
-    expected_rows = systems.duckdb.execute(ordered_query).fetchall()
+    expected_columns = systems.duckdb.execute(ordered_query).fetch_arrow_table().columns
+    expected_rows = list(zip(*(column.to_pylist() for column in expected_columns), strict=True))
     return len(actual_rows) == len(expected_rows) and all(
         all(map(is_same_value, actual_row, expected_row))
         for actual_row, expected_row in zip(actual_rows, expected_rows, strict=True)

@@ -43,7 +43,8 @@ EVENTS = Dataset(
             timestamp '2026-01-01' + to_microseconds(i * (7776000000000 // n)),
             draw_optional(i, 2, 70, hash(draw_skewed(i, 3, 2000000)) >> 2),
             'kind_' || draw_skewed(i, 4, 12),
-            'https://example.com/section' || draw_skewed(i, 5, 40) || '/' || draw_skewed(i, 6, 9000),
+            'https://example.com/section' || draw_skewed(i, 5, 40)
+                || '/' || draw_skewed(i, 6, 9000),
             draw_optional(i, 7, 90, 'country_' || draw_skewed(i, 8, 180)),
             draw_optional(i, 9, 25, 'site' || draw_skewed(i, 10, 5000) || '.example'),
             draw_optional(i, 11, 50, draw_skewed(i, 12, 60000)),

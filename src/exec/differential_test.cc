@@ -19,14 +19,16 @@ namespace nyala::testing {
 namespace {
 
 std::string format_value(const Value& value) {
+  if (const auto* number = std::get_if<double>(&value); number && std::isnan(*number)) return "NaN";
   return std::visit(
       []<class T>(const T& typed_value) -> std::string {
-        if constexpr (std::is_same_v<T, std::monostate>)
+        if constexpr (std::is_same_v<T, std::monostate>) {
           return "NULL";
-        else if constexpr (std::is_same_v<T, std::string>)
+        } else if constexpr (std::is_same_v<T, std::string>) {
           return fmt::format("{:?}", typed_value);
-        else
-          return typed_value != typed_value ? "NaN" : fmt::format("{}", typed_value);
+        } else {
+          return fmt::format("{}", typed_value);
+        }
       },
       value);
 }

@@ -3,6 +3,8 @@
 #define HWY_TARGET_INCLUDE "exec/selection_kernels.cc"
 #include <hwy/foreach_target.h>
 
+#include <array>
+
 #include "exec/kernel_support-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -97,17 +99,47 @@ void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows
   });
 }
 
+/// For each byte, the indexes of its set bits.
+constexpr auto kSetBitIndexes = [] {
+  std::array<std::array<uint8_t, 8>, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    for (size_t bits = byte, count = 0; bits != 0; bits &= bits - 1) {
+      table[byte][count++] = std::countr_zero(bits);
+    }
+  }
+  return table;
+}();
+
+/// Compresses 8 elements of 1 or 2 bytes with each byte shuffle. Highway's emulation of Compress
+/// for such elements passes through memory, and is several times slower.
+template <class Element>
+void shuffle_narrow_elements(const Element* elements, const RowSet& rows, Element* next) {
+  const hn::FixedTag<Element, 8> tag;
+  const auto* row_bytes = reinterpret_cast<const uint8_t*>(rows.get_words());
+  for_each_vector(tag, rows.get_batch_size(), [&](size_t row) HWY_ATTR {
+    const uint8_t bits = row_bytes[row / 8];
+    auto indexes = resize_lanes(tag, hn::LoadU(hn::Full64<uint8_t>(), kSetBitIndexes[bits].data()));
+    if constexpr (sizeof(Element) == 2) {
+      indexes = hn::MulAdd(indexes, hn::Set(tag, 0x0202), hn::Set(tag, 0x0100));
+    }
+    hn::StoreU(hn::TableLookupBytes(hn::LoadU(tag, elements + row), indexes), tag, next);
+    next += hwy::PopCount(bits);
+  });
+}
+
 void compress_elements(const Operand& values, const RowSet& rows, void* output) {
   visit_width(values.width, [&]<class Element>(Element) HWY_ATTR {
-    // Without a byte or word compress instruction, one table lookup covers 8 lanes.
-    constexpr bool kIsNative = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL;
-    const hn::CappedTag<Element, kIsNative || sizeof(Element) >= 4 ? 64 : 8> tag;
     const auto* elements = static_cast<const Element*>(values.data);
     auto* next = static_cast<Element*>(output);
-    for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t) HWY_ATTR {
-      hn::StoreU(hn::Compress(hn::LoadU(tag, elements + row), mask), tag, next);
-      next += hn::CountTrue(tag, mask);
-    });
+    if constexpr (sizeof(Element) < 4 && !(HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL)) {
+      shuffle_narrow_elements(elements, rows, next);
+    } else {
+      const Tag<Element> tag;
+      for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t) HWY_ATTR {
+        hn::StoreU(hn::Compress(hn::LoadU(tag, elements + row), mask), tag, next);
+        next += hn::CountTrue(tag, mask);
+      });
+    }
   });
 }
 
