@@ -11,8 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxRequestBytes = 4 << 20;
-/// The longest that a newly stalled tablet delays the others in its request.
+/// The longest that a newly stalled tablet delays the others in its request. Under overload it is a
+/// multiple of the latency instead, since every timeout sends a write again.
 constexpr Duration kHealthyCallTimeout = 250ms;
+constexpr int kTimeoutLatencyFactor = 6;
 constexpr Duration kIsolatedCallTimeout = 5s;
 constexpr Duration kIsolationDuration = 2s;
 constexpr int kFlushesPerLatency = 4;
@@ -228,7 +230,9 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
   const std::vector<PendingWrite*>& writes = list.writes;
   if (writes.empty()) return;
   const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
-  request_.timeout = is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout;
+  request_.timeout =
+      std::clamp(call_latency_ * kTimeoutLatencyFactor,
+                 is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
   for (size_t index = 0; index < writes.size();) {
     Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
     call.list.writes.reserve(writes.size() - index);
@@ -271,7 +275,9 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
                           call.server->address);
   }
   const MonotonicTime now = context_.scheduler.get_time();
-  call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
+  if (response && !call.is_isolated) {
+    call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
+  }
   const bool is_slow = call.is_isolated && now - call.start_time > kHealthyCallTimeout / 2;
   for (size_t index = 0; index < call.list.writes.size(); ++index) {
     PendingWrite& write = *call.list.writes[index];

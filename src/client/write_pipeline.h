@@ -116,7 +116,7 @@ class WritePipeline {
   std::vector<size_t> used_outboxes_;
   Timer flush_timer_;
   MonotonicTime last_flush_time_;
-  /// A moving average.
+  /// A moving average over the calls to healthy tablets.
   Duration call_latency_{};
   WriteRequest request_;
   std::map<uint64_t, Call> calls_;
