@@ -125,6 +125,27 @@ void load_random_keys(benchmark::State& state) {
   }
 }
 
+/// Updates rows all over a table that is far larger than the cache and the write buffers.
+void write_uncached(benchmark::State& state) {
+  constexpr size_t kLimitBytes = 16 << 20;
+  constexpr size_t kBatchCount = 200;
+  for (auto iteration : state) {
+    ShipmentStores server(kDenseShape, kLimitBytes);
+    server.prepare_rows();
+    workload::EventGenerator generator = server.create_generator(1.0 / 15, true);
+    double apply_time = 0, maintenance_time = 0;
+    for (size_t batch = 0; batch < kBatchCount; ++batch) {
+      apply_time += server.apply_entries(server.encode_events(generator.generate_batch(batch)));
+      if (server.context->get_memory_usage().buffer_bytes < kLimitBytes) continue;
+      maintenance_time += server.run_maintenance();
+    }
+    const auto operation_count = static_cast<double>(kBatchCount * kDenseShape.batch_row_count);
+    state.counters = {{"apply_ns", apply_time / operation_count},
+                      {"flush_ns", maintenance_time / operation_count}};
+  }
+}
+
+BENCHMARK(write_uncached)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, dense, kDenseShape)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, wide, kWideShape)->Iterations(1);
 BENCHMARK(load_random_keys)->Iterations(1);

@@ -57,7 +57,7 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
   summary.appended_at = std::min(summary.appended_at, target_.timestamp);
   stored->summary = std::move(summary);
   stored->pages.resize(target_.layout.get_slot_count());
-  last_writes_ = {};
+  written_rows_ = {};
   for (const DirtyColumn& dirty : dirty_columns) RETURN_IF_ERROR(write_column(dirty, *stored));
   for (size_t slot = 0; slot < stored->pages.size(); ++slot) {
     StoredPage& page = stored->pages[slot];
@@ -79,8 +79,7 @@ Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& s
   const size_t row_count = stored_block.summary.row_count;
   ASSIGN_OR_RETURN(const Page page, reader_.read_page(column));
   StoredPage& stored = stored_block.pages[column.slot];
-  // Only an overwritten value can have left the bounds too wide.
-  stored.bounds = dirty.updated_at ? compute_bounds(page, row_count) : dirty.bounds;
+  stored.bounds = dirty.bounds;
   stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
 
   if (column.id == kDeletedColumnId) {
@@ -99,6 +98,8 @@ Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& s
       return {};
     }
   }
+  // Only an overwritten value can have left the bounds too wide.
+  if (dirty.updated_at) stored.bounds = compute_bounds(page, row_count);
   return write_base_page(target_.writer, page, row_count, target_.timestamp, stored);
 }
 
@@ -106,13 +107,16 @@ Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const 
                                                                           size_t row_count) {
   std::vector<int64_t> rows;
   if (stored.updated_at > stored.base_timestamp) {
-    if (!last_writes_) {
-      ASSIGN_OR_RETURN(last_writes_, reader_.read_page(target_.layout.get_last_write_column()));
+    if (written_rows_.base_timestamp != stored.base_timestamp) {
+      ASSIGN_OR_RETURN(const Page page, reader_.read_page(target_.layout.get_last_write_column()));
+      written_rows_ = {stored.base_timestamp};
+      const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
+      for (int64_t row = 0; row < static_cast<int64_t>(row_count); ++row) {
+        if (page.get_int64(row) > base_timestamp) written_rows_.rows.push_back(row);
+      }
     }
-    const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
-    for (size_t row = 0; row < std::min<size_t>(stored.base_row_count, row_count); ++row) {
-      if (last_writes_.get_int64(row) > base_timestamp) rows.push_back(static_cast<int64_t>(row));
-    }
+    rows.assign(written_rows_.rows.begin(),
+                std::ranges::lower_bound(written_rows_.rows, int64_t{stored.base_row_count}));
   }
   for (size_t row = stored.base_row_count; row < row_count; ++row) {
     rows.push_back(static_cast<int64_t>(row));

@@ -2,8 +2,7 @@
 #pragma once
 
 #include <memory>
-#include <span>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "storage/block_reader.h"
@@ -37,6 +36,12 @@ class BlockFlusher {
     ValueBounds bounds;
   };
 
+  /// The rows that were written after a timestamp.
+  struct WrittenRows {
+    std::optional<Timestamp> base_timestamp;
+    std::vector<int64_t> rows;
+  };
+
   bool must_rewrite(const StoredBlock& stored, bool may_grow) const;
   Result<void> write_column(const DirtyColumn& dirty, StoredBlock& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
@@ -50,8 +55,8 @@ class BlockFlusher {
   const FlushTarget& target_;
   BlockReader reader_;
   UndoFlusher undo_flusher_;
-  /// The hidden column of the current block, once it has been read.
-  Page last_writes_;
+  /// Of the current block. Its pages usually share their base timestamp.
+  WrittenRows written_rows_;
 };
 
 }  // namespace nyala::storage
