@@ -1,0 +1,312 @@
+"""Checks a recorded history against the guarantees. It needs no cluster.
+
+The values of a row determine which writes it contains (see schema.py). That orders the row's reads
+and writes without a search, and the order must agree with real time and with the timestamps.
+"""
+
+import bisect
+import functools
+import itertools
+import math
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from enum import StrEnum
+
+from history.record import History, Outcome, Read, Write
+from history.schema import COLUMNS, WRITER_COUNT, Row, make_padding
+
+
+class Check(StrEnum):
+    DURABILITY = "durability"
+    EXACTLY_ONCE = "exactly_once"
+    NOT_APPLIED = "not_applied"
+    ROW_ATOMICITY = "row_atomicity"
+    LINEARIZABILITY = "linearizability"
+    SNAPSHOT = "snapshot"
+    MAJORITY = "majority"
+    ROW_SET = "row_set"
+    COVERAGE = "coverage"
+
+
+@dataclass(frozen=True)
+class Violation:
+    check: Check
+    message: str
+
+
+type Operation = Read | Write
+# For each writer, how many of its writes a row contains.
+type State = tuple[int, ...]
+type Interval = tuple[float, float]
+
+_INITIAL_STATE: State = (0,) * WRITER_COUNT
+
+
+def describe_operation(operation: Operation) -> str:
+    if isinstance(operation, Read):
+        details = f"timestamp={operation.timestamp} is_latest={operation.is_latest}"
+    else:
+        details = f"commit_timestamp={operation.commit_timestamp} error={operation.error}"
+    return (
+        f"{type(operation).__name__}({operation.client} {operation.method} "
+        f"start={operation.start} end={operation.end} {details})"
+    )
+
+
+class _Cell:
+    """One writer's writes to one row."""
+
+    def __init__(self) -> None:
+        # Only the last can have an unknown outcome.
+        self.writes: list[Write] = []
+        self.acknowledged_count = 0
+        self.unapplied_writes: list[Write] = []
+        self.prefix_lengths_by_sum = {0: 0}
+        self._sum = 0
+
+    def add_write(self, write: Write, outcome: Outcome) -> None:
+        if self.acknowledged_count != len(self.writes):
+            raise ValueError(f"{describe_operation(write)} follows an unknown outcome on its row")
+        if outcome == Outcome.NOT_APPLIED:
+            self.unapplied_writes.append(write)
+            return
+        self.writes.append(write)
+        self.acknowledged_count += outcome == Outcome.APPLIED
+        self._sum += write.amount
+        self.prefix_lengths_by_sum[self._sum] = len(self.writes)
+
+    def explain_value(self, value: int) -> tuple[Check, str]:
+        """Names the single write, if any, that keeps `value` from being the sum of a prefix."""
+        for check, writes, sign, problem in (
+            (Check.NOT_APPLIED, self.unapplied_writes, -1, "contains the unapplied"),
+            (Check.EXACTLY_ONCE, self.writes, -1, "has an extra copy of"),
+            (Check.DURABILITY, self.writes, 1, "has later writes but lacks"),
+        ):
+            for write in writes:
+                if value + sign * write.amount in self.prefix_lengths_by_sum:
+                    return check, f"{problem} {describe_operation(write)}"
+        return Check.EXACTLY_ONCE, "is not the sum of a prefix of the writes"
+
+
+def _get_time_interval(operation: Operation, is_acknowledged: bool) -> Interval:
+    """Bounds the instant at which the operation took effect."""
+    is_past_read = isinstance(operation, Read) and not operation.is_latest
+    end = operation.end if is_acknowledged and operation.end is not None else math.inf
+    return (-math.inf if is_past_read else operation.start, end)
+
+
+def _get_timestamp_interval(operation: Operation, is_acknowledged: bool) -> Interval:
+    """Bounds twice the timestamp. A read is odd, so that it follows a write with its timestamp."""
+    if isinstance(operation, Read):
+        if operation.timestamp is not None:
+            return (2 * operation.timestamp + 1, 2 * operation.timestamp + 1)
+    elif is_acknowledged and operation.commit_timestamp is not None:
+        upper_bound = 2 * operation.commit_timestamp
+        return (upper_bound if operation.is_timestamp_exact else -math.inf, upper_bound)
+    return (-math.inf, math.inf)
+
+
+# Operations that no read has ordered among themselves, each with whether it was acknowledged.
+type _Group = list[tuple[Operation, bool]]
+
+
+def _find_inversion(
+    groups: list[_Group], get_interval: Callable[[Operation, bool], Interval]
+) -> tuple[Operation, Operation] | None:
+    """Returns two operations of different groups whose intervals contradict the groups' order."""
+    greatest_lower_bound, predecessor = -math.inf, None
+    for group in groups:
+        intervals = [get_interval(*member) for member in group]
+        for (operation, _), (_, upper_bound) in zip(group, intervals, strict=True):
+            if predecessor is not None and upper_bound <= greatest_lower_bound:
+                return predecessor, operation
+        for (operation, _), (lower_bound, _) in zip(group, intervals, strict=True):
+            if lower_bound > greatest_lower_bound:
+                greatest_lower_bound, predecessor = lower_bound, operation
+    return None
+
+
+class _RowHistory:
+    def __init__(self, key: int) -> None:
+        self._key = key
+        self.cells = [_Cell() for _ in range(WRITER_COUNT)]
+        # The values are those of COLUMNS after the key, or None for an absent row.
+        self.reads_by_values: dict[tuple[int, ...] | None, list[Read]] = defaultdict(list)
+
+    def find_violations(self) -> Iterator[Violation]:
+        reads_by_state: dict[State, list[Read]] = defaultdict(list)
+        for values, reads in self.reads_by_values.items():
+            state = _INITIAL_STATE if values is None else self._decode_state(values, reads[0])
+            if isinstance(state, Violation):
+                yield state
+            else:
+                reads_by_state[state] += reads
+        yield from self._check_final_reads(reads_by_state)
+        states = sorted(reads_by_state, key=sum)
+        for earlier, later in itertools.pairwise(states):
+            if any(count > later_count for count, later_count in zip(earlier, later, strict=True)):
+                first, second = (describe_operation(reads_by_state[s][0]) for s in (earlier, later))
+                message = f"{first} and {second} each contain a write that the other lacks"
+                yield self._make_violation(Check.LINEARIZABILITY, message)
+                return
+        groups = self._order_operations(states, reads_by_state)
+        for check, get_interval, order_name in (
+            (Check.LINEARIZABILITY, _get_time_interval, "real time"),
+            (Check.SNAPSHOT, _get_timestamp_interval, "their timestamps"),
+        ):
+            if inversion := _find_inversion(groups, get_interval):
+                first, second = map(describe_operation, inversion)
+                message = f"the values order {first} before {second}, contrary to {order_name}"
+                yield self._make_violation(check, message)
+
+    def _make_violation(self, check: Check, message: str) -> Violation:
+        return Violation(check, f"key={self._key}: {message}")
+
+    def _decode_state(self, values: tuple[int, ...], read: Read) -> State | Violation:
+        def reject_row(check: Check, problem: str) -> Violation:
+            return self._make_violation(check, f"{describe_operation(read)}: {problem}")
+
+        if None in values:
+            return reject_row(Check.ROW_ATOMICITY, f"values={values} contain NULL")
+        *sums, total, last_amount = values
+        state = []
+        for writer_index, (cell, value) in enumerate(zip(self.cells, sums, strict=True)):
+            if value not in cell.prefix_lengths_by_sum:
+                check, problem = cell.explain_value(value)
+                return reject_row(check, f"writer_{writer_index}={value} {problem}")
+            state.append(cell.prefix_lengths_by_sum[value])
+        if total != sum(sums):
+            return reject_row(Check.ROW_ATOMICITY, f"total={total}, expected {sum(sums)}")
+        last_amounts = [
+            cell.writes[count - 1].amount
+            for cell, count in zip(self.cells, state, strict=True)
+            if count
+        ]
+        if last_amount not in (last_amounts or [0]):
+            problem = f"last_amount={last_amount}, expected one of {last_amounts}"
+            return reject_row(Check.ROW_ATOMICITY, problem)
+        return tuple(state)
+
+    def _check_final_reads(self, reads_by_state: dict[State, list[Read]]) -> Iterator[Violation]:
+        for state, reads in reads_by_state.items():
+            for read in (read for read in reads if read.is_final):
+                for cell, count in zip(self.cells, state, strict=True):
+                    if count < cell.acknowledged_count:
+                        write = describe_operation(cell.writes[count])
+                        message = f"{describe_operation(read)} lacks the acknowledged {write}"
+                        yield self._make_violation(Check.DURABILITY, message)
+
+    def _order_operations(
+        self, states: list[State], reads_by_state: dict[State, list[Read]]
+    ) -> list[_Group]:
+        """Alternates the writes that lead to each of the ascending `states` with its reads."""
+        complete_state = tuple(len(cell.writes) for cell in self.cells)
+        groups: list[_Group] = []
+        for previous, state in itertools.pairwise([_INITIAL_STATE, *states, complete_state]):
+            groups.append(
+                [
+                    (cell.writes[index], index < cell.acknowledged_count)
+                    for cell, lower, upper in zip(self.cells, previous, state, strict=True)
+                    for index in range(lower, upper)
+                ]
+            )
+            groups.append([(read, True) for read in reads_by_state.pop(state, [])])
+        return groups
+
+
+@functools.cache
+def _get_padding_checksum(key: int) -> int:
+    return zlib.crc32(make_padding(key))
+
+
+def _find_row_problem(row: Row, read: Read, row_histories: dict[int, _RowHistory]) -> str | None:
+    key = row[0]
+    if key not in row_histories or not read.lower_key <= key < read.upper_key:
+        return "was not written or not requested"
+    if key >= 0 and not any(row[1 : len(COLUMNS)]):
+        return "exists but contains no write"
+    if len(row) > len(COLUMNS) and row[-1] != _get_padding_checksum(key):
+        return "has wrong padding"
+    return None
+
+
+def _distribute_read(
+    read: Read, row_histories: dict[int, _RowHistory], sorted_keys: list[int]
+) -> Iterator[Violation]:
+    """Adds `read` to the history of each row that it covers, and checks its set of rows."""
+    problems = []
+    returned_keys = set()
+    for row in read.rows:
+        key = row[0]
+        problem = "is duplicated" if key in returned_keys else None
+        if problem := problem or _find_row_problem(row, read, row_histories):
+            problems.append(f"key={key} {problem}")
+        else:
+            row_histories[key].reads_by_values[tuple(row[1 : len(COLUMNS)])].append(read)
+        returned_keys.add(key)
+    if read.error is None:
+        lower, upper = (
+            bisect.bisect_left(sorted_keys, k) for k in (read.lower_key, read.upper_key)
+        )
+        for key in itertools.filterfalse(returned_keys.__contains__, sorted_keys[lower:upper]):
+            if key < 0:
+                problems.append(f"key={key} is missing")
+            else:
+                row_histories[key].reads_by_values[None].append(read)
+    if problems:
+        message = f"{describe_operation(read)}: {problems[0]} ({len(problems)} rows are wrong)"
+        yield Violation(Check.ROW_SET, message)
+
+
+def _check_rows(history: History) -> Iterator[Violation]:
+    keys = {key for write in history.writes for key in write.keys}
+    sorted_keys = sorted(keys.union(range(-history.header.preloaded_row_count, 0)))
+    row_histories = {key: _RowHistory(key) for key in sorted_keys}
+    for write in history.writes:
+        for key, outcome in zip(write.keys, write.outcomes, strict=True):
+            row_histories[key].cells[write.writer_index].add_write(write, outcome)
+    for read in history.reads:
+        yield from _distribute_read(read, row_histories, sorted_keys)
+    for row_history in row_histories.values():
+        yield from row_history.find_violations()
+
+
+def _check_majority(history: History) -> Iterator[Violation]:
+    for fault in (fault for fault in history.faults if fault.is_majority_down):
+        for write in history.writes:
+            is_inside = write.end is not None and fault.start < write.start < write.end < fault.end
+            if is_inside and Outcome.APPLIED in write.outcomes:
+                message = f"{describe_operation(write)} was acknowledged during {fault}"
+                yield Violation(Check.MAJORITY, message)
+
+
+def _check_coverage(history: History) -> Iterator[Violation]:
+    """Rejects a history that would pass the other checks vacuously."""
+    if not any(read.is_final and read.error is None for read in history.reads):
+        yield Violation(Check.COVERAGE, "no final read succeeded")
+    if not any(Outcome.APPLIED in write.outcomes for write in history.writes):
+        yield Violation(Check.COVERAGE, "no write was acknowledged")
+
+
+def find_violations(history: History) -> list[Violation]:
+    return [*_check_coverage(history), *_check_majority(history), *_check_rows(history)]
+
+
+def summarize_history(history: History) -> str:
+    """Counts the operations by result, which shows what a passing history has exercised."""
+    counts: Counter[str] = Counter()
+    for write in history.writes:
+        counts["writes"] += 1
+        counts.update(f"written rows, {outcome}" for outcome in write.outcomes)
+    for read in history.reads:
+        if read.error is None:
+            counts[f"reads, {'latest' if read.is_latest else 'past'}"] += 1
+            counts["read rows"] += len(read.rows)
+    counts.update(f"faults, {fault.name}" for fault in history.faults)
+    operations: list[Operation] = [*history.writes, *history.reads]
+    for operation in operations:
+        if operation.error is not None:
+            counts[f"errors, {operation.client}, {operation.error.split(':')[0]}"] += 1
+    return "\n".join(f"{count:>10}  {name}" for name, count in sorted(counts.items()))

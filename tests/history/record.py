@@ -1,0 +1,138 @@
+"""The events of a history and their JSON-lines file.
+
+`start` and `end` are nanoseconds of the recording machine's monotonic clock, so no wall clock
+affects a check. Timestamps are the cluster's.
+"""
+
+import json
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from enum import StrEnum
+from pathlib import Path
+
+from history.schema import Row
+
+FORMAT_VERSION = 1
+
+
+class Outcome(StrEnum):
+    APPLIED = "applied"
+    NOT_APPLIED = "not_applied"
+    UNKNOWN = "unknown"
+
+
+@dataclass
+class Header:
+    table: str
+    seed: int
+    preloaded_row_count: int
+    clients: list[str]
+    format_version: int = FORMAT_VERSION
+
+
+@dataclass
+class Write:
+    """Recorded before it is sent, without `end`, and again with its result."""
+
+    client: str
+    method: str
+    start: int
+    writer_index: int
+    keys: list[int]
+    amount: int
+    outcomes: list[Outcome]
+    end: int | None = None
+    commit_timestamp: int | None = None
+    # If false, `commit_timestamp` is only an upper bound, as for a batch over several tablets.
+    is_timestamp_exact: bool = False
+    error: str | None = None
+
+
+@dataclass
+class Read:
+    """A read of the keys in [lower_key, upper_key). With `error`, `rows` may be incomplete."""
+
+    client: str
+    method: str
+    start: int
+    lower_key: int
+    upper_key: int
+    # If false, the client chose `timestamp`.
+    is_latest: bool = True
+    timestamp: int | None = None
+    # Whether it reads the whole table after all writers have stopped.
+    is_final: bool = False
+    end: int | None = None
+    rows: list[Row] = field(default_factory=list)
+    error: str | None = None
+
+
+@dataclass
+class Fault:
+    """An interval throughout which the fault was in effect."""
+
+    name: str
+    nodes: list[str]
+    start: int
+    end: int
+    # Whether no tablet had a running majority.
+    is_majority_down: bool = False
+
+
+type Event = Header | Write | Read | Fault
+
+_EVENT_TYPES = {event_type.__name__: event_type for event_type in (Header, Write, Read, Fault)}
+
+
+def append_event(path: Path, event: Event) -> None:
+    """Appends one line with one system call, so that threads and processes can share `path`."""
+    line = json.dumps({"type": type(event).__name__, **vars(event)}, separators=(",", ":"))
+    data = f"{line}\n".encode()
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+    try:
+        if (written_bytes := os.write(descriptor, data)) != len(data):
+            raise OSError(f"wrote {written_bytes} of {len(data)} bytes to {path}")
+    finally:
+        os.close(descriptor)
+
+
+class EventReader:
+    """Reads a file that may still be growing."""
+
+    def __init__(self, path: Path, offset: int = 0) -> None:
+        self._path = path
+        self._offset = offset
+
+    def read_new_events(self) -> Iterator[Event]:
+        with self._path.open("rb") as file:
+            file.seek(self._offset)
+            for line in file:
+                if not line.endswith(b"\n"):
+                    return
+                self._offset += len(line)
+                fields = json.loads(line)
+                yield _EVENT_TYPES[fields.pop("type")](**fields)
+
+
+@dataclass
+class History:
+    header: Header
+    writes: list[Write]
+    reads: list[Read]
+    faults: list[Fault]
+
+
+def load_history(path: Path) -> History:
+    events = list(EventReader(path).read_new_events())
+    if not events or not isinstance(header := events[0], Header):
+        raise ValueError(f"{path} does not start with a header")
+    if header.format_version != FORMAT_VERSION:
+        raise ValueError(f"{path} has version {header.format_version}, expected {FORMAT_VERSION}")
+    writes = {(event.client, event.start): event for event in events if isinstance(event, Write)}
+    return History(
+        header,
+        list(writes.values()),
+        [event for event in events if isinstance(event, Read)],
+        [event for event in events if isinstance(event, Fault)],
+    )

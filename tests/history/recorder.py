@@ -1,0 +1,227 @@
+"""Runs concurrent clients against a cluster and records their operations. It checks nothing."""
+
+import random
+import sys
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import nyala
+
+from history import native_session, sql_session
+from history.native_session import NativeSession, ProducerSession
+from history.record import Header, Outcome, Read, Write, append_event
+from history.schema import MAX_AMOUNT
+from history.session import Session, Target
+from history.sql_session import SqlSession
+
+# Most operations use a small window of keys, which advances so that new rows are inserted.
+_WINDOW_KEY_COUNT = 24
+_WINDOW_KEYS_PER_SECOND = 4
+_MAX_KEY = 2**31
+_TIMESTAMP_UNITS_PER_SECOND = 1024 * 10**6
+_RETRY_DELAY_SECONDS = 0.1
+_DEFAULT_TIMEOUT_SECONDS = 30
+
+
+@dataclass(frozen=True)
+class RecorderOptions:
+    output_path: Path
+    duration_seconds: float
+    seed: int
+    tablet_count: int
+    preloaded_row_count: int
+    # The mean delay between two operations of a client.
+    delay_seconds: float
+    # The limit for creating the table, for the clients to stop, and for each final read.
+    outage_timeout_seconds: float
+
+
+class Recorder:
+    def __init__(self, target: Target, options: RecorderOptions) -> None:
+        self._target = target
+        self._options = options
+        self.should_stop = threading.Event()
+        self._start_time = time.monotonic()
+        self._preload_timestamp = 0
+        # Each timestamp that the cluster has returned, with the window's lower key at that time.
+        self._observed_timestamps: list[tuple[int, int]] = []
+        self._failed_clients: list[str] = []
+
+    def record_history(self) -> None:
+        """Runs until the duration ends or `should_stop` is set, and then reads the whole table."""
+        options = self._options
+        self._create_table()
+        clients = self._make_clients()
+        options.output_path.write_bytes(b"")
+        header = Header(self._target.table, options.seed, options.preloaded_row_count, [*clients])
+        append_event(options.output_path, header)
+        print(f"recording table {self._target.table}", file=sys.stderr)
+        threads = [
+            threading.Thread(target=self._run_client, args=item, name=item[0], daemon=True)
+            for item in clients.items()
+        ]
+        for thread in threads:
+            thread.start()
+        self.should_stop.wait(options.duration_seconds)
+        self.should_stop.set()
+        deadline = time.monotonic() + options.outage_timeout_seconds
+        for thread in threads:
+            thread.join(max(deadline - time.monotonic(), 0))
+        self._read_final_state("native_final", self._open_native(), "stream")
+        if self._target.dsn:
+            self._read_final_state("sql_final", SqlSession(self._target), "cursor")
+        blocked_clients = [thread.name for thread in threads if thread.is_alive()]
+        if blocked_clients or self._failed_clients:
+            raise RuntimeError(
+                f"blocked clients: {blocked_clients}; failed: {self._failed_clients}"
+            )
+
+    def _create_table(self) -> None:
+        options = self._options
+        deadline = time.monotonic() + options.outage_timeout_seconds
+        while not self._preload_timestamp:
+            try:
+                self._preload_timestamp = native_session.create_table(
+                    self._target, options.tablet_count, options.preloaded_row_count
+                )
+            except nyala.Error as error:
+                if time.monotonic() > deadline:
+                    raise
+                print(f"cannot create the table yet: {error}", file=sys.stderr)
+                time.sleep(1)
+
+    def _open_native(self, timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS) -> NativeSession:
+        return NativeSession(self._target, timeout_seconds)
+
+    def _make_clients(self) -> dict[str, "_Client"]:
+        """Short timeouts produce the "not applied" and "unknown" outcomes."""
+        target = self._target
+        producer = ProducerSession(target, self.should_stop, self._options.seed)
+        writers: dict[str, Session] = {
+            "native_writer": self._open_native(),
+            "native_writer_1s": self._open_native(1),
+            "native_writer_100ms": self._open_native(0.1),
+            "native_producer": producer,
+        }
+        interfaces = {"native": (native_session, self._open_native)}
+        if target.dsn:
+            writers["sql_writer"] = SqlSession(target)
+            writers["sql_writer_1s"] = SqlSession(target, "-c nyala.commit_timeout=1s")
+            writers["sql_writer_100ms"] = SqlSession(target, "-c statement_timeout=100ms")
+            interfaces["sql"] = (sql_session, partial(SqlSession, target))
+        clients = {}
+        for writer_index, (name, session) in enumerate(writers.items()):
+            methods = interfaces[name.split("_")[0]][0].WRITE_METHODS
+            clients[name] = _Client(
+                session, methods, partial(self._write_rows, writer_index, set())
+            )
+        for prefix, (module, open_session) in interfaces.items():
+            for role, methods, run_operation in (
+                ("row_reader", module.LATEST_READ_METHODS, partial(self._read_latest, 1)),
+                ("range_reader", module.LATEST_READ_METHODS, partial(self._read_latest, 32)),
+                ("past_reader", module.PAST_READ_METHODS, self._read_past),
+                ("stream_reader", module.STREAM_METHODS, self._read_stream),
+            ):
+                clients[f"{prefix}_{role}"] = _Client(open_session(), methods, run_operation)
+        return clients
+
+    def _run_client(self, name: str, client: "_Client") -> None:
+        generator = random.Random(f"{self._options.seed} {name}")
+        try:
+            while not self.should_stop.wait(generator.uniform(0, 2 * self._options.delay_seconds)):
+                call = _Call(name, client.session, generator.choice(client.methods), generator)
+                if not (client.session.connect() and client.run_operation(call)):
+                    self.should_stop.wait(_RETRY_DELAY_SECONDS)
+        except BaseException:
+            self._failed_clients.append(name)
+            raise
+
+    def _get_window_key(self) -> int:
+        return int((time.monotonic() - self._start_time) * _WINDOW_KEYS_PER_SECOND)
+
+    def _choose_key(self, generator: random.Random) -> int:
+        window_key = self._get_window_key()
+        if generator.random() < 0.1:
+            return generator.randint(-self._options.preloaded_row_count, window_key)
+        return window_key + generator.randrange(_WINDOW_KEY_COUNT)
+
+    def _observe_timestamp(self, timestamp: int | None) -> None:
+        if timestamp is not None and timestamp > self._preload_timestamp:
+            self._observed_timestamps.append((timestamp, self._get_window_key()))
+
+    def _write_rows(self, writer_index: int, retired_keys: set[int], call: "_Call") -> bool:
+        key_count = call.generator.choice([1, 1, 1, 2, 8])
+        keys = list({self._choose_key(call.generator) for _ in range(key_count)} - retired_keys)
+        if not keys:
+            return True
+        amount = call.generator.randrange(1, MAX_AMOUNT)
+        outcomes = [Outcome.UNKNOWN] * len(keys)
+        start = time.monotonic_ns()
+        write = Write(call.client, call.method, start, writer_index, keys, amount, outcomes)
+        append_event(self._options.output_path, write)
+        call.session.execute_write(write)
+        write.end = time.monotonic_ns()
+        append_event(self._options.output_path, write)
+        for key, outcome in zip(keys, write.outcomes, strict=True):
+            if outcome == Outcome.UNKNOWN:
+                retired_keys.add(key)
+        self._observe_timestamp(write.commit_timestamp)
+        return write.error is None
+
+    def _read_latest(self, key_count: int, call: "_Call") -> bool:
+        lower_key = self._choose_key(call.generator) - key_count // 2
+        read = Read(call.client, call.method, time.monotonic_ns(), lower_key, lower_key + key_count)
+        is_complete = self._execute_read(call.session, read)
+        self._observe_timestamp(read.timestamp)
+        return is_complete
+
+    def _read_past(self, call: "_Call") -> bool:
+        """Reads at or next to an observed timestamp, whose age is distributed log-uniformly."""
+        if not (count := len(self._observed_timestamps)):
+            return False
+        age = int(min(count, 50_000) ** call.generator.random())
+        timestamp, lower_key = self._observed_timestamps[count - age]
+        timestamp += call.generator.choice([0, 0, -1, _TIMESTAMP_UNITS_PER_SECOND // 50])
+        upper_key = lower_key + _WINDOW_KEY_COUNT
+        start = time.monotonic_ns()
+        read = Read(call.client, call.method, start, lower_key, upper_key, False, timestamp)
+        return self._execute_read(call.session, read)
+
+    def _read_stream(self, call: "_Call") -> bool:
+        read = Read(call.client, call.method, time.monotonic_ns(), -_MAX_KEY, _MAX_KEY)
+        return self._execute_read(call.session, read)
+
+    def _read_final_state(self, client: str, session: Session, method: str) -> None:
+        deadline = time.monotonic() + self._options.outage_timeout_seconds
+        while time.monotonic() < deadline:
+            read = Read(client, method, time.monotonic_ns(), -_MAX_KEY, _MAX_KEY, is_final=True)
+            if session.connect() and self._execute_read(session, read):
+                return
+            time.sleep(1)
+        raise TimeoutError(f"{client} failed for {self._options.outage_timeout_seconds} s")
+
+    def _execute_read(self, session: Session, read: Read) -> bool:
+        session.execute_read(read)
+        read.end = time.monotonic_ns()
+        append_event(self._options.output_path, read)
+        return read.error is None
+
+
+@dataclass(frozen=True)
+class _Call:
+    client: str
+    session: Session
+    method: str
+    generator: random.Random
+
+
+@dataclass(frozen=True)
+class _Client:
+    session: Session
+    methods: list[str]
+    # Returns false after a failure.
+    run_operation: Callable[[_Call], bool]
