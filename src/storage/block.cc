@@ -91,6 +91,12 @@ void Block::age_pages() {
   }
 }
 
+void Block::evict_clean_pages() {
+  for (Slot& slot : slots) {
+    if (pin_count == 0 && !slot.is_dirty) release_page(slot);
+  }
+}
+
 void Block::update_charge(Slot& slot, bool is_dirty) {
   const auto units =
       static_cast<uint32_t>(slot.page ? slot.page.get_size_bytes() / kChargeUnitBytes + 1 : 0);

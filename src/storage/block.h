@@ -111,6 +111,8 @@ class Block {
   void add_dirty_page(size_t slot_index, Page page);
   /// One step of the eviction policy for each clean page.
   void age_pages();
+  /// Evicts them all, unless the block is pinned.
+  void evict_clean_pages();
 
   // These require that the page is present, and write no undo.
   [[gnu::always_inline]] void set_cell(const ColumnInfo& column, size_t row, const ValueView& value,

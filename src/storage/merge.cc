@@ -13,7 +13,7 @@
 namespace nyala::storage {
 namespace {
 
-/// A tail whose blocks overlap is sorted once it has had no insert for this long in log time.
+/// An unordered tail is sorted once it has had no insert for this long in log time.
 constexpr Duration kTailIdleTime = std::chrono::seconds(10);
 /// A merge splits a block that updates have grown to this size.
 constexpr int64_t kOversizedBlockStringBytes = 8 * kMaxBlockStringBytes;
@@ -21,8 +21,15 @@ constexpr size_t kMaxConcurrentReplayCount = 4;
 /// A round that replays at most this many rows is followed by the last one.
 constexpr size_t kFewReplayedRows = 200;
 
+/// Returns true if so many blocks overlap that pruning is ineffective. The disorder of a parallel
+/// load of ascending keys stays below this, because sorting would double the cost of the load.
+bool is_unordered(const Rowset& rowset) {
+  return !rowset.is_clustered &&
+         rowset.get_overlap_depth() > std::max(kMaxClusteredDepth, rowset.blocks.size() / 2);
+}
+
 bool is_tail_due(const StoreState& state) {
-  return state.has_unclustered_tail &&
+  return state.has_unordered_tail &&
          add_duration(state.live->get_tail()->blocks.back()->summary.appended_at, kTailIdleTime) <=
              state.log_time;
 }
@@ -31,7 +38,7 @@ RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset) {
   const StorageOptions& options = state.context.options;
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
                         .is_tail = &rowset == state.live->get_tail()};
-  summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : !rowset.is_clustered;
+  summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset);
   size_t deleted_row_count = 0;
   for (const auto& block : rowset.blocks) {
     deleted_row_count += block->summary.deleted_row_count;
@@ -58,7 +65,7 @@ MergePlan plan_merge(StoreState& state) {
   for (const auto& rowset : rowsets) {
     summaries.push_back(summarize_rowset(state, *rowset));
     key_bounds.emplace_back(rowset->min_key, rowset->max_key);
-    if (rowset->is_clustered) {
+    if (!is_unordered(*rowset)) {
       for (const auto& block : rowset->blocks) sample_keys.push_back(block->summary.min_key);
       sample_keys.push_back(rowset->max_key);
     }
@@ -90,6 +97,8 @@ class Merge {
   Result<size_t> replay_changes();
   /// Requires writer_mutex, and a replay since it was taken.
   void replace_inputs();
+  /// Evicts the pages of the inputs, which few snapshots still read, if they were replaced.
+  void release_inputs();
 
  private:
   Result<void> add_range(RowsetBuilder& builder, const KeyRange& range);
@@ -259,6 +268,16 @@ void Merge::replace_inputs() {
   state_.context.metrics.merges.Increment();
 }
 
+void Merge::release_inputs() {
+  for (const auto& input : snapshot_->version->get_rowsets()) {
+    if (input->retired_at != timestamp_) return;
+    for (const auto& block : input->blocks) {
+      const StoreLock lock(state_.mutex);
+      block->evict_clean_pages();
+    }
+  }
+}
+
 Result<void> merge_rowsets(const std::shared_ptr<StoreState>& state, RowsetList inputs) {
   Merge merge(state, std::move(inputs));
   RETURN_IF_ERROR(merge.write_outputs());
@@ -266,9 +285,11 @@ Result<void> merge_rowsets(const std::shared_ptr<StoreState>& state, RowsetList 
     ASSIGN_OR_RETURN(const size_t changed_row_count, merge.replay_changes());
     if (changed_row_count <= kFewReplayedRows) break;
   }
-  const std::scoped_lock writer_lock(state->writer_mutex);
+  std::unique_lock writer_lock(state->writer_mutex);
   RETURN_IF_ERROR(merge.replay_changes());
   merge.replace_inputs();
+  writer_lock.unlock();
+  merge.release_inputs();
   return {};
 }
 
@@ -282,7 +303,7 @@ void update_merge_score(StoreState& state) {
   {
     const StoreLock lock(state.mutex);
     const Rowset* tail = state.live->get_tail();
-    state.has_unclustered_tail = tail != nullptr && !tail->has_clustered_blocks();
+    state.has_unordered_tail = tail != nullptr && is_unordered(*tail);
   }
   const double score = plan_merge(state).score;
   const StoreLock lock(state.mutex);

@@ -5,9 +5,6 @@
 namespace nyala::storage {
 namespace {
 
-/// Concurrent writers of ascending keys give blocks that overlap their neighbors. Up to this depth,
-/// that costs less than sorting the rowset would.
-constexpr size_t kMaxClusteredDepth = 4;
 constexpr double kMaxRowsetStringBytes = 64 << 20;
 
 /// Distributes `segments` over as few sequences of disjoint, ascending segments as possible.
@@ -86,10 +83,10 @@ void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& seg
   keys.excess_probe_count += probe_count - std::min(probe_count, kMaxClusteredDepth);
 }
 
-bool Rowset::has_clustered_blocks() const {
+size_t Rowset::get_overlap_depth() const {
   std::vector<KeySegment> segments;
   for (const auto& block : blocks) segments.push_back({.block = block.get()});
-  return partition_into_layers(std::move(segments)).size() <= kMaxClusteredDepth;
+  return partition_into_layers(std::move(segments)).size();
 }
 
 double Rowset::get_fullness(const StorageOptions& options) const {

@@ -10,6 +10,10 @@
 
 namespace nyala::storage {
 
+/// Concurrent writers of ascending keys give blocks that overlap their neighbors. Up to this depth,
+/// a lookup probes each of them.
+inline constexpr size_t kMaxClusteredDepth = 4;
+
 struct KeySegment;
 
 /// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
@@ -27,8 +31,8 @@ struct Rowset {
   bool is_visible_at(Timestamp timestamp) const {
     return created_at <= timestamp && timestamp < retired_at;
   }
-  /// Returns true if few of the blocks overlap at any key.
-  bool has_clustered_blocks() const;
+  /// Returns the greatest number of blocks whose key bounds include one key.
+  size_t get_overlap_depth() const;
   /// Returns the size relative to the limits on blocks and bytes. From 1 up it takes no further
   /// block.
   double get_fullness(const StorageOptions& options) const;
@@ -38,7 +42,7 @@ struct Rowset {
   size_t row_count = 0;
   std::string min_key;
   std::string max_key;
-  /// The result of has_clustered_blocks when the rowset stopped growing.
+  /// The rowset has stopped growing, with an overlap depth of at most kMaxClusteredDepth.
   bool is_clustered = false;
   KeyCache keys;
   /// The rowset serves the snapshots in [created_at, retired_at). A merge retires its inputs, which

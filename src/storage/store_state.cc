@@ -47,9 +47,9 @@ std::unique_ptr<Block> StoreState::create_block(const ColumnLayout& block_layout
 void StoreState::seal_tail() {
   Rowset* tail = live->get_tail();
   if (tail == nullptr) return;
-  tail->is_clustered = tail->has_clustered_blocks();
+  tail->is_clustered = tail->get_overlap_depth() <= kMaxClusteredDepth;
   if (tail->is_clustered && tail->keys.pin_count == 0) tail->keys.clear_cache();
-  has_unclustered_tail = false;
+  has_unordered_tail = false;
   live = std::make_shared<RowsetVersion>(live->get_rowsets(), nullptr);
 }
 

@@ -289,6 +289,19 @@ TEST_F(FullSizeStoreTest, lookup_after_eviction_reads_one_block_of_the_tail) {
   }
 }
 
+TEST_F(FullSizeStoreTest, parallel_load_of_ascending_keys_needs_no_merge) {
+  constexpr int64_t kDisorderRowCount = 40'000;
+  for (int64_t first = 0; first < 900'000; first += kDisorderRowCount) {
+    std::vector<int64_t> keys = make_keys(first, first + kDisorderRowCount);
+    std::ranges::shuffle(keys, random_);
+    std::vector<RowOutcome> outcomes;
+    check_ok(store_->apply_operations(++now_, encode_batch(make_batch(kInsert, keys)), outcomes));
+  }
+  flush_store();
+  EXPECT_EQ(4, store_->get_status().rowset_count);
+  EXPECT_LT(store_->get_status().compaction_score, 1);
+}
+
 TEST_F(TabletStoreTest, chunks_have_about_the_requested_size) {
   std::vector<int64_t> keys = make_keys(0, 20'000);
   std::shuffle(keys.begin() + 10'000, keys.end(), random_);
