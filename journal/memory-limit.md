@@ -30,7 +30,12 @@ Wrong guesses: that huge pages were the cause, and that a short purge delay woul
 
 **Cost.** At 128 MiB only about 55 MiB remain for buffers and cache. A hot set of 17,000 rows in each of 24
 tablets then no longer fit, and updates fell from 250,000 to between 100,000 and 130,000 rows/s. At 256 MiB
-the rate held. The peak still overshoots for a fraction of a second, since the controller runs every 250 ms.
+the rate held. 
+
+**Bursts.** With writers at several times the sustainable rate, the peak at a limit of 256 MiB was still 312 to
+345 MiB. Three other settings of mimalloc's page retention changed nothing. The cause was ours: the cache's share was
+recomputed every 250 ms, and the buffers could fill in that time while the cache stayed full. Recomputing it
+whenever the buffers have grown by 1/64 of the limit gave peaks of 281 MiB at 256 and 142 MiB at 128.
 
 **Backpressure.** Kudu rejects a rising share of writes, so clients alternate between full speed and backoff.
 Here a leader delays requests, at a rate that falls geometrically with the pressure. In a model with flush rates

@@ -22,7 +22,7 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes) {
   const size_t target_bytes = limit_bytes_ / 10 * 9;
   const size_t adjusted_bytes =
       resident_bytes > target_bytes
-          ? subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 2)
+          ? subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4)
           : usable_bytes_ + (target_bytes - resident_bytes) / 16;
   usable_bytes_ = std::clamp(adjusted_bytes, limit_bytes_ / 4, limit_bytes_ / 4 * 3);
 }

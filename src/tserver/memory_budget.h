@@ -33,7 +33,7 @@ class MemoryBudget {
 
   /// Corrects for the memory that no account covers, such as what the allocator retains. Above 90%
   /// of the limit it shrinks the write buffers' and the cache's shares, and below that it slowly
-  /// restores them. Call it a few times a second.
+  /// restores them. Call it a few times a second, and while memory use grows quickly.
   void observe_resident_bytes(size_t resident_bytes);
 
   size_t get_limit_bytes() const { return limit_bytes_; }

@@ -1,5 +1,7 @@
 #include "tserver/tablet_registry.h"
 
+#include <algorithm>
+
 namespace nyala {
 namespace {
 
@@ -68,7 +70,13 @@ double TabletRegistry::get_write_pressure() const {
 
 bool TabletRegistry::admit_apply() {
   ++apply_count_;
-  const double pressure = get_write_pressure();
+  const StorageMemoryUsage usage = storage_.get_memory_usage();
+  min_buffer_bytes_ = std::min(min_buffer_bytes_, usage.buffer_bytes);
+  if (usage.buffer_bytes - min_buffer_bytes_ > budget_.get_limit_bytes() / 64) {
+    min_buffer_bytes_ = usage.buffer_bytes;
+    callbacks_.on_buffer_growth();
+  }
+  const double pressure = budget_.get_write_pressure(usage, retry_record_bytes_);
   if (pressure >= kFlushPressure) callbacks_.on_write_pressure();
   if (pressure < kSuspendApplyPressure) return true;
   if (!std::exchange(is_apply_suspended_, true)) metrics_.apply_suspensions.Increment();

@@ -18,6 +18,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     std::function<void(TabletId)> on_schema_change;
     /// Runs before an apply while the write pressure is at least kFlushPressure.
     std::function<void()> on_write_pressure;
+    /// Runs each time the write buffers have grown by 1/64 of the memory limit.
+    std::function<void()> on_buffer_growth;
   };
 
   TabletRegistry(Environment& environment, StorageContext& storage, const MemoryBudget& budget,
@@ -53,6 +55,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
+  /// The least size of the write buffers since on_buffer_growth last ran.
+  size_t min_buffer_bytes_ = 0;
   uint64_t apply_count_ = 0;
   bool is_apply_suspended_ = false;
 };

@@ -36,7 +36,8 @@ class TabletServer final : public Server, public TabletService {
         storage_(StorageContext::create_context(environment, options.storage)),
         registry_(environment, *storage_, budget_, metrics_,
                   {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
-                   .on_write_pressure = [this] { scheduler_.handle_write_pressure(); }}),
+                   .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
+                   .on_buffer_growth = [this] { balance_memory(); }}),
         scheduler_(environment, registry_, metrics_, options.maintenance) {
     storage_->set_block_cache_limit(budget_.get_block_cache_bytes({}));
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
