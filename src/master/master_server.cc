@@ -116,6 +116,9 @@ class MasterServer final : public Server {
     } else if (poll_->get_acceptance_count() == poll_->get_witness_count()) {
       // Only an answer from every master shows that no cluster exists.
       start_replica({});
+    } else if (poll_->has_waited_for_all()) {
+      spdlog::warn("waiting for all masters, to create a cluster: expected={} actual={}",
+                   poll_->get_witness_count() + 1, poll_->get_acceptance_count() + 1);
     }
   }
 

@@ -85,12 +85,17 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
   const ServerList voters = load_.list_voters(tablet.membership());
   const size_t healthy_count = count_healthy_replicas(tablet, voters);
   const bool needs_repair = list_staying_voters(tablet).size() < replication_factor;
+  const bool has_surplus = !needs_repair && voters.size() > replication_factor;
+  // Another member than the source may have been removed, or have failed since.
+  if (const auto move = moves_.replicas.find(tablet_id);
+      move != moves_.replicas.end() && !has_surplus &&
+      std::ranges::contains(voters, move->second.target_id, &ServerLoad::server_id)) {
+    moves_.replicas.erase(move);
+  }
   std::optional<pb::ChangeMembership> change = plan_member_update(tablet);
   if (!change) change = plan_leader(tablet, voters);
   if (!change) change = plan_addition(tablet, leader, needs_repair);
-  if (!change && !needs_repair && voters.size() > replication_factor) {
-    change = plan_removal(tablet, voters);
-  }
+  if (!change && has_surplus) change = plan_removal(tablet, voters);
   if (change) {
     change->set_expected_index(tablet.membership().index());
   } else if (!find_learner(tablet.membership()) && !moves_.replicas.contains(tablet_id)) {
@@ -176,8 +181,12 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_leader(const pb::Tab
 
 ServerList MembershipPlanner::list_staying_voters(const pb::TabletRecord& tablet) {
   ServerList staying;
-  std::ranges::remove_copy_if(load_.list_voters(tablet.membership()), std::back_inserter(staying),
-                              &ServerLoad::is_leaving);
+  for (ServerLoad* voter : load_.list_voters(tablet.membership())) {
+    // A failed replica rebuilds itself, unless its disk is full.
+    const bool cannot_rebuild =
+        voter->is_disk_full && voter->is_live && count_healthy_replicas(tablet, {voter}) == 0;
+    if (!voter->is_leaving() && !cannot_rebuild) staying.push_back(voter);
+  }
   return staying;
 }
 

@@ -94,10 +94,27 @@ void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_re
                                       Reply<pb::ChangeCatalogResponse> reply) {
   auto response = std::make_shared<pb::ChangeCatalogResponse>();
   *response->mutable_entry() = entry;
-  // The entry is committed, so even a wait that fails ends in success.
   coordinator_.wait_until([=, this] { return is_entry_visible(response->entry(), own_reader_id); },
                           kChangeCatalogMethod.max_server_wait,
-                          [=](const Result<void>&) { reply(*response); });
+                          [=, this](const Result<void>&) {
+                            reply(check_removed_rows_are_fenced(response->entry()).transform([&] {
+                              return *response;
+                            }));
+                          });
+}
+
+Result<void> TableService::check_removed_rows_are_fenced(const pb::DdlEntry& entry) const {
+  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+    if ((applied.change().has_truncate_table() || applied.change().has_drop_range()) &&
+        (!replica_.is_leader() ||
+         replica_.get_catalog().has_unfenced_tablets({applied.table().table_id()}))) {
+      return make_error(ErrorCode::kOutcomeUnknown,
+                        "the change to table \"{}\" is committed, and takes effect once a majority "
+                        "of each old tablet's replicas is reachable",
+                        applied.table().name());
+    }
+  }
+  return {};
 }
 
 bool TableService::is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id) {

@@ -29,6 +29,9 @@ class TableService {
   Result<void> fill_defaults(pb::CreateTable& request);
   void reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
                           Reply<pb::ChangeCatalogResponse> reply);
+  /// Until then the old tablets could return removed rows, or acknowledge writes that are then
+  /// lost.
+  Result<void> check_removed_rows_are_fenced(const pb::DdlEntry& entry) const;
   bool is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id);
   void update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime);
 

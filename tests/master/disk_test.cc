@@ -81,6 +81,21 @@ TEST_F(DiskTest, an_image_from_an_earlier_incarnation_is_rebuilt) {
   EXPECT_NE(get_server_status(node).server_id(), old_id);
 }
 
+TEST_F(DiskTest, starts_without_witnesses_do_not_advance_the_incarnation) {
+  start_with_rows(1);
+  SimulatedNode& node = get_tserver(2);
+  const uint64_t incarnation = get_server_status(node).incarnation();
+  set_disconnected(node, cluster_->get_masters(), true);
+  set_disconnected(node, cluster_->get_tservers(), true);
+  for (int count = 0; count < 5; ++count, run_for(5s)) {
+    node.get_machine().cut_power();
+    check_ok(node.start_server());
+  }
+  cluster_->get_simulation().unblock_links();
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(node).incarnation(), incarnation + 1);
+}
+
 TEST_F(DiskTest, the_masters_alone_detect_an_old_image) {
   start_with_rows(3);
   SimulatedNode& node = get_tserver(2);

@@ -86,13 +86,14 @@ TEST_F(TableTest, truncation_reaches_old_handles_and_refuses_old_snapshots) {
   EXPECT_EQ(old_count.error_or(Error{}).code, ErrorCode::kSnapshotTooOld);
 }
 
-TEST_F(TableTest, truncation_starts_no_tablet_while_the_old_ones_can_serve) {
+TEST_F(TableTest, truncation_neither_succeeds_nor_starts_a_tablet_while_the_old_ones_can_serve) {
   start_cluster(1, 3);
   create_table("events", 2);
   set_disconnected(get_tserver(0), cluster_->get_masters(), true);
   set_disconnected(get_tserver(1), cluster_->get_masters(), true);
   for (int count = 0; count < 3; ++count) cluster_->add_tserver();
-  ASSERT_TRUE(change_table(make_truncation("events")));
+  EXPECT_EQ(change_table(make_truncation("events"), 20s).error_or(Error{}).code,
+            ErrorCode::kTimedOut);
   const pb::GetTableResponse blocked = check_ok(get_table("events", 10s));
   EXPECT_FALSE(blocked.is_ready());
   EXPECT_EQ(blocked.tablets(0).replicas_size(), 0);

@@ -1,0 +1,39 @@
+# One pass over all tablets
+
+**Problem.** The master must create, alter, repair, balance and drop tablets, and continue any of that after a
+failover. Kudu runs a retrying task per command, and each kind has its own recovery.
+
+**Options.** Tasks per command; a queue of changed tablets; or a function from the catalog and the reports to every
+command that is still needed. The last has no recovery code, because a new leader only needs the reports. Its cost is
+a pass over everything: 1.7 to 2.5 ms for 3,000 tablets and 35 to 51 ms for 30,000 (`bench/experiments/copyset_width.cc`,
+busy machine). Passes run once a second when idle, and otherwise at most once per 10 microseconds per tablet. The
+leading master then uses 0.018 cores with 3,000 idle tablets, so the queue was not built.
+
+Commands are pushed, and a server reports 5 ms after a change, so nothing waits for a heartbeat period. Creating 3,000
+tablets on 20 servers and reading from them took 4.2 s at a load average of 75. In the simulator, 30,000 tablets on 600
+servers take under 5 s of virtual time.
+
+**Truncation.** Storage has no truncate operation, and one log entry per tablet would not be atomic. Replacing the
+tablets is, but a client with cached routes could still write to the old ones while another reads the new ones. So new
+tablets are placed only after a majority of each old tablet's replicas is dropped. The recorded membership can be one
+change behind, which is enough because the majorities of consecutive configurations intersect. The same wait covers an
+added range: the existing tablets must first refuse the old schema version.
+
+**Grace period.** Kudu waits 300 s before it replaces a server. Here a repair is cancelled when the server returns, and
+only 4 copies per target run at once, so an early start wastes little. It is 30 s.
+
+**Wrong guesses.**
+
+- The first version treated only a paused master as unreliable. One that was cut off from all servers for 5 minutes sent
+  32 needless commands as they came back one by one. Now a time without any heartbeat restarts every grace period.
+- Heartbeats at first carried no clock back, to keep a master's wrong wall clock out of cluster time. The whole-cluster
+  simulator then found copysets that share no tablet drifting more than 500 ms apart, and refusing each other's snapshots
+  for ever. The master now relays the highest timestamp that a tablet server has issued, and still never its own.
+- The earliest snapshot after a truncation was the highest timestamp of the old tablets. A snapshot at exactly the last
+  write was then answered from the new, empty tablets. It is one more.
+- Delaying the new tablets was taken to be enough, and a truncation was acknowledged after at most 2 s. In 3 of the first
+  100 seeds of `tests/master/random_operations_test.cc`, a client with old routes then read the removed rows, or had a write
+  acknowledged by a tablet that was about to be dropped. The acknowledgement now waits for the old tablets too.
+- The same test found a move that never ended, because another member than its source had been removed. It blocked that
+  tablet's repair until the next failover.
+- A server with a hung disk kept sending heartbeats, so its tablets stayed one replica short. It now falls silent.

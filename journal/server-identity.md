@@ -1,0 +1,33 @@
+# Server identity and old disks
+
+**Problem.** A disk that was restored from an image has the right identity and has forgotten acknowledgements and votes.
+With one lagging replica it forms a majority that lacks an acknowledged write. Raft cannot see that.
+
+The choices below were reasoned, and each has a simulator test in `tests/master/disk_test.cc`; there was nothing to time.
+
+**What a claim holds.** A counter that rises at each start is not enough: an old image that restarts a few times while its
+witnesses are down overtakes it. So an incarnation is claimed again until it has been accepted. The witness must then tell
+that retry from another copy of the disk, which is what the random token does. The WAL position catches an image from
+within the last incarnation.
+
+**Whom to ask.** A majority of witnesses is the least that lets an honest majority restart. It is not the best that can be
+done: often a single peer saw the lost acknowledgement. So a server always asks every peer, even when the masters have
+accepted it, and waits up to 1 s for them. That second is the cost of restarting while a peer is down.
+
+**Replaced, not retired.** The first design banned an identity for ever once an empty disk appeared at its address. If a
+reboot fails to mount the data disks of a whole cluster, that bans every copy of the data. Now the old identity only loses
+its grace period, and may return if its claim holds. Only `nyala recover --accept-data-loss` bans a server, because two of
+the lost replicas could otherwise revive the old group beside the recovered one.
+
+**Bootstrap.** The masters' IDs are random, so they would have to agree on an initial configuration before Raft exists.
+Instead the first creates a group of one, and the others join as a replacement would. That leaves one code path, which
+every start of a new cluster exercises. A default local cluster without a gateway starts in 0.7 s.
+
+**A sole master** has no peer as a witness, and an old catalog would reuse IDs. Tablet servers remember the highest catalog
+version, a restarted master serves no client until one has reported (at most 2 s), and it stops if it is behind.
+
+**`--recover-incarnation`.** A plain flag that forces a sole voter would split the cluster at the next restart if it stayed
+in a configuration file. The flag therefore names the one incarnation for which it holds.
+
+**Wrong guess.** Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
+only its first configuration to be committed, and in the masters' group that always has one voter.
