@@ -22,6 +22,13 @@ The first guess of 0.3 ms was too low. In its profile, merging the second worker
 threads' time, and waking and sleeping another 8%. The choice is 0.8 ms with the term for the state's size, which
 still gives a 10 ms scan all its threads.
 
+**Order of morsels.** They were first claimed tablet by tablet, so all workers read one tablet at a time and shared
+its mutex. Now consecutive morsels are of different tablets and different parts. On 3 servers with 8 leaders of
+500,000 rows and 6 scan threads, in the one pair of runs that had idle cores, a whole-table aggregate fell from 2.8
+to 2.0 ns per row (p50 5.2 to 4.5 ms) and one over recent rows from 4.0 to 3.4 ns (3.8 to 2.9 ms). In the other pair
+the machine was saturated, so workers hardly overlapped, and the new order was slightly worse (1.9 against 1.7 ns, and
+3.4 against 2.8).
+
 Reading the thread's CPU clock is a system call, and four of them were 10% of a point read's time on the pool
 thread. A job of one step now makes two, the second after its response is on its way.
 

@@ -28,6 +28,8 @@ struct Morsel {
   RowSelection selection;
   size_t part_index = 0;
   size_t part_count = 1;
+  /// The position among its tablet's morsels in the order of claiming.
+  size_t rank = 0;
 };
 
 class ScanJob final : public ReadJob {
@@ -134,13 +136,17 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
     }
     if (uses_small_morsels) add_worker(std::make_unique<Worker>(*this));
   }
+  // Consecutive morsels are of different tablets, so that workers do not share a store's mutex, and
+  // of different parts, so that the first ones predict the cost when a filter prunes old rows.
+  std::ranges::stable_sort(morsels_, {}, &Morsel::rank);
   return std::make_unique<Worker>(*this);
 }
 
 void ScanJob::add_morsels(const ReadTarget& target, const RowSelection& selection,
                           size_t part_count) {
-  for (size_t part_index = 0; part_index < part_count; ++part_index) {
-    morsels_.push_back({&target, selection, part_index, part_count});
+  for (size_t rank = 0; rank < part_count; ++rank) {
+    const size_t rotation = &target - get_input().targets.data();
+    morsels_.push_back({&target, selection, (rank + rotation) % part_count, part_count, rank});
   }
 }
 
