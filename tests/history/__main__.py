@@ -15,7 +15,7 @@ _MAX_PRINTED_VIOLATIONS_PER_CHECK = 5
 
 
 def run_record(arguments: argparse.Namespace) -> int:
-    # Only recording needs psycopg and the built package.
+    # Checking needs neither psycopg nor the built package.
     from history.recorder import Recorder, RecorderOptions
     from history.session import Target
 
@@ -37,8 +37,15 @@ def run_record(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def run_check(arguments: argparse.Namespace) -> int:
-    history = load_history(arguments.file)
+def run_stress(arguments: argparse.Namespace) -> int:
+    from history.stress import run_random_faults
+
+    run_random_faults(arguments.dir, arguments.seed, arguments.duration)
+    return check_file(arguments.dir / "history.jsonl")
+
+
+def check_file(path: Path) -> int:
+    history = load_history(path)
     print(summarize_history(history))
     counts: Counter[str] = Counter()
     for violation in find_violations(history):
@@ -69,8 +76,14 @@ def parse_arguments() -> argparse.Namespace:
     )
 
     check = commands.add_parser("check", help="exit with 1 if a history violates a guarantee")
-    check.set_defaults(run_command=run_check)
+    check.set_defaults(run_command=lambda arguments: check_file(arguments.file))
     check.add_argument("file", type=Path)
+
+    stress = commands.add_parser("stress", help="record and check a local cluster under faults")
+    stress.set_defaults(run_command=run_stress)
+    stress.add_argument("--dir", type=Path, required=True, help="a new directory for the cluster")
+    stress.add_argument("--duration", type=float, required=True, help="seconds")
+    stress.add_argument("--seed", type=int, required=True, help="selects the cluster and faults")
     return parser.parse_args()
 
 

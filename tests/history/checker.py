@@ -40,6 +40,10 @@ type Operation = Read | Write
 # For each writer, how many of its writes a row contains.
 type State = tuple[int, ...]
 type Interval = tuple[float, float]
+# An operation, and whether it was acknowledged.
+type _Member = tuple[Operation, bool]
+# Operations that no read has ordered among themselves.
+type _Group = list[_Member]
 
 _INITIAL_STATE: State = (0,) * WRITER_COUNT
 
@@ -74,8 +78,12 @@ class _Cell:
             return
         self.writes.append(write)
         self.acknowledged_count += outcome == Outcome.APPLIED
-        self._sum += write.amount
-        self.prefix_lengths_by_sum[self._sum] = len(self.writes)
+        if not write.is_delete:
+            self._sum += write.amount
+            self.prefix_lengths_by_sum[self._sum] = len(self.writes)
+
+    def get_member(self, index: int) -> _Member:
+        return self.writes[index], index < self.acknowledged_count
 
     def explain_value(self, value: int) -> tuple[Check, str]:
         """Names the single write, if any, that keeps `value` from being the sum of a prefix."""
@@ -108,8 +116,11 @@ def _get_timestamp_interval(operation: Operation, is_acknowledged: bool) -> Inte
     return (-math.inf, math.inf)
 
 
-# Operations that no read has ordered among themselves, each with whether it was acknowledged.
-type _Group = list[tuple[Operation, bool]]
+def _is_before(first: _Member, second: _Member) -> bool:
+    return any(
+        get_interval(*first)[1] <= get_interval(*second)[0]
+        for get_interval in (_get_time_interval, _get_timestamp_interval)
+    )
 
 
 def _find_inversion(
@@ -132,13 +143,14 @@ class _RowHistory:
     def __init__(self, key: int) -> None:
         self._key = key
         self.cells = [_Cell() for _ in range(WRITER_COUNT)]
-        # The values are those of COLUMNS after the key, or None for an absent row.
-        self.reads_by_values: dict[tuple[int, ...] | None, list[Read]] = defaultdict(list)
+        # The values are those of COLUMNS after the key.
+        self.reads_by_values: dict[tuple[int, ...], list[Read]] = defaultdict(list)
+        self.reads_without_row: list[Read] = []
 
     def find_violations(self) -> Iterator[Violation]:
-        reads_by_state: dict[State, list[Read]] = defaultdict(list)
+        reads_by_state = self._decode_absence()
         for values, reads in self.reads_by_values.items():
-            state = _INITIAL_STATE if values is None else self._decode_state(values, reads[0])
+            state = self._decode_state(values, reads[0])
             if isinstance(state, Violation):
                 yield state
             else:
@@ -163,6 +175,20 @@ class _RowHistory:
 
     def _make_violation(self, check: Check, message: str) -> Violation:
         return Violation(check, f"key={self._key}: {message}")
+
+    def _get_complete_state(self) -> State:
+        return tuple(len(cell.writes) for cell in self.cells)
+
+    def _decode_absence(self) -> dict[State, list[Read]]:
+        """An absent row is not yet inserted or already deleted. Omits reads that may be either."""
+        reads_by_state: dict[State, list[Read]] = defaultdict(list)
+        owner = next((c for c in self.cells if c.writes and c.writes[-1].is_delete), None)
+        for read in self.reads_without_row:
+            if owner is None or _is_before((read, True), owner.get_member(len(owner.writes) - 1)):
+                reads_by_state[_INITIAL_STATE].append(read)
+            elif _is_before(owner.get_member(0), (read, True)):
+                reads_by_state[self._get_complete_state()].append(read)
+        return reads_by_state
 
     def _decode_state(self, values: tuple[int, ...], read: Read) -> State | Violation:
         def reject_row(check: Check, problem: str) -> Violation:
@@ -202,12 +228,12 @@ class _RowHistory:
         self, states: list[State], reads_by_state: dict[State, list[Read]]
     ) -> list[_Group]:
         """Alternates the writes that lead to each of the ascending `states` with its reads."""
-        complete_state = tuple(len(cell.writes) for cell in self.cells)
+        complete_state = self._get_complete_state()
         groups: list[_Group] = []
         for previous, state in itertools.pairwise([_INITIAL_STATE, *states, complete_state]):
             groups.append(
                 [
-                    (cell.writes[index], index < cell.acknowledged_count)
+                    cell.get_member(index)
                     for cell, lower, upper in zip(self.cells, previous, state, strict=True)
                     for index in range(lower, upper)
                 ]
@@ -254,7 +280,7 @@ def _distribute_read(
             if key < 0:
                 problems.append(f"key={key} is missing")
             else:
-                row_histories[key].reads_by_values[None].append(read)
+                row_histories[key].reads_without_row.append(read)
     if problems:
         message = f"{describe_operation(read)}: {problems[0]} ({len(problems)} rows are wrong)"
         yield Violation(Check.ROW_SET, message)

@@ -20,6 +20,7 @@ _PADDED_COLUMNS = [*COLUMNS, "padding"]
 _OUTCOMES = {
     nyala.RowOutcome.INSERTED: Outcome.APPLIED,
     nyala.RowOutcome.UPDATED: Outcome.APPLIED,
+    nyala.RowOutcome.DELETED: Outcome.APPLIED,
     nyala.RowOutcome.UNKNOWN: Outcome.UNKNOWN,
 }
 
@@ -47,9 +48,18 @@ def create_table(target: Target, tablet_count: int, preloaded_row_count: int) ->
     return timestamp
 
 
-def _make_rows(write: Write) -> list[dict[str, int]]:
-    rows = (make_write_row(key, write.writer_index, write.amount) for key in write.keys)
-    return [dict(zip(COLUMNS, row, strict=True)) for row in rows]
+def _apply_write(
+    writer: nyala.Writer, write: Write, sequence: int | None = None
+) -> nyala.WriteResult:
+    if write.is_delete:
+        return writer.delete({"id": write.keys}, sequence=sequence)
+    # Rewriting the padding fills the WAL and the write buffers, which causes flushes and copies.
+    rows = [
+        [*make_write_row(key, write.writer_index, write.amount), make_padding(key)]
+        for key in write.keys
+    ]
+    columns = dict(zip(_PADDED_COLUMNS, map(list, zip(*rows, strict=True)), strict=True))
+    return writer.upsert(columns, increment=INCREMENTED_COLUMNS, sequence=sequence)
 
 
 def _store_result(write: Write, result: nyala.WriteResult) -> None:
@@ -77,7 +87,7 @@ class NativeSession:
 
     def execute_write(self, write: Write) -> None:
         try:
-            result = self._table.upsert(_make_rows(write), increment=INCREMENTED_COLUMNS)
+            result = _apply_write(self._table, write)
         except nyala.WriteError as error:
             result, write.error = error.result, str(error)
         except nyala.Error as error:
@@ -144,9 +154,7 @@ class ProducerSession(NativeSession):
 
     def _send_write(self, write: Write) -> nyala.WriteResult | None:
         try:
-            return self._table.create_writer(self._client_id).upsert(
-                _make_rows(write), increment=INCREMENTED_COLUMNS, sequence=self._sequence
-            )
+            return _apply_write(self._table.create_writer(self._client_id), write, self._sequence)
         except nyala.Error as error:
             write.error = str(error)
             return None

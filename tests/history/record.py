@@ -48,6 +48,10 @@ class Write:
     is_timestamp_exact: bool = False
     error: str | None = None
 
+    @property
+    def is_delete(self) -> bool:
+        return self.method == "delete"
+
 
 @dataclass
 class Read:

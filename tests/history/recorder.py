@@ -5,7 +5,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -14,7 +14,7 @@ import nyala
 from history import native_session, sql_session
 from history.native_session import NativeSession, ProducerSession
 from history.record import Header, Outcome, Read, Write, append_event
-from history.schema import MAX_AMOUNT
+from history.schema import MAX_AMOUNT, OWNED_KEY_BASE, WRITER_COUNT
 from history.session import Session, Target
 from history.sql_session import SqlSession
 
@@ -38,6 +38,50 @@ class RecorderOptions:
     delay_seconds: float
     # The limit for creating the table, for the clients to stop, and for each final read.
     outage_timeout_seconds: float
+
+
+@dataclass(frozen=True)
+class _Call:
+    client: str
+    session: Session
+    method: str
+    generator: random.Random
+
+
+@dataclass(frozen=True)
+class _Client:
+    session: Session
+    methods: list[str]
+    # Returns false after a failure.
+    run_operation: Callable[[_Call], bool]
+
+
+@dataclass
+class _Writer:
+    index: int
+    # The keys that it has deleted, or on which it had an unknown outcome.
+    retired_keys: set[int] = field(default_factory=set)
+    # Its own rows that exist, in the order of insertion.
+    deletable_keys: dict[int, None] = field(default_factory=dict)
+
+    def update_keys(self, write: Write) -> None:
+        for key, outcome in zip(write.keys, write.outcomes, strict=True):
+            if outcome == Outcome.UNKNOWN or (outcome == Outcome.APPLIED and write.is_delete):
+                self.retired_keys.add(key)
+                self.deletable_keys.pop(key, None)
+            elif outcome == Outcome.APPLIED and key >= OWNED_KEY_BASE:
+                self.deletable_keys[key] = None
+
+
+def _choose_key_in_window(generator: random.Random, window_key: int, writer_index: int) -> int:
+    """Returns a key that all writers share, or one that `writer_index` owns."""
+    key = window_key + generator.randrange(_WINDOW_KEY_COUNT)
+    return key if generator.random() < 0.75 else OWNED_KEY_BASE + key * WRITER_COUNT + writer_index
+
+
+def _choose_recent_item[T](generator: random.Random, items: list[T]) -> T:
+    """The distance from the end of `items` is distributed log-uniformly."""
+    return items[-int(min(len(items), 50_000) ** generator.random())]
 
 
 class Recorder:
@@ -97,7 +141,7 @@ class Recorder:
     def _open_native(self, timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS) -> NativeSession:
         return NativeSession(self._target, timeout_seconds)
 
-    def _make_clients(self) -> dict[str, "_Client"]:
+    def _make_clients(self) -> dict[str, _Client]:
         """Short timeouts produce the "not applied" and "unknown" outcomes."""
         target = self._target
         producer = ProducerSession(target, self.should_stop, self._options.seed)
@@ -117,7 +161,7 @@ class Recorder:
         for writer_index, (name, session) in enumerate(writers.items()):
             methods = interfaces[name.split("_")[0]][0].WRITE_METHODS
             clients[name] = _Client(
-                session, methods, partial(self._write_rows, writer_index, set())
+                session, methods, partial(self._write_rows, _Writer(writer_index))
             )
         for prefix, (module, open_session) in interfaces.items():
             for role, methods, run_operation in (
@@ -129,7 +173,7 @@ class Recorder:
                 clients[f"{prefix}_{role}"] = _Client(open_session(), methods, run_operation)
         return clients
 
-    def _run_client(self, name: str, client: "_Client") -> None:
+    def _run_client(self, name: str, client: _Client) -> None:
         generator = random.Random(f"{self._options.seed} {name}")
         try:
             while not self.should_stop.wait(generator.uniform(0, 2 * self._options.delay_seconds)):
@@ -143,55 +187,65 @@ class Recorder:
     def _get_window_key(self) -> int:
         return int((time.monotonic() - self._start_time) * _WINDOW_KEYS_PER_SECOND)
 
-    def _choose_key(self, generator: random.Random) -> int:
+    def _choose_key(self, generator: random.Random, writer_index: int) -> int:
         window_key = self._get_window_key()
         if generator.random() < 0.1:
             return generator.randint(-self._options.preloaded_row_count, window_key)
-        return window_key + generator.randrange(_WINDOW_KEY_COUNT)
+        return _choose_key_in_window(generator, window_key, writer_index)
 
     def _observe_timestamp(self, timestamp: int | None) -> None:
         if timestamp is not None and timestamp > self._preload_timestamp:
             self._observed_timestamps.append((timestamp, self._get_window_key()))
 
-    def _write_rows(self, writer_index: int, retired_keys: set[int], call: "_Call") -> bool:
-        key_count = call.generator.choice([1, 1, 1, 2, 8])
-        keys = list({self._choose_key(call.generator) for _ in range(key_count)} - retired_keys)
+    def _choose_write(self, writer: _Writer, call: _Call) -> tuple[str, list[int]]:
+        """Returns a method and keys, which may be empty."""
+        generator = call.generator
+        if writer.deletable_keys and generator.random() < 0.1:
+            return "delete", [_choose_recent_item(generator, list(writer.deletable_keys))]
+        if generator.random() < 0.02:
+            keys = {generator.randint(-self._options.preloaded_row_count, 0) for _ in range(32)}
+        else:
+            key_count = generator.choice([1, 1, 1, 2, 8])
+            keys = {self._choose_key(generator, writer.index) for _ in range(key_count)}
+        return call.method, list(keys - writer.retired_keys)
+
+    def _write_rows(self, writer: _Writer, call: _Call) -> bool:
+        method, keys = self._choose_write(writer, call)
         if not keys:
             return True
         amount = call.generator.randrange(1, MAX_AMOUNT)
         outcomes = [Outcome.UNKNOWN] * len(keys)
         start = time.monotonic_ns()
-        write = Write(call.client, call.method, start, writer_index, keys, amount, outcomes)
+        write = Write(call.client, method, start, writer.index, keys, amount, outcomes)
         append_event(self._options.output_path, write)
         call.session.execute_write(write)
         write.end = time.monotonic_ns()
         append_event(self._options.output_path, write)
-        for key, outcome in zip(keys, write.outcomes, strict=True):
-            if outcome == Outcome.UNKNOWN:
-                retired_keys.add(key)
+        writer.update_keys(write)
         self._observe_timestamp(write.commit_timestamp)
         return write.error is None
 
-    def _read_latest(self, key_count: int, call: "_Call") -> bool:
-        lower_key = self._choose_key(call.generator) - key_count // 2
+    def _read_latest(self, key_count: int, call: _Call) -> bool:
+        writer_index = call.generator.randrange(WRITER_COUNT)
+        lower_key = self._choose_key(call.generator, writer_index) - key_count // 2
         read = Read(call.client, call.method, time.monotonic_ns(), lower_key, lower_key + key_count)
         is_complete = self._execute_read(call.session, read)
         self._observe_timestamp(read.timestamp)
         return is_complete
 
-    def _read_past(self, call: "_Call") -> bool:
-        """Reads at or next to an observed timestamp, whose age is distributed log-uniformly."""
-        if not (count := len(self._observed_timestamps)):
+    def _read_past(self, call: _Call) -> bool:
+        """Reads at, just before or 20 ms after a timestamp that the cluster has returned."""
+        if not self._observed_timestamps:
             return False
-        age = int(min(count, 50_000) ** call.generator.random())
-        timestamp, lower_key = self._observed_timestamps[count - age]
+        timestamp, window_key = _choose_recent_item(call.generator, self._observed_timestamps)
         timestamp += call.generator.choice([0, 0, -1, _TIMESTAMP_UNITS_PER_SECOND // 50])
-        upper_key = lower_key + _WINDOW_KEY_COUNT
+        lower_key = _choose_key_in_window(call.generator, window_key, 0) - _WINDOW_KEY_COUNT
+        upper_key = lower_key + 2 * _WINDOW_KEY_COUNT
         start = time.monotonic_ns()
         read = Read(call.client, call.method, start, lower_key, upper_key, False, timestamp)
         return self._execute_read(call.session, read)
 
-    def _read_stream(self, call: "_Call") -> bool:
+    def _read_stream(self, call: _Call) -> bool:
         read = Read(call.client, call.method, time.monotonic_ns(), -_MAX_KEY, _MAX_KEY)
         return self._execute_read(call.session, read)
 
@@ -209,19 +263,3 @@ class Recorder:
         read.end = time.monotonic_ns()
         append_event(self._options.output_path, read)
         return read.error is None
-
-
-@dataclass(frozen=True)
-class _Call:
-    client: str
-    session: Session
-    method: str
-    generator: random.Random
-
-
-@dataclass(frozen=True)
-class _Client:
-    session: Session
-    methods: list[str]
-    # Returns false after a failure.
-    run_operation: Callable[[_Call], bool]

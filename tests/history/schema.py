@@ -5,7 +5,8 @@ A writer never writes to a row again after an unknown outcome on it. So every co
 column is the sum of a prefix of its writes to the row, and the value determines the prefix.
 
 Rows with negative keys are loaded before the history starts. Their padding makes a row stream
-larger than a client's read-ahead, so that a fault interrupts it.
+larger than a client's read-ahead, so that a fault interrupts it. A row from OWNED_KEY_BASE up has
+one writer, which may delete it as its last write to it.
 """
 
 import hashlib
@@ -16,6 +17,7 @@ INCREMENTED_COLUMNS = [*WRITER_COLUMNS, "total"]
 COLUMNS = ["id", *INCREMENTED_COLUMNS, "last_amount"]
 PADDING_BYTES = 32 * 1024
 MAX_AMOUNT = 2**36
+OWNED_KEY_BASE = 2**30
 
 # The values of COLUMNS. A row from a stream also has the CRC-32 of its padding.
 type Row = list[int]

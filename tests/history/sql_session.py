@@ -112,6 +112,10 @@ class SqlSession:
             case "repeatable_block":
                 with self._open_transaction("REPEATABLE READ"):
                     self._connection.execute(statement)
+            case "delete":
+                statement = f"DELETE FROM {self._target.table} WHERE id = {write.keys[0]}"
+                if self._connection.execute(statement).rowcount == 0:
+                    return Outcome.NOT_APPLIED
             case "rollback":
                 self._connection.execute(f"BEGIN; {statement}; ROLLBACK")
                 return Outcome.NOT_APPLIED

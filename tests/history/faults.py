@@ -1,0 +1,236 @@
+"""Injects faults into a local cluster while a workload runs.
+
+Each fault lasts until the clients have shown the progress, or the refusal, that it calls for. It then
+restores the cluster, and raises TimeoutError if a client does not recover.
+"""
+
+import contextlib
+import json
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from cluster_control import Cluster, wait_until
+
+from history.record import Fault
+from history.workload import NATIVE_CLIENTS, Workload
+
+# The age from which docs/guarantees.md promises that a restored image is detected.
+_MIN_IMAGE_AGE_SECONDS = 4
+
+
+def _is_process_stopped(pid: int) -> bool:
+    """SIGSTOP is asynchronous, so this examines every thread."""
+    paths = Path(f"/proc/{pid}/task").glob("*/stat")
+    return all(path.read_text().rpartition(") ")[2].startswith("T") for path in paths)
+
+
+class FaultDriver:
+    """Requires three masters, three replicas per tablet and at least three tablet servers."""
+
+    def __init__(
+        self, cluster: Cluster, workload: Workload, seed: int, max_extra_seconds: float = 0
+    ) -> None:
+        """Each fault is prolonged by a random time of up to `max_extra_seconds`."""
+        self._cluster = cluster
+        self._workload = workload
+        self._random = random.Random(seed)
+        self._max_extra_seconds = max_extra_seconds
+        self._tservers = cluster.list_node_names("tserver")
+        self._masters = cluster.list_node_names("master")
+        self._gateways = cluster.list_node_names("gateway")
+        self._created_tables: list[str] = []
+
+    def kill_minority(self) -> None:
+        with self._kill_nodes([self._random.choice(self._tservers)]):
+            self._workload.wait_for_success()
+
+    def pause_minority(self) -> None:
+        with self._pause_nodes([self._random.choice(self._tservers)]):
+            self._workload.wait_for_success()
+
+    def kill_majority(self) -> None:
+        with self._kill_nodes(self._shuffle_nodes(self._tservers)[1:]):
+            self._workload.wait_for_write_result()
+
+    def pause_majority(self) -> None:
+        with self._pause_nodes(self._shuffle_nodes(self._tservers)[1:]):
+            self._workload.wait_for_write_result()
+
+    def kill_every_process(self) -> None:
+        self._create_table()
+        with self._kill_nodes([*self._tservers, *self._masters, *self._gateways]):
+            self._workload.wait_for_write_result()
+
+    def kill_during_recovery(self) -> None:
+        """Kills and starts servers repeatedly, without waiting for them to recover."""
+        servers = [*self._tservers, *self._masters]
+        with self._record_fault("kill_repeatedly", servers):
+            for _ in range(8):
+                nodes = self._random.sample(servers, self._random.randint(1, 3))
+                self._cluster.kill_nodes(*nodes)
+                self._cluster.start_nodes(*nodes, wait=False)
+                time.sleep(self._random.uniform(0, 1))
+        self._cluster.start_nodes(*servers)
+
+    def kill_each_master(self) -> None:
+        for master in self._shuffle_nodes(self._masters):
+            with self._kill_nodes([master]):
+                self._create_table()
+
+    def kill_all_masters_and_minority(self) -> None:
+        with self._kill_nodes([*self._masters, self._random.choice(self._tservers)]):
+            self._workload.wait_for_success()
+
+    def wipe_gateways(self) -> None:
+        with self._kill_nodes(self._gateways):
+            for gateway in self._gateways:
+                self._cluster.wipe_node(gateway)
+            self._workload.wait_for_success(NATIVE_CLIENTS)
+
+    def restart_gracefully(self) -> None:
+        for node in [*self._masters, *self._tservers]:
+            with self._record_fault("restart", [node]):
+                self._cluster.stop_nodes(node)
+                self._cluster.start_nodes(node)
+
+    def replace_server(self) -> None:
+        """Adds a tablet server and decommissions another."""
+        old_server = self._random.choice(self._tservers)
+        known_servers = self._cluster.list_node_names("tserver")
+        with self._record_fault("replace", [old_server]):
+            # Nodes that were decommissioned earlier start again too.
+            self._cluster.start_cluster(tservers=len(known_servers) + 1)
+            address = self._cluster.get_node(old_server)["address"]
+            self._cluster.run_command("server", "decommission", address)
+        self._tservers.remove(old_server)
+        self._tservers += set(self._cluster.list_node_names("tserver")) - set(known_servers)
+        self._cluster.stop_nodes(*set(known_servers) - set(self._tservers))
+
+    def wipe_tserver_disk(self) -> None:
+        self._lose_disk(self._tservers, has_image=False)
+
+    def restore_tserver_disk(self) -> None:
+        self._lose_disk(self._tservers, has_image=True)
+
+    def wipe_master_disk(self) -> None:
+        self._lose_disk(self._masters, has_image=False)
+
+    def restore_master_disk(self) -> None:
+        self._lose_disk(self._masters, has_image=True)
+
+    def check_convergence(self) -> None:
+        """Requires that replicas agree, and that every acknowledged CREATE TABLE has survived."""
+
+        def is_healthy() -> bool:
+            result = self._cluster.run_command("status", "--json", check=False)
+            if not result.stdout:
+                return False
+            health = json.loads(result.stdout)["health"]
+            return not any(count for name, count in health.items() if name != "tablet_count")
+
+        wait_until(is_healthy)
+        self._cluster.run_command("check")
+        for gateway in self._gateways:
+            with self._cluster.open_connection(gateway) as connection:
+                for table in self._created_tables:
+                    if (rows := connection.execute(f"TABLE {table}").fetchall()) != [(1,)]:
+                        raise AssertionError(f"{table} has rows={rows}, expected [(1,)]")
+
+    def _lose_disk(self, nodes: list[str], *, has_image: bool) -> None:
+        """Runs a lagging node and one that has lost its data, without the nodes that have the data.
+
+        The two would form a majority that lacks acknowledged writes if the second could vote.
+        """
+        self.check_convergence()
+        lagging_node, damaged_node, *intact_nodes = self._shuffle_nodes(nodes)
+        image_directory = self._cluster.directory / "image"
+        if has_image:
+            with self._pause_nodes([damaged_node]):
+                self._cluster.save_disk(damaged_node, image_directory)
+        with self._record_fault("kill", [lagging_node]):
+            self._cluster.kill_nodes(lagging_node)
+            self._create_table()
+            self._workload.wait_for_success()
+            if has_image:
+                time.sleep(_MIN_IMAGE_AGE_SECONDS)
+        self._cluster.kill_nodes(damaged_node, *intact_nodes)
+        if has_image:
+            self._cluster.restore_disk(damaged_node, image_directory)
+            shutil.rmtree(image_directory)
+        else:
+            self._cluster.wipe_node(damaged_node)
+        name = "restore_disk" if has_image else "wipe_disk"
+        with self._record_fault(name, [damaged_node, *intact_nodes], are_down=True):
+            self._cluster.start_nodes(lagging_node, damaged_node, wait=False)
+            for _ in range(4):
+                self._workload.wait_for_write_result()
+            if nodes is self._masters:
+                self._workload.wait_for_success()
+        self._cluster.start_nodes(*nodes)
+        self.check_convergence()
+
+    def _create_table(self) -> None:
+        table = f"marker_{len(self._created_tables)}"
+        with self._cluster.open_connection() as connection:
+            connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (tablets = 1)")
+            connection.execute(f"INSERT INTO {table} VALUES (1)")
+        self._created_tables.append(table)
+
+    def _shuffle_nodes(self, nodes: list[str]) -> list[str]:
+        return self._random.sample(nodes, len(nodes))
+
+    @contextlib.contextmanager
+    def _record_fault(
+        self, name: str, nodes: list[str], *, are_down: bool = False
+    ) -> Iterator[None]:
+        """With `are_down`, none of `nodes` can acknowledge a write during the block."""
+        start = time.monotonic_ns()
+        yield
+        time.sleep(self._random.uniform(0, self._max_extra_seconds))
+        is_majority_down = are_down and len(set(self._tservers) - set(nodes)) < 2
+        self._workload.append_event(
+            Fault(name, nodes, start, time.monotonic_ns(), is_majority_down)
+        )
+
+    @contextlib.contextmanager
+    def _kill_nodes(self, nodes: list[str]) -> Iterator[None]:
+        self._cluster.kill_nodes(*nodes)
+        with self._record_fault("kill", nodes, are_down=True):
+            yield
+        self._cluster.start_nodes(*nodes)
+
+    @contextlib.contextmanager
+    def _pause_nodes(self, nodes: list[str]) -> Iterator[None]:
+        pids = [self._cluster.get_node(node)["pid"] for node in nodes]
+        self._cluster.pause_nodes(*nodes)
+        try:
+            wait_until(lambda: all(map(_is_process_stopped, pids)))
+            with self._record_fault("pause", nodes, are_down=True):
+                yield
+        finally:
+            self._cluster.resume_nodes(*nodes)
+
+
+# No client with default timeouts may fail during these.
+MINORITY_FAULTS = [
+    FaultDriver.kill_minority,
+    FaultDriver.pause_minority,
+    FaultDriver.kill_each_master,
+    FaultDriver.kill_all_masters_and_minority,
+    FaultDriver.restart_gracefully,
+    FaultDriver.replace_server,
+    FaultDriver.wipe_master_disk,
+    FaultDriver.restore_master_disk,
+]
+OUTAGE_FAULTS = [
+    FaultDriver.kill_majority,
+    FaultDriver.pause_majority,
+    FaultDriver.kill_every_process,
+    FaultDriver.kill_during_recovery,
+    FaultDriver.wipe_gateways,
+    FaultDriver.wipe_tserver_disk,
+    FaultDriver.restore_tserver_disk,
+]
