@@ -52,6 +52,6 @@ copy-on-write pages.
 
 An update needs its pages in memory, and pins about 110 KB of them per block until the next flush.
 With 16 MB of cache and 16 MB of buffers for 7.5 million rows and scattered updates, a write costs
-@@UNCACHED@@, against about 1 µs when the pages fit. Blind sparse deltas would need only the
+540 µs, flush included, against 2 µs when the pages fit. Blind sparse deltas would need only the
 key and guard pages. They are the next step if tables whose *updated* part exceeds memory matter: a
 list of pending cells on an absent page, resolved into undo when the page is next loaded.

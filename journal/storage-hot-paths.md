@@ -48,3 +48,12 @@ The first cluster run had 440 resident bytes per row, where the store accounted 
   rebuilding those, 300 times a second. Indexes are now per block, and a rowset gets its own only
   after the extra probes have cost as much as building it. Apply time with a large cache did not
   change (650 against 700 ns).
+
+## Merges after a bulk load
+
+A rowset was sorted whenever more than 4 of its blocks overlapped, on the guess that ascending keys
+arrive almost in order. Six pipelined loaders exceed that, so loaded rows were written again after
+the load, while the first queries ran. Lookups now decide on a rowset-wide index by themselves, and a
+merge needs half of the blocks to overlap. On three servers with 6 million rows each, one run before
+and one after: 1.0 against 0.67 cores in the query phase after the load, and 2.3 against 1.8 GB
+resident per server.

@@ -69,7 +69,8 @@ struct RowSelection {
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.
 /// Thread-safe. It retains the history that it needs, but only in this process.
-/// Errors: kCorruption and kIoError, after which the replica must be rebuilt.
+/// Errors: kCorruption and kIoError, after which the replica must be rebuilt, and kSchemaMismatch
+/// for a column that has been dropped since it was opened.
 class TabletSnapshot {
  public:
   virtual ~TabletSnapshot() = default;
@@ -126,7 +127,7 @@ class FlushJob {
  public:
   virtual ~FlushJob() = default;
 
-  /// Blocks, concurrently with the writer and with scans. Writes one file and syncs twice. On
+  /// Blocks, concurrently with the writer and with scans. Writes and syncs one file. On
   /// success the state at begin_flush is durable. After kDiskFull the store is unchanged and the
   /// flush may be repeated; after another error the replica must be rebuilt.
   virtual Result<void> run_flush() = 0;
