@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from history.record import History, Outcome, Read, Write
-from history.schema import COLUMNS, WRITER_COUNT, Row, make_padding
+from history.schema import COLUMNS, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT, Row, make_padding
 
 
 class Check(StrEnum):
@@ -27,6 +27,7 @@ class Check(StrEnum):
     SNAPSHOT = "snapshot"
     MAJORITY = "majority"
     ROW_SET = "row_set"
+    RETENTION = "retention"
     COVERAGE = "coverage"
 
 
@@ -46,6 +47,8 @@ type _Member = tuple[Operation, bool]
 type _Group = list[_Member]
 
 _INITIAL_STATE: State = (0,) * WRITER_COUNT
+# The default history window is 60 s. The margin covers tablets whose clocks are ahead of a read's.
+_MIN_RETAINED_TIMESTAMP_AGE = 55 * TIMESTAMP_UNITS_PER_SECOND
 
 
 def describe_operation(operation: Operation) -> str:
@@ -87,14 +90,15 @@ class _Cell:
 
     def explain_value(self, value: int) -> tuple[Check, str]:
         """Names the single write, if any, that keeps `value` from being the sum of a prefix."""
-        for check, writes, sign, problem in (
-            (Check.NOT_APPLIED, self.unapplied_writes, -1, "contains the unapplied"),
-            (Check.EXACTLY_ONCE, self.writes, -1, "has an extra copy of"),
-            (Check.DURABILITY, self.writes, 1, "has later writes but lacks"),
-        ):
-            for write in writes:
-                if value + sign * write.amount in self.prefix_lengths_by_sum:
-                    return check, f"{problem} {describe_operation(write)}"
+        lengths = self.prefix_lengths_by_sum
+        for write in self.unapplied_writes:
+            if value - write.amount in lengths:
+                return Check.NOT_APPLIED, f"contains the unapplied {describe_operation(write)}"
+        for index, write in enumerate(self.writes):
+            if index < lengths.get(value - write.amount, 0):
+                return Check.EXACTLY_ONCE, f"contains {describe_operation(write)} twice"
+            if index < lengths.get(value + write.amount, 0):
+                return Check.DURABILITY, f"has later writes but lacks {describe_operation(write)}"
         return Check.EXACTLY_ONCE, "is not the sum of a prefix of the writes"
 
 
@@ -308,6 +312,24 @@ def _check_majority(history: History) -> Iterator[Violation]:
                 yield Violation(Check.MAJORITY, message)
 
 
+def _check_retention(history: History) -> Iterator[Violation]:
+    """A past snapshot may be too old only if a later read of many tablets shows that it is."""
+    latest_reads = [
+        (read.start, read.timestamp)
+        for read in history.reads
+        if read.is_latest and read.timestamp and read.upper_key - read.lower_key > 1
+    ]
+    latest_reads.sort()
+    for read in history.reads:
+        is_too_old = read.error is not None and read.error.startswith(("72000", "SNAPSHOT_TOO_OLD"))
+        if is_too_old and read.timestamp is not None:
+            index = bisect.bisect(latest_reads, (read.end, 0))
+            for _, current_timestamp in latest_reads[index : index + 1]:
+                if current_timestamp - read.timestamp < _MIN_RETAINED_TIMESTAMP_AGE:
+                    message = f"{describe_operation(read)} was refused before {current_timestamp}"
+                    yield Violation(Check.RETENTION, f"{message}: {read.error}")
+
+
 def _check_coverage(history: History) -> Iterator[Violation]:
     """Rejects a history that would pass the other checks vacuously."""
     if not any(read.is_final and read.error is None for read in history.reads):
@@ -317,7 +339,8 @@ def _check_coverage(history: History) -> Iterator[Violation]:
 
 
 def find_violations(history: History) -> list[Violation]:
-    return [*_check_coverage(history), *_check_majority(history), *_check_rows(history)]
+    checks = (_check_coverage, _check_majority, _check_retention, _check_rows)
+    return [violation for check in checks for violation in check(history)]
 
 
 def summarize_history(history: History) -> str:

@@ -14,7 +14,7 @@ import nyala
 from history import native_session, sql_session
 from history.native_session import NativeSession, ProducerSession
 from history.record import Header, Outcome, Read, Write, append_event
-from history.schema import MAX_AMOUNT, OWNED_KEY_BASE, WRITER_COUNT
+from history.schema import MAX_AMOUNT, OWNED_KEY_BASE, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT
 from history.session import Session, Target
 from history.sql_session import SqlSession
 
@@ -22,7 +22,6 @@ from history.sql_session import SqlSession
 _WINDOW_KEY_COUNT = 24
 _WINDOW_KEYS_PER_SECOND = 4
 _MAX_KEY = 2**31
-_TIMESTAMP_UNITS_PER_SECOND = 1024 * 10**6
 _RETRY_DELAY_SECONDS = 0.1
 _DEFAULT_TIMEOUT_SECONDS = 30
 
@@ -238,7 +237,7 @@ class Recorder:
         if not self._observed_timestamps:
             return False
         timestamp, window_key = _choose_recent_item(call.generator, self._observed_timestamps)
-        timestamp += call.generator.choice([0, 0, -1, _TIMESTAMP_UNITS_PER_SECOND // 50])
+        timestamp += call.generator.choice([0, 0, -1, TIMESTAMP_UNITS_PER_SECOND // 50])
         lower_key = _choose_key_in_window(call.generator, window_key, 0) - _WINDOW_KEY_COUNT
         upper_key = lower_key + 2 * _WINDOW_KEY_COUNT
         start = time.monotonic_ns()

@@ -18,6 +18,7 @@ COLUMNS = ["id", *INCREMENTED_COLUMNS, "last_amount"]
 PADDING_BYTES = 32 * 1024
 MAX_AMOUNT = 2**36
 OWNED_KEY_BASE = 2**30
+TIMESTAMP_UNITS_PER_SECOND = 1024 * 10**6
 
 # The values of COLUMNS. A row from a stream also has the CRC-32 of its padding.
 type Row = list[int]

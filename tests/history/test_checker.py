@@ -15,7 +15,7 @@ from history.record import (
     append_event,
     load_history,
 )
-from history.schema import OWNED_KEY_BASE, WRITER_COUNT, make_padding
+from history.schema import OWNED_KEY_BASE, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT, make_padding
 
 PRELOADED_KEY = -1
 
@@ -202,6 +202,15 @@ def test_rejects_a_stream_with_wrong_rows(rows):
 def test_rejects_a_write_that_starts_and_succeeds_without_a_majority(start, expected):
     faults = [Fault("kill", ["tserver-0", "tserver-1"], start, 30, is_majority_down=True)]
     assert find_failed_checks(WRITES, [], [SECOND_ROW], faults) == expected
+
+
+@pytest.mark.parametrize(("age_seconds", "expected"), [(30, {Check.RETENTION}), (61, set())])
+def test_rejects_the_refusal_of_a_snapshot_in_the_history_window(age_seconds, expected):
+    reads = [
+        make_read(50, [], is_latest=False, timestamp=21, error="SNAPSHOT_TOO_OLD: discarded"),
+        make_read(60, [SECOND_ROW], timestamp=age_seconds * TIMESTAMP_UNITS_PER_SECOND),
+    ]
+    assert find_failed_checks(WRITES, reads, [SECOND_ROW]) == expected
 
 
 def test_rejects_a_history_that_proves_nothing():
