@@ -106,6 +106,10 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
   command
       .add_option("--long-scan-duration", options.long_scan_seconds, "Seconds per slow row stream")
       ->check(non_negative);
+  command
+      .add_option("--checked-answers", options.max_checked_answer_count,
+                  "Most answers to recompute per query type and phase")
+      ->check(positive);
   command.add_flag("!--no-table-check", options.compares_table,
                    "Skip the final comparison of every row");
 }

@@ -42,6 +42,8 @@ struct BenchmarkOptions {
   size_t load_part_index = 0;
   size_t load_part_count = 1;
   bool compares_table = true;
+  /// Per query kind and phase. Recomputing one answer reads every row that its query reads.
+  size_t max_checked_answer_count = 20;
 
   /// Used unless `existing_cluster` is specified.
   LocalClusterOptions local_cluster;

@@ -9,7 +9,6 @@ namespace {
 
 /// One answer per query kind is kept for checking at this interval, up to a maximum count.
 constexpr double kSampleIntervalSeconds = 5;
-constexpr double kMaxSampledAnswersPerKind = 20;
 constexpr size_t kWarmUpThreadCount = 4;
 constexpr size_t kFetchRowCount = 2000;
 
@@ -73,7 +72,7 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
   std::vector<ScheduledQuery> schedule(
       static_cast<size_t>(get_seconds(duration) * options_.queries_per_second));
   const Duration sample_interval = make_duration(
-      std::max(kSampleIntervalSeconds, get_seconds(duration) / kMaxSampledAnswersPerKind));
+      std::max(kSampleIntervalSeconds, get_seconds(duration) / options_.max_checked_answer_count));
   std::vector<Clock::time_point> next_sample_times(kMixedQueryKindCount, time_range.start);
   for (size_t index = 0; index < schedule.size(); ++index) {
     ScheduledQuery& query = schedule[index];
