@@ -43,40 +43,44 @@ TEST_F(OverloadTest, stores_and_scans_more_data_than_fits_in_memory) {
   EXPECT_LT(sum_metric("nyala_memory_bytes"), 3 * kMinMemoryLimitBytes);
 }
 
+// Tablets apply in parallel, but flush one at a time, so a slow executor limits only the flushes.
 TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
+  constexpr size_t kTabletCount = 24;
+  constexpr int64_t kKeysPerWrite = 30 * kTabletCount;
   options_.simulation.max_executor_delay = 100ms;
   options_.tserver.maintenance.poll_interval = 10ms;
-  start_cluster(3);
-  // The writes arrive at 50 MB/s, each from another client, and none is retried.
-  int64_t applied_row_count = 0;
+  start_cluster(kTabletCount);
+  ASSERT_TRUE(
+      wait_until([&] { return sum_metric("nyala_tablet_replicas") == 3 * kTabletCount; }, 5min));
+  std::vector<const SimulatedNode*> leaders;
+  for (size_t index = 0; index < kTabletCount; ++index) leaders.push_back(&find_leader(index));
+
+  int64_t row_count = 0;
   int pending_count = 0;
-  double max_memory_bytes = 0;
-  const std::array leaders{&find_leader(0), &find_leader(1), &find_leader(2)};
-  for (int64_t step = 0; step < 1200; ++step) {
-    TabletWrite write = make_write(step * 300, 300, 1000, step % 3);
-    write.identity.client_id = ClientId{static_cast<uint64_t>(step + 1)};
+  const auto count_rows = [&](const Result<WriteResponse>& response) {
+    const TabletWriteResult result = check_ok(response).results.at(0);
+    if (result.failure) {
+      EXPECT_EQ(result.failure->error.code, ErrorCode::kResourceExhausted);
+    }
+    row_count += std::ssize(result.outcomes);
+    --pending_count;
+  };
+  // The writes arrive at 15 MB/s, each from another client, and none is retried.
+  for (uint64_t step = 1; step <= 3000; ++step, run_for(2ms)) {
+    const size_t index = step % kTabletCount;
+    TabletWrite write = make_write(step * kKeysPerWrite, kKeysPerWrite, 1000, index);
+    write.identity.client_id = ClientId{step + 1};
     ++pending_count;
-    send_call<WriteResponse>(
-        *leaders[step % 3], kWriteMethod, WriteRequest{kRequestTimeout, {write}},
-        [&](const Result<WriteResponse>& response) {
-          const TabletWriteResult result = check_ok(response).results.at(0);
-          if (result.failure) {
-            EXPECT_EQ(result.failure->error.code, ErrorCode::kResourceExhausted);
-          }
-          applied_row_count += std::ssize(result.outcomes);
-          --pending_count;
-        });
-    run_for(2ms);
-    max_memory_bytes =
-        std::max(max_memory_bytes, leaders[step % 3]->get_metric("nyala_memory_bytes"));
+    send_call<WriteResponse>(*leaders[index], kWriteMethod, WriteRequest{kRequestTimeout, {write}},
+                             count_rows);
+    ASSERT_LT(leaders[index]->get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
   }
   ASSERT_TRUE(wait_until([&] { return pending_count == 0; }));
-  EXPECT_LT(applied_row_count, 1200 * 100 / 2);
-  EXPECT_LT(max_memory_bytes, kMinMemoryLimitBytes);
-  const Timestamp timestamp = write_keys(-30, 30);
+  EXPECT_GT(sum_metric("nyala_throttled_writes_total"), 0);
+  EXPECT_GT(sum_metric("nyala_rejected_writes_total"), 0);
+  const Timestamp timestamp = write_keys(0, 100);
   for (const SimulatedNode& node : cluster_->get_tservers()) {
-    EXPECT_EQ(wait_for_totals(node, timestamp),
-              (Totals{applied_row_count + 30, applied_row_count + 30}));
+    EXPECT_EQ(wait_for_totals(node, timestamp), (Totals{row_count + 100, row_count + 100}));
   }
 }
 
