@@ -142,6 +142,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       spdlog::info("clock offset: {} ms", offset / 1ms);
       return simulation_.get_machine(draw_host_name()).set_wall_clock_offset(offset);
     }
+    case FaultKind::kDeposedLeader:
+      return depose_leader();
     case FaultKind::kServerMode:
       return change_server_mode();
     case FaultKind::kIsolation:
@@ -174,22 +176,34 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
   }
   const std::string host_name = draw_host_name();
   if (kind == FaultKind::kConnectionReset) return simulation_.reset_connections(host_name);
-  // A leader that is paused meanwhile does not notice that its term has ended.
-  if (kind == FaultKind::kIsolation && duration > 1500ms && random_.draw_bool(0.6)) {
-    pause_machine(host_name, std::max<Duration>(duration - 1s, 1300ms));
-  }
   const bool blocks_output = random_.draw_bool(0.5);
   for (size_t index = 0; index < host_names_.size(); ++index) {
-    // Confirmation exists for a deposed leader that readers still reach. If writers reach it too,
-    // its uncommitted entries already block every read.
-    const double spare_probability = host_names_[index] == kGatewayHostName ? 0.8 : 0.25;
-    if (index >= nodes_.size() && random_.draw_bool(spare_probability)) continue;
+    if (index >= nodes_.size() && random_.draw_bool(0.4)) continue;
     if (kind == FaultKind::kOneWayPartition && random_.draw_bool(0.3)) continue;
     if (kind == FaultKind::kIsolation || blocks_output)
       block_link(host_name, host_names_[index], duration);
     if (kind == FaultKind::kIsolation || !blocks_output)
       block_link(host_names_[index], host_name, duration);
   }
+}
+
+// The leader is paused through the election of its successor, and then believes for a while that it
+// still leads. Only readers reach it: a writer's uncommitted entry would already block every read.
+void FaultInjector::depose_leader() {
+  if (is_deposing_leader_) return;
+  const Address address = draw_element(random_, workload_.initial_table->tablets).replicas[0];
+  const std::string& leader =
+      (*std::ranges::find(nodes_, address, &SimulatedNode::get_address))->get_host_name();
+  spdlog::info("target: {}", leader);
+  const Duration pause = 1300ms + draw_duration(random_, 300ms);
+  pause_machine(leader, pause);
+  for (const std::string& host_name : host_names_) {
+    if (host_name == kGatewayHostName) continue;
+    block_link(leader, host_name, pause + 1s);
+    block_link(host_name, leader, pause + 1s);
+  }
+  is_deposing_leader_ = true;
+  schedule_undo(pause + 2s, [this] { is_deposing_leader_ = false; });
 }
 
 void FaultInjector::inject_disk_fault(FaultKind kind) {

@@ -42,6 +42,7 @@ class FaultInjector {
   void schedule_fault();
   void inject_fault(FaultKind kind);
   void inject_network_fault(FaultKind kind);
+  void depose_leader();
   void inject_disk_fault(FaultKind kind);
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);
@@ -72,6 +73,7 @@ class FaultInjector {
   uint64_t last_undo_id_ = 0;
   size_t pending_mode_change_count_ = 0;
   bool is_injecting_ = false;
+  bool is_deposing_leader_ = false;
 };
 
 }  // namespace nyala::simulation

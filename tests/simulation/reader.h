@@ -25,6 +25,8 @@ class RecordedScan {
   /// `on_done` may destroy the scan.
   RecordedScan(ClientProcess& process, Request request, Callback<void> on_done);
 
+  Timestamp get_timestamp() const { return scanner_->get_timestamp(); }
+
  private:
   ScanPlan make_plan() const;
   void read_batch();

@@ -70,6 +70,11 @@ void draw_faults(Random& random, Scenario& scenario) {
   for (size_t index = 0; index < kFaultKindCount; ++index) {
     if (random.draw_bool(probability)) scenario.faults.push_back(static_cast<FaultKind>(index));
   }
+  // With many kinds the cluster is mostly down, so some seeds concentrate on one or two.
+  if (scenario.faults.size() > 2 && random.draw_bool(0.3)) {
+    scenario.faults = {draw_element(random, scenario.faults),
+                       draw_element(random, scenario.faults)};
+  }
   scenario.simulation.injects_faults = probability > 0 && random.draw_bool(0.7);
   scenario.fault_interval = draw_element<Duration>(random, {150ms, 500ms, 1500ms});
   scenario.fault_phase_duration = draw_element<Duration>(random, {4s, 8s, 8s, 16s});
@@ -95,6 +100,7 @@ std::string_view format_as(FaultKind kind) {
       "graceful_restart",
       "pause",
       "isolation",
+      "deposed_leader",
       "one_way_partition",
       "outage",
       "connection_reset",

@@ -20,6 +20,7 @@ enum class FaultKind : uint8_t {
   kGracefulRestart,
   kPause,
   kIsolation,
+  kDeposedLeader,
   kOneWayPartition,
   kOutage,
   kConnectionReset,

@@ -205,11 +205,25 @@ class Simulator {
   }
 
   Result<void> scan_table(ReplicaPreference preference) {
-    RecordedScan::Request request = make_full_scan(*process_);
-    request.options.replica_preference = preference;
-    return run_operation<void>("the final scan", [&](auto on_result) {
-      final_scan_.emplace(*process_, std::move(request), on_result);
-    });
+    const auto run_scan = [&] {
+      RecordedScan::Request request = make_full_scan(*process_);
+      request.options.replica_preference = preference;
+      return run_operation<void>("the final scan", [&](auto on_result) {
+        final_scan_.emplace(*process_, std::move(request), on_result);
+      });
+    };
+    const Result<void> result = run_scan();
+    if (result || result.error().code != ErrorCode::kSnapshotTooOld ||
+        !scenario_.has_fault(FaultKind::kClockJump)) {
+      return result;
+    }
+    // The clocks are still wrong, and cluster time jumps when the wrong ones become a server's
+    // median. The refusal is correct only if such a jump passed the whole history window.
+    const Timestamp refused_timestamp = final_scan_->get_timestamp();
+    RETURN_IF_ERROR(run_scan());
+    const bool has_expired =
+        final_scan_->get_timestamp() > add_duration(refused_timestamp, scenario_.history_window);
+    return has_expired ? Result<void>() : result;
   }
 
   const Scenario& scenario_;
