@@ -55,3 +55,7 @@ With 16 MB of cache and 16 MB of buffers for 7.5 million rows and scattered upda
 540 µs, flush included, against 2 µs when the pages fit. Blind sparse deltas would need only the
 key and guard pages. They are the next step if tables whose *updated* part exceeds memory matter: a
 list of pending cells on an absent page, resolved into undo when the page is next loaded.
+
+On three servers with 6 million rows (370 MB on disk) and a 128 MiB limit each, one run on an
+overloaded machine acknowledged 57,000 of 62,500 offered writes a second with correct answers. Scans
+cost 18 ns per row, queries queued for seconds, and resident memory peaked at 178 MB.
