@@ -109,12 +109,32 @@ void expect_same_rows(const ScanPlan& plan, const std::vector<Row>& actual,
   }
 }
 
-bool needs_every_operand(const Expression& filter) {
-  const auto is_null_constant = [](const Expression& operand) {
-    return operand.kind == ExpressionKind::kConstant && is_null(operand.values[0]);
+bool contains_constant_predicate(const Expression& predicate) {
+  const auto is_constant = [](const Expression& operand) {
+    return operand.kind == ExpressionKind::kConstant;
   };
-  return (filter.kind < ExpressionKind::kAnd || filter.kind > ExpressionKind::kNot) &&
-         std::ranges::none_of(filter.arguments, is_null_constant);
+  const auto is_null_constant = [&](const Expression& operand) {
+    return is_constant(operand) && is_null(operand.values[0]);
+  };
+  switch (predicate.kind) {
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+    case ExpressionKind::kNot:
+      return std::ranges::any_of(predicate.arguments, contains_constant_predicate);
+    case ExpressionKind::kCase:
+    case ExpressionKind::kCoalesce:
+    case ExpressionKind::kColumn:
+      return false;
+    default:
+      return std::ranges::all_of(predicate.arguments, is_constant) ||
+             std::ranges::any_of(predicate.arguments, is_null_constant);
+  }
+}
+
+/// False if an operand may be skipped: AND is unordered, and PostgreSQL folds constants.
+bool needs_every_operand(const Expression& filter) {
+  if (filter.kind == ExpressionKind::kNot) return needs_every_operand(filter.arguments[0]);
+  return filter.kind != ExpressionKind::kAnd && !contains_constant_predicate(filter);
 }
 
 /// Returns true if the plan has a result, which was compared.

@@ -26,7 +26,7 @@ def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     result = run_nyala(*SMOKE, "--work-dir", tmp_path, *flags)
     report = json.loads(result.stdout)
     assert report["passed"]
-    assert report["checks"]["checked_answers"] > 15
+    assert report["checks"]["checked_answers"] >= 12
     assert report["checks"]["compared_rows"] > 300_000
     assert report["acknowledgements"]["count"] == 300
     assert list(tmp_path.iterdir()) == []
