@@ -11,7 +11,7 @@ DEFAULT_OPTIONS = {"memory_limit": "1GiB"}
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    """A cluster with default settings that all tests of one process share. Do not stop its nodes."""
+    """A cluster with default settings that the tests of one process share. Stop no node."""
     shared_cluster = Cluster(tmp_path_factory.mktemp("cluster"))
     try:
         shared_cluster.start_cluster(**DEFAULT_OPTIONS)

@@ -85,10 +85,10 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
   const ServerList voters = load_.list_voters(tablet.membership());
   const size_t healthy_count = count_healthy_replicas(tablet, voters);
   const bool needs_repair = list_staying_voters(tablet).size() < replication_factor;
-  const bool has_surplus = !needs_repair && voters.size() > replication_factor;
+  const bool has_surplus = voters.size() > replication_factor;
   // Another member than the source may have been removed, or have failed since.
   if (const auto move = moves_.replicas.find(tablet_id);
-      move != moves_.replicas.end() && !has_surplus &&
+      move != moves_.replicas.end() && (!has_surplus || needs_repair) &&
       std::ranges::contains(voters, move->second.target_id, &ServerLoad::server_id)) {
     moves_.replicas.erase(move);
   }
