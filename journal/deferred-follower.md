@@ -1,0 +1,39 @@
+# Deferring the follower that no majority waits for
+
+**Problem.** With 60 servers on 32 cores, replication alone took 13 to 15 cores for 210,000 small
+entries and 100 confirmation rounds a second. A profile put about 45% in sockets and wake-ups, 21% in
+the WAL's thread and 15% in the Raft code. One frame per peer and iteration was not enough: a server is
+idle between client batches, so nothing accumulates.
+
+**Options.**
+- A minimum interval between frames. It delays every write and both legs of every round. Not built.
+- One connection for both directions. The profile showed 9% in bare TCP acknowledgements, which replies
+  would carry. Not built: after the change below, the estimated gain is 0.4 cores.
+- Send at once only to the one follower that completes a majority, and hold the other's messages, its
+  syncs and its replies for 10 ms. All groups of a leader pick the same follower where they can.
+
+The last gives up "the faster of two followers". A batch or a query that touches every server already
+waits for the slowest server, so it loses little.
+
+**Measurements.** `replication_benchmark`, three runs each, alternating. The virtual machine's CPUs were
+contended, which shows in the latencies; frames and syncs fall in the slow runs, because work queues up.
+
+| `wide` | Cores | Frames/s | Syncs/s | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| Neither delay | 14.9, 13.3, 13.3 | 95k, 70k, 114k | 14k, 7k, 20k | 9.3, 32.8, 4.5 | 93, 162, 24 |
+| Deferral | 11.7, 12.2, 10.9 | 62k, 59k, 62k | 23k, 16k, 24k | 3.6, 6.4, 3.4 | 19, 39, 13 |
+| Deferral and the [commit delay](wal-group-commit.md) | 11.1, 10.8, 10.0 | 59k, 46k, 62k | 14k, 6k, 16k | 3.6, 30.8, 3.1 | 94, 116, 11 |
+| The same at 755,000 entries/s | 18.6, 18.0, 17.4 | 100k, 99k, 97k | 12k, 14k, 10k | 9.2, 8.6, 11.6 | 84, 117, 79 |
+
+In `dense`, both delays together took frames from 8.2k to 5.2k and syncs from 2.8k to 1.6k a second, and
+raised write p50 by about 0.3 ms (1.04, 1.10, 1.51 against 1.25, 1.39, 1.88).
+
+**Wrong guesses and side effects.**
+- I expected half the frames, and at first got 46k to 33k (20 hosts): placement gave each leader two
+  disjoint pairs of followers, so two were still urgent. With one follower common to all of a leader's
+  tablets it was 20k, against 39k without deferral.
+- I expected fewer syncs. There were more, since a server that is less busy batches less.
+- The deferred follower usually has the shorter log, so after a crash the other one wins nearly every
+  election. Leadership therefore moves on to the first successor afterwards, as it does to a preferred
+  leader.
+- If the chosen follower stalls, commits take up to 40 ms until the next tick stops deferring.

@@ -1,0 +1,37 @@
+# The shared WAL
+
+**Problem.** 60 nearly idle servers share one disk, and the same code must carry hundreds of megabytes a
+second in a bulk load. A sync cost about 120 microseconds of CPU and at least 4 KiB of writes.
+
+**Commit delay.** A client's batch reaches a server twice: from the client, and about half a millisecond
+later from a leader. That made two syncs. With a fixed delay before each write, on 20 hosts:
+
+| Delay | Syncs/s | Write p50 |
+|---|---|---|
+| None | 8,240 | 1.85 ms |
+| 0.3 ms | 5,330 | 1.70 ms |
+| 0.7 ms | 5,030 | 1.98 ms |
+
+These are the quietest of three runs each, on a shared machine; in the others p50 was up to 15 ms whatever
+the delay. The delay costs less than its length, because the second arrival no longer waits for a whole
+sync. A client that waits for each write would only lose, so the log delays only while more records
+usually follow, and by half its mean write time. With 60 hosts it saved about 0.9 cores by itself
+([table](deferred-follower.md)), which is within the spread of the runs. Between the quietest runs, syncs fell
+from 24,000 to 16,000 a second.
+
+**Format choices**, made on paper:
+
+| Question | Choice | Reason |
+|---|---|---|
+| Writes in flight | One | Only the last batch can be torn, so any later header proves damage |
+| Checksum | Per record, seeded with its position and a salt per run | One entry can be read back alone, and recycled segments need no clearing |
+| Partial last block | Padded, never rewritten | A torn rewrite could damage acknowledged records |
+| Entries that pin a segment | A spill file per segment, keeping their positions | Rewriting them into the log repeats for every segment, and changes every index |
+| Index in memory | 8 bytes per entry | Scanning a segment per lagging group would read it dozens of times |
+| Segment size | 256 KiB to 64 MiB, following the write rate | Two 64 MiB files for each of 60 idle servers are 7.7 GB |
+
+**Limit.** Three hosts took 920 MB/s in all, with a write p50 of 3.1 ms and a p99 of 20 ms (8.1 and 32 ms
+in a second run). The disk does 1.2 GB/s of synchronous writes with `dd`. A loaded row took about 340
+bytes of WAL, so three replicas on that disk end near 1.1 million rows a second. In 64 KiB blocks such
+data shrank 1.8 times with zstd level 1 (216 MB/s) and 1.56 times with level -3. The WAL does not
+compress: that would run on the event loop, and once per replica.
