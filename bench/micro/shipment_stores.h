@@ -179,7 +179,8 @@ class ShipmentStores {
     ScanExecutor executor(plan);
     const RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan))};
     for (const auto& store : stores) {
-      check_ok(executor.consume_blocks(*check_ok(store->open_snapshot(timestamp))->open_cursor(selection)));
+      check_ok(executor.consume_blocks(
+          *check_ok(store->open_snapshot(timestamp))->open_cursor(selection)));
     }
     return executor;
   }
