@@ -20,8 +20,8 @@ install(EXPORT nyala NAMESPACE nyala:: FILE nyala-config.cmake DESTINATION lib/c
 write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/cmake/nyala)
 
-set_target_properties(nyala nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
-install(TARGETS nyala nyala-master nyala-tserver RUNTIME DESTINATION bin)
+set_target_properties(nyala nyala-interchange nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+install(TARGETS nyala nyala-interchange nyala-master nyala-tserver RUNTIME DESTINATION bin)
 install(PROGRAMS ${PROJECT_BINARY_DIR}/lib/nyala.so DESTINATION lib)
 install(TARGETS _native LIBRARY DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
 install(DIRECTORY python/nyala DESTINATION ${NYALA_PYTHON_DESTINATION} PATTERN __pycache__ EXCLUDE)

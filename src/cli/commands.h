@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <string>
 
 #include "common/result.h"
 
@@ -19,5 +21,14 @@ void add_admin_commands(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_check_command(CLI::App& app);
+
+/// The names and descriptions of the subcommands that nyala-interchange implements.
+inline const std::map<std::string, std::string> kInterchangeCommands = {
+    {"import", "Upsert the rows of CSV, Parquet or JSON Lines files into a table"},
+    {"export", "Write a snapshot of a table to a Parquet or CSV file"},
+    {"backup", "Write one snapshot of all or chosen tables, and their definitions, to a directory"},
+    {"restore", "Create the tables of a backup"}};
+/// Each replaces the process, and passes on `arguments`, which is the argv of main.
+void add_interchange_commands(CLI::App& app, char** arguments);
 
 }  // namespace nyala

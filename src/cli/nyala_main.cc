@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   nyala::add_bench_command(app);
   nyala::add_demo_command(app);
   nyala::add_check_command(app);
+  nyala::add_interchange_commands(app, argv);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

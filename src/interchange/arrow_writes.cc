@@ -49,11 +49,11 @@ Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
   return converter;
 }
 
-Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
-                                                      int64_t first_row_number) const {
+std::expected<WriteBatch, CellError> ArrowWriteConverter::convert_cells(
+    const arrow::RecordBatch& batch, const ColumnConverter& convert_column) const {
   WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
   for (const Source& source : sources_) {
-    auto column = convert_from_arrow(batch.column(source.field_index), source.column.type);
+    auto column = convert_column(batch.column(source.field_index), source.column.type);
     for (size_t row = 0; column && !source.column.is_nullable && column->has_nulls(); ++row) {
       if (column->is_null(row)) {
         column = std::unexpected(
@@ -61,18 +61,26 @@ Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& 
                             {ErrorCode::kInvalidArgument, "the value must not be NULL"}});
       }
     }
-    if (!column) {
-      return add_context(column.error().error,
-                         fmt::format("row {}, column \"{}\"", first_row_number + column.error().row,
-                                     source.column.name));
-    }
+    if (!column) return std::unexpected(CellError{source.field_index, column.error()});
     write.rows.columns.push_back(*std::move(column));
   }
-  if (auto valid = validate_write_batch(schema_, write); !valid) {
+  return write;
+}
+
+Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
+                                                      int64_t first_row_number) const {
+  auto write = convert_cells(batch, convert_from_arrow);
+  if (!write) {
+    const auto& [field_index, cause] = write.error();
+    return add_context(cause.error,
+                       fmt::format("row {}, column \"{}\"", first_row_number + cause.row,
+                                   batch.column_name(field_index)));
+  }
+  if (auto valid = validate_write_batch(schema_, *write); !valid) {
     return add_context(valid.error(),
                        fmt::format("in the batch that starts at row {}", first_row_number));
   }
-  return write;
+  return *std::move(write);
 }
 
 }  // namespace nyala

@@ -1,6 +1,7 @@
 // Turns Arrow record batches into writes, matching columns by name.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,14 @@ struct ArrowWriteOptions {
   std::vector<std::string> increment_columns;
 };
 
+struct CellError {
+  int field_index = 0;
+  ConversionError cause;
+};
+
+using ColumnConverter = std::function<std::expected<Column, ConversionError>(
+    const std::shared_ptr<arrow::Array>&, Type)>;
+
 /// Thread-safe once created.
 class ArrowWriteConverter {
  public:
@@ -29,6 +38,9 @@ class ArrowWriteConverter {
   /// Returns a batch that validate_write_batch accepts, or an error that names the column and the
   /// row, counted from `first_row_number`.
   Result<WriteBatch> convert_batch(const arrow::RecordBatch& batch, int64_t first_row_number) const;
+  /// Converts the cells and checks NOT NULL, but does not call validate_write_batch.
+  std::expected<WriteBatch, CellError> convert_cells(const arrow::RecordBatch& batch,
+                                                     const ColumnConverter& convert_column) const;
 
  private:
   struct Source {

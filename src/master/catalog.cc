@@ -221,6 +221,7 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   ddl_entry.set_position(get_version() + 1);
   ddl_entry.set_request_id(request.request_id());
   ddl_entry.set_sql_payload(request.sql_payload());
+  *ddl_entry.mutable_restored_entries() = request.restored_entries();
   ddl_indexes_by_request_[request.request_id()] = ddl_log_.size();
   ddl_log_.push_back(std::move(ddl_entry));
   return {};

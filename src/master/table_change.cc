@@ -221,7 +221,8 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   definition.set_schema(encode_schema(schema));
   *definition.mutable_partition_schema() = convert_to_message(partition_schema);
   definition.set_replication_factor(request.replication_factor());
-  definition.set_max_column_id(std::ranges::max(schema.columns, {}, &ColumnSchema::id).id.value);
+  definition.set_max_column_id(std::max(
+      request.max_column_id(), std::ranges::max(schema.columns, {}, &ColumnSchema::id).id.value));
   if (!partition_schema.range_key_index) RETURN_IF_ERROR(insert_range(table, {}, next_id));
   for (const pb::RangeBounds& bounds : request.ranges()) {
     RETURN_IF_ERROR(validate_range(definition, schema, bounds));

@@ -72,14 +72,21 @@ void replay_statements(const pb::DdlEntry& entry) {
   discard_ddl(TopSubTransactionId);
 }
 
+void apply_definitions(const pb::DdlEntry& entry) {
+  if (!entry.sql_payload().empty()) return replay_statements(entry);
+  apply_native_changes(entry);
+  discard_ddl(TopSubTransactionId);
+  mark_entry_applied(entry);
+}
+
 void apply_entry(const pb::DdlEntry& entry) {
   // The entry is present if it came from this gateway, once its transaction releases the lock.
   if (read_applied_position() >= entry.position()) return;
   acquire_ddl_lock();
   if (read_applied_position() >= entry.position()) return;
-  if (!entry.sql_payload().empty()) return replay_statements(entry);
-  apply_native_changes(entry);
-  discard_ddl(TopSubTransactionId);
+  if (entry.restored_entries().empty()) return apply_definitions(entry);
+  for (const pb::DdlEntry& restored_entry : entry.restored_entries())
+    apply_definitions(restored_entry);
   mark_entry_applied(entry);
 }
 

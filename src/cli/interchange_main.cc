@@ -1,0 +1,206 @@
+// The program behind `nyala import`, `export`, `backup` and `restore`.
+#include <arrow/compute/initialize.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <ranges>
+
+#include "cli/commands.h"
+#include "cli/connection_options.h"
+#include "cli/progress_bar.h"
+#include "interchange/backup.h"
+#include "interchange/table_export.h"
+#include "interchange/table_import.h"
+
+namespace nyala {
+namespace {
+
+std::atomic<bool> has_pending_signal = false;
+
+/// A signal cancels one operation, so that the cleanup after it can run.
+bool consume_signal() { return has_pending_signal.exchange(false); }
+
+struct CommandContext {
+  BlockingClient& client;
+  FileSystem& file_system;
+  const ProgressObserver& observer;
+};
+
+/// Returns the text to print on success.
+using Action = std::function<Result<std::string>(const CommandContext&)>;
+
+Result<void> run_action(const ConnectionOptions& connection, const Action& action) {
+  ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(connection));
+  RETURN_IF_ERROR(convert_result(arrow::compute::Initialize()));
+  ASSIGN_OR_RETURN(const auto environment, create_real_environment({}));
+  ASSIGN_OR_RETURN(
+      const auto client,
+      BlockingClient::create_client({.client = {.master_addresses = endpoint.master_addresses},
+                                     .credentials_directory = endpoint.credentials_directory,
+                                     .is_interrupted = consume_signal}));
+  for (const int signal_number : {SIGINT, SIGTERM})
+    std::signal(signal_number, [](int) { has_pending_signal = true; });
+  ProgressBar bar;
+  const ProgressObserver observer{
+      .report_progress = [&](std::string_view stage, double fraction) -> Result<void> {
+        if (consume_signal()) return make_error(ErrorCode::kCancelled, "interrupted by a signal");
+        bar.draw_bar(stage, fraction);
+        return {};
+      },
+      .report_notice =
+          [&](std::string_view notice) {
+            bar.erase_bar();
+            fmt::println(stderr, "nyala: note: {}", notice);
+          }};
+  ASSIGN_OR_RETURN(const std::string summary,
+                   action({*client, environment->get_file_system(), observer}));
+  bar.erase_bar();
+  fmt::println("{}", summary);
+  return {};
+}
+
+CLI::App& add_command(CLI::App& app, const std::string& name, Action action) {
+  CLI::App& command = *app.add_subcommand(name, kInterchangeCommands.at(name));
+  const auto connection = std::make_shared<ConnectionOptions>();
+  add_connection_options(command, *connection);
+  set_command_action(command, [connection, action = std::move(action)] {
+    return run_action(*connection, action);
+  });
+  return command;
+}
+
+template <class Choice>
+void add_choice_option(CLI::App& command, const std::string& name, std::optional<Choice>& target,
+                       const std::map<std::string, Choice>& choices, const std::string& help) {
+  command
+      .add_option_function<std::string>(
+          name, [&target, choices](const std::string& value) { target = choices.at(value); }, help)
+      ->transform(CLI::IsMember(choices, CLI::ignore_case));
+}
+
+void add_parsing_options(CLI::App& command, ImportOptions& options) {
+  add_choice_option(command, "--format", options.format,
+                    {{"csv", FileFormat::kCsv},
+                     {"jsonl", FileFormat::kJsonLines},
+                     {"parquet", FileFormat::kParquet}},
+                    "The format of the files (default: by extension)");
+  command.add_option_function<std::string>(
+      "--delimiter",
+      [&](const std::string& value) {
+        if (value == "tab" || value == "\\t") {
+          options.csv.delimiter = '\t';
+        } else if (value.size() == 1 && !std::string_view("\"\r\n").contains(value[0])) {
+          options.csv.delimiter = value[0];
+        } else {
+          throw CLI::ValidationError("--delimiter", "expected one character, or tab");
+        }
+      },
+      "The CSV delimiter (default: detected among , ; | and tab)");
+  command.add_option("--null", options.csv.null_values, "An unquoted CSV value that means NULL")
+      ->allow_extra_args(false);
+  add_choice_option(command, "--decimal-separator", options.conversion.number_style,
+                    {{"point", NumberStyle::kDecimalPoint}, {"comma", NumberStyle::kDecimalComma}},
+                    "Whether CSV numbers are 1,234.5 or 1.234,5 (default: detected)");
+  add_choice_option(command, "--date-order", options.conversion.date_order,
+                    {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}},
+                    "The order in dates such as 01/02/2024 (default: detected)");
+  command.add_option_function<std::string>(
+      "--time-zone",
+      [&](const std::string& name) {
+        if (!absl::LoadTimeZone(name, &options.conversion.time_zone.emplace()))
+          throw CLI::ValidationError("--time-zone", "expected a name such as Europe/Berlin");
+      },
+      "The zone of times without an offset (default: UTC)");
+}
+
+void add_import_command(CLI::App& app) {
+  const auto options = std::make_shared<ImportOptions>();
+  CLI::App& command =
+      add_command(app, "import", [options](const CommandContext& context) -> Result<std::string> {
+        ASSIGN_OR_RETURN(const ImportSummary summary,
+                         import_files(context.client, *options, context.observer));
+        const std::string text =
+            fmt::format("Imported {} rows into {}", summary.row_count, options->table_name);
+        if (!summary.created_schema) return text;
+        const auto definitions =
+            std::views::transform(summary.created_schema->columns, [](const ColumnSchema& column) {
+              return fmt::format("{} {}", column.name, column.type);
+            });
+        return fmt::format("Created {} ({})\n{}", options->table_name, fmt::join(definitions, ", "),
+                           text);
+      });
+  command.add_option("table", options->table_name, "The table, as NAME or SCHEMA.NAME")->required();
+  command.add_option("files", options->paths, "The files, which apply in order")->required();
+  CLI::Option* key = command.add_option("--key", options->key_names, "Its primary key, as A,B,...")
+                         ->delimiter(',')
+                         ->allow_extra_args(false);
+  key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
+  command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
+                   "Skip the columns that the table lacks");
+  add_parsing_options(command, *options);
+}
+
+void add_export_command(CLI::App& app) {
+  const auto table_name = std::make_shared<std::string>();
+  const auto options = std::make_shared<ExportOptions>();
+  CLI::App& command =
+      add_command(app, "export", [=](const CommandContext& context) -> Result<std::string> {
+        ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(*table_name));
+        ASSIGN_OR_RETURN(const auto summaries, context.client.list_tables());
+        const auto summary = std::ranges::find(summaries, table->id, &TableSummary::id);
+        if (summary != summaries.end()) options->estimated_row_count = summary->row_count;
+        ASSIGN_OR_RETURN(const uint64_t row_count, export_table(context.client, context.file_system,
+                                                                table, *options, context.observer));
+        return fmt::format("Exported {} rows to {}", row_count, options->path);
+      });
+  command.add_option("table", *table_name, "The table, as NAME or SCHEMA.NAME")->required();
+  command.add_option("file", options->path, "The file to create or replace")->required();
+  add_choice_option(command, "--format", options->format,
+                    {{"csv", FileFormat::kCsv}, {"parquet", FileFormat::kParquet}},
+                    "The format of the file (default: by extension)");
+}
+
+std::string describe_backup(std::string_view verb, const BackupSummary& summary) {
+  return fmt::format("{} {} tables with {} rows at snapshot {}", verb, summary.table_count,
+                     summary.row_count, summary.snapshot_timestamp.value);
+}
+
+void add_backup_command(CLI::App& app) {
+  const auto options = std::make_shared<BackupOptions>();
+  CLI::App& command = add_command(app, "backup", [options](const CommandContext& context) {
+    umask(S_IRWXG | S_IRWXO);
+    return back_up_tables(context.client, context.file_system, *options, context.observer)
+        .transform(std::bind_front(describe_backup, "Backed up"));
+  });
+  command.add_option("path", options->directory, "A new or empty directory")->required();
+  command.add_option("tables", options->table_names, "The tables to back up (default: all)");
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto options = std::make_shared<RestoreOptions>();
+  CLI::App& command = add_command(app, "restore", [options](const CommandContext& context) {
+    return restore_tables(context.client, context.file_system, *options, context.observer)
+        .transform(std::bind_front(describe_backup, "Restored"));
+  });
+  command.add_option("path", options->directory, "The directory of the backup")->required();
+  command.add_option("tables", options->table_names, "The tables to restore (default: all)");
+  command.add_option("--replication-factor", options->replication_factor,
+                     "The replicas of each tablet (default: the cluster's)");
+}
+
+}  // namespace
+}  // namespace nyala
+
+int main(int argc, char** argv) {
+  CLI::App app("Moves data into and out of a Nyala cluster", "nyala");
+  app.require_subcommand(1);
+  nyala::add_import_command(app);
+  nyala::add_export_command(app);
+  nyala::add_backup_command(app);
+  nyala::add_restore_command(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

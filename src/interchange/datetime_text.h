@@ -1,0 +1,22 @@
+// Parsing and formatting of dates and timestamps. Each function requires one of those types.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+#include "interchange/text_format.h"
+
+namespace nyala {
+
+/// Accepts the forms that docs/import-export.md lists. A value that `type` cannot hold exactly is
+/// an error. The caller checks the result against the range of `type`.
+Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat& format);
+
+/// True if `text` is a date and a time with a UTC offset.
+bool has_utc_offset(std::string_view text);
+
+/// Returns PostgreSQL's ISO form, in UTC.
+std::string format_datetime(int64_t value, Type type);
+
+}  // namespace nyala

@@ -1,0 +1,115 @@
+// CSV, JSON Lines and Parquet files as repeatable streams of Arrow record batches.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "interchange/arrow_conversion.h"
+#include "interchange/progress.h"
+#include "interchange/text_format.h"
+
+namespace nyala {
+
+enum class FileFormat : uint8_t { kCsv, kJsonLines, kParquet };
+
+/// Returns `format` if it is set, and otherwise the format that the extension of `path` names.
+Result<FileFormat> resolve_file_format(const std::string& path, std::optional<FileFormat> format);
+
+/// Returns `name` trimmed and in lower case, with underscores for spaces and hyphens.
+std::string normalize_name(std::string_view name);
+
+struct InputBatch {
+  /// Returns "line N" for a text file and "row N" otherwise.
+  std::string describe_position(int64_t row) const;
+
+  std::shared_ptr<arrow::RecordBatch> rows;
+  int64_t first_row_number = 1;
+  /// The line on which each row starts. Text files only.
+  std::vector<int64_t> line_numbers;
+};
+
+/// A few MiB of a file.
+struct InputBlock {
+  /// May run on any thread.
+  std::move_only_function<Result<InputBatch>()> decode_rows;
+  /// The part of the file that has been read.
+  double end_fraction = 1;
+};
+
+/// Returns the next block, or nothing at the end.
+using BlockReader = std::move_only_function<Result<std::optional<InputBlock>>()>;
+
+/// Holds no file descriptor.
+struct InputFile {
+  std::string path;
+  FileFormat format = FileFormat::kCsv;
+  /// Every field of a CSV or JSON file is text.
+  std::shared_ptr<arrow::Schema> fields;
+  /// The fields in which a JSON file has a string.
+  std::set<int> string_field_indexes;
+  /// What to assume unless an option or the values say otherwise.
+  NumberStyle number_style = NumberStyle::kPlain;
+  /// Starts a pass over the file.
+  std::function<Result<BlockReader>()> open_reader;
+};
+
+struct CsvOptions {
+  /// Detected if absent.
+  std::optional<char> delimiter;
+  /// Unquoted values that are NULL, besides the empty one.
+  std::vector<std::string> null_values;
+};
+
+/// The header is the first line that has all of `key_names`.
+Result<InputFile> open_csv_file(const std::string& path, const CsvOptions& options,
+                                std::span<const std::string> key_names,
+                                const ProgressObserver& observer);
+/// Reads the whole file to find its fields.
+Result<InputFile> open_json_lines_file(const std::string& path, const ProgressObserver& observer);
+Result<InputFile> open_parquet_file(const std::string& path);
+
+size_t get_max_pending_block_count();
+
+/// Decodes the blocks of `reader` and calls `transform` on each, in parallel. Passes the results to
+/// `consume` on the calling thread, in file order. Stops at the first error in that order.
+template <class Transform, class Consume>
+Result<void> process_blocks(BlockReader reader, std::string_view stage,
+                            const ProgressObserver& observer, const Transform& transform,
+                            const Consume& consume) {
+  using Output = std::invoke_result_t<Transform, const InputBatch&>;
+  std::deque<std::pair<std::future<Output>, double>> pending_blocks;
+  Result<std::optional<InputBlock>> block = reader();
+  while (true) {
+    while (block && *block && pending_blocks.size() < get_max_pending_block_count()) {
+      auto process_block = [&transform, decode_rows = std::move((*block)->decode_rows)] mutable {
+        return decode_rows().and_then(transform);
+      };
+      pending_blocks.emplace_back(std::async(std::launch::async, std::move(process_block)),
+                                  (*block)->end_fraction);
+      block = reader();
+    }
+    if (pending_blocks.empty()) return block.transform([](const auto&) {});
+    RETURN_IF_ERROR(pending_blocks.front().first.get().and_then(consume));
+    RETURN_IF_ERROR(observer.report_progress(stage, pending_blocks.front().second));
+    pending_blocks.pop_front();
+  }
+}
+
+/// Runs process_blocks over `file`, and adds its path to an error.
+template <class Transform, class Consume>
+Result<void> process_file(const InputFile& file, std::string_view stage,
+                          const ProgressObserver& observer, const Transform& transform,
+                          const Consume& consume) {
+  const Result<void> result = file.open_reader().and_then([&](BlockReader reader) {
+    return process_blocks(std::move(reader), stage, observer, transform, consume);
+  });
+  return result ? result : add_context(result.error(), file.path);
+}
+
+}  // namespace nyala

@@ -1,0 +1,230 @@
+// restore_tables of backup.h.
+#include <map>
+#include <random>
+#include <ranges>
+
+#include "interchange/backup.h"
+#include "interchange/backup_manifest.h"
+#include "interchange/table_import.h"
+
+namespace nyala {
+namespace {
+
+/// Tables that the DDL log creates and later drops get IDs from here, which no real table reaches.
+constexpr uint64_t kFirstDroppedTableId = uint64_t{1} << 62;
+
+struct RestoredTable {
+  pb::BackupManifest::Table source;
+  InputFile file;
+  std::string staging_name;
+  /// 0 until the staging table exists.
+  uint64_t table_id = 0;
+};
+
+class Restoration {
+ public:
+  Restoration(BlockingClient& client, const RestoreOptions& options, pb::BackupManifest manifest,
+              const ProgressObserver& observer)
+      : client_(client), options_(options), manifest_(std::move(manifest)), observer_(observer) {}
+
+  /// Changes nothing.
+  Result<void> verify_backup(FileSystem& file_system) {
+    const auto& names = options_.table_names;
+    const auto get_name = [](const auto& table) { return table.definition().name(); };
+    for (const std::string& name : names) {
+      if (!std::ranges::contains(manifest_.tables(), name, get_name))
+        return make_error(ErrorCode::kNotFound, "the backup has no table \"{}\"", name);
+    }
+    for (const pb::BackupManifest::Table& source : manifest_.tables()) {
+      if (!names.empty() && !std::ranges::contains(names, get_name(source))) continue;
+      const std::string path = options_.directory + '/' + source.file_name();
+      ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
+      if (digest != source.file_sha256()) {
+        return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
+                          path, source.file_sha256(), digest);
+      }
+      ASSIGN_OR_RETURN(InputFile file, open_parquet_file(path));
+      // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
+      tables_.push_back({source, std::move(file),
+                         fmt::format("nyala_restore_{:x}_{}", manifest_.snapshot_timestamp(),
+                                     source.definition().table_id())});
+    }
+    return {};
+  }
+
+  /// Refuses an existing table, and decides whether the DDL log can be restored. Its statements
+  /// name objects that were dropped long ago, so it would alter a cluster's own objects of those
+  /// names. Returns the catalog version that was inspected.
+  Result<uint64_t> inspect_cluster() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response, list_tables());
+    restores_ddl_log_ = options_.table_names.empty() && has_sql_statements(manifest_.ddl_log());
+    for (const auto& entry : response.tables()) {
+      const std::string& name = entry.table().name();
+      if (std::ranges::contains(
+              tables_, name, [](const auto& table) { return table.source.definition().name(); })) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "table \"{}\" already exists; drop or rename it, or name the tables to "
+                          "restore",
+                          name);
+      }
+      restores_ddl_log_ &= is_staging_name(name);
+    }
+    if (restores_ddl_log_) {
+      ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
+      restores_ddl_log_ = !has_sql_statements(entries);
+    }
+    return response.catalog_version();
+  }
+
+  Result<void> drop_leftover_tables() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response, list_tables());
+    for (const auto& entry : response.tables()) {
+      if (is_staging_name(entry.table().name()))
+        RETURN_IF_ERROR(client_.drop_table(entry.table().name()));
+    }
+    return {};
+  }
+
+  Result<BackupSummary> load_and_publish() {
+    RETURN_IF_ERROR(create_staging_tables());
+    BackupSummary summary{.table_count = tables_.size(),
+                          .snapshot_timestamp = {manifest_.snapshot_timestamp()}};
+    for (const RestoredTable& table : tables_) {
+      RETURN_IF_ERROR(load_table(table));
+      summary.row_count += table.source.row_count();
+    }
+    RETURN_IF_ERROR(publish_tables());
+    if (!restores_ddl_log_ && has_sql_statements(manifest_.ddl_log())) {
+      observer_.report_notice(fmt::format(
+          "any {} were not restored. They are restored with all tables, into a new cluster",
+          kSqlDefinitions));
+    }
+    return summary;
+  }
+
+ private:
+  bool is_staging_name(const std::string& name) const {
+    return std::ranges::contains(tables_, name, &RestoredTable::staging_name);
+  }
+
+  Result<pb::ListTablesResponse> list_tables() {
+    return call_master(client_, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout);
+  }
+
+  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request) {
+    std::random_device random;
+    request.set_request_id(std::uniform_int_distribution<uint64_t>(1)(random));
+    return call_master(client_, kChangeCatalogMethod, request, kCatalogTimeout);
+  }
+
+  Result<void> create_staging_tables() {
+    if (tables_.empty()) return {};
+    pb::ChangeCatalogRequest request;
+    for (const RestoredTable& table : tables_) {
+      const pb::TableDefinition& definition = table.source.definition();
+      pb::TableChange& change = *request.add_changes();
+      change.set_table_name(table.staging_name);
+      pb::CreateTable& creation = *change.mutable_create_table();
+      creation.set_schema(definition.schema());
+      creation.set_max_column_id(definition.max_column_id());
+      *creation.mutable_partition_schema() = definition.partition_schema();
+      *creation.mutable_ranges() = table.source.ranges();
+      creation.set_history_window_ms(definition.history_window_ms());
+      creation.set_replication_factor(options_.replication_factor);
+    }
+    ASSIGN_OR_RETURN(const auto response, change_catalog(std::move(request)));
+    for (auto&& [table, applied] : std::views::zip(tables_, response.entry().changes()))
+      table.table_id = applied.table().table_id();
+    return {};
+  }
+
+  Result<void> load_table(const RestoredTable& restored) {
+    pb::GetTableRequest request;
+    request.set_table_id(restored.table_id);
+    request.set_wait_ms(kCatalogTimeout / std::chrono::milliseconds(1));
+    ASSIGN_OR_RETURN(const auto response,
+                     call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
+    ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
+    ASSIGN_OR_RETURN(const FileConverter converter,
+                     FileConverter::create_converter(restored.file, *table, {}));
+    ASSIGN_OR_RETURN(const uint64_t row_count,
+                     load_file(client_, table, restored.file, converter, observer_));
+    if (row_count == restored.source.row_count()) return {};
+    return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
+                      row_count, restored.source.row_count());
+  }
+
+  /// Appends the backup's DDL log, with the IDs that the tables have in this cluster.
+  void append_ddl_log(pb::ChangeCatalogRequest& request) const {
+    std::map<uint64_t, uint64_t> new_ids;
+    for (const RestoredTable& table : tables_)
+      new_ids[table.source.definition().table_id()] = table.table_id;
+    for (const pb::DdlEntry& entry : manifest_.ddl_log()) {
+      pb::DdlEntry& copy = *request.add_restored_entries() = entry;
+      for (pb::DdlEntry::AppliedChange& applied : *copy.mutable_changes()) {
+        const uint64_t new_id =
+            new_ids.try_emplace(applied.table().table_id(), kFirstDroppedTableId + new_ids.size())
+                .first->second;
+        applied.mutable_change()->set_table_id(new_id);
+        applied.mutable_table()->set_table_id(new_id);
+      }
+    }
+  }
+
+  /// The masters rename the staging tables. The gateways instead drop them from their catalogs, and
+  /// define them anew from the nested entries.
+  pb::ChangeCatalogRequest make_publication() const {
+    pb::ChangeCatalogRequest request;
+    pb::DdlEntry& replacement = *request.add_restored_entries();
+    for (const RestoredTable& table : tables_) {
+      pb::TableChange& rename = *request.add_changes();
+      rename.set_table_id(table.table_id);
+      rename.set_rename_table(table.source.definition().name());
+
+      pb::DdlEntry::AppliedChange& removal = *replacement.add_changes();
+      removal.mutable_change()->mutable_drop_table();
+      removal.mutable_table()->set_table_id(table.table_id);
+      if (restores_ddl_log_) continue;
+      pb::DdlEntry::AppliedChange& creation = *replacement.add_changes();
+      creation.mutable_change()->mutable_create_table();
+      *creation.mutable_table() = table.source.definition();
+      creation.mutable_table()->set_table_id(table.table_id);
+    }
+    if (restores_ddl_log_) append_ddl_log(request);
+    return request;
+  }
+
+  Result<void> publish_tables() {
+    ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
+    pb::ChangeCatalogRequest request = make_publication();
+    if (restores_ddl_log_) request.set_expected_position(catalog_version);
+    return change_catalog(std::move(request)).transform([](const auto&) {});
+  }
+
+  BlockingClient& client_;
+  const RestoreOptions& options_;
+  const pb::BackupManifest manifest_;
+  const ProgressObserver& observer_;
+  std::vector<RestoredTable> tables_;
+  bool restores_ddl_log_ = false;
+};
+
+}  // namespace
+
+Result<BackupSummary> restore_tables(BlockingClient& client, FileSystem& file_system,
+                                     const RestoreOptions& options,
+                                     const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(pb::BackupManifest manifest, read_manifest(file_system, options.directory));
+  Restoration restoration(client, options, std::move(manifest), observer);
+  RETURN_IF_ERROR(restoration.verify_backup(file_system));
+  RETURN_IF_ERROR(restoration.inspect_cluster());
+  RETURN_IF_ERROR(restoration.drop_leftover_tables());
+  const Result<BackupSummary> summary = restoration.load_and_publish();
+  if (!summary && !restoration.drop_leftover_tables()) {
+    observer.report_notice(
+        "staging tables named nyala_restore_* may remain; repeating the command drops them");
+  }
+  return summary;
+}
+
+}  // namespace nyala

@@ -1,0 +1,151 @@
+#include "interchange/table_export.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <arrow/api.h>
+#include <arrow/csv/writer.h>
+#include <arrow/io/file.h>
+#include <arrow/ipc/writer.h>
+#include <parquet/arrow/writer.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "interchange/text_conversion.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kRowGroupBytes = 128 << 20;
+
+class BatchWriter {
+ public:
+  virtual ~BatchWriter() = default;
+  virtual Result<void> write_batch(ColumnBatch batch) = 0;
+  virtual Result<void> finish_file() = 0;
+};
+
+class ParquetWriter final : public BatchWriter {
+ public:
+  static Result<std::unique_ptr<BatchWriter>> create_writer(
+      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output) {
+    auto writer = std::make_unique<ParquetWriter>();
+    writer->fields_ = make_arrow_schema(schema);
+    const auto properties = parquet::WriterProperties::Builder()
+                                .compression(arrow::Compression::ZSTD)
+                                ->enable_page_checksum()
+                                ->build();
+    const auto arrow_properties =
+        parquet::ArrowWriterProperties::Builder().set_use_threads(true)->build();
+    ASSIGN_OR_RETURN(writer->file_, convert_result(parquet::arrow::FileWriter::Open(
+                                        *writer->fields_, arrow::default_memory_pool(), output,
+                                        properties, arrow_properties)));
+    return writer;
+  }
+
+  Result<void> write_batch(ColumnBatch batch) override {
+    if (row_group_bytes_ >= kRowGroupBytes) {
+      RETURN_IF_ERROR(convert_result(file_->NewBufferedRowGroup()));
+      row_group_bytes_ = 0;
+    }
+    row_group_bytes_ += get_size_bytes(batch);
+    ASSIGN_OR_RETURN(const auto rows, convert_to_arrow(std::move(batch), fields_));
+    return convert_result(file_->WriteRecordBatch(*rows));
+  }
+
+  Result<void> finish_file() override { return convert_result(file_->Close()); }
+
+ private:
+  std::shared_ptr<arrow::Schema> fields_;
+  std::unique_ptr<parquet::arrow::FileWriter> file_;
+  size_t row_group_bytes_ = 0;
+};
+
+/// Quotes every string, which distinguishes an empty one from NULL.
+class CsvWriter final : public BatchWriter {
+ public:
+  static Result<std::unique_ptr<BatchWriter>> create_writer(
+      Schema schema, const std::shared_ptr<arrow::io::OutputStream>& output, char delimiter) {
+    auto writer = std::make_unique<CsvWriter>();
+    for (ColumnSchema& column : schema.columns) column.type = get_csv_type(column.type);
+    writer->fields_ = make_arrow_schema(schema);
+    arrow::csv::WriteOptions options;
+    options.delimiter = delimiter;
+    ASSIGN_OR_RETURN(writer->file_,
+                     convert_result(arrow::csv::MakeCSVWriter(output, writer->fields_, options)));
+    return writer;
+  }
+
+  Result<void> write_batch(ColumnBatch batch) override {
+    ASSIGN_OR_RETURN(const auto rows,
+                     convert_to_arrow(format_columns_for_csv(std::move(batch)), fields_));
+    return convert_result(file_->WriteRecordBatch(*rows));
+  }
+
+  Result<void> finish_file() override { return convert_result(file_->Close()); }
+
+ private:
+  std::shared_ptr<arrow::Schema> fields_;
+  std::shared_ptr<arrow::ipc::RecordBatchWriter> file_;
+};
+
+Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
+                            const ExportOptions& options, const ProgressObserver& observer,
+                            BatchWriter& writer) {
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
+  const auto scanner = client.open_scanner(table, std::move(plan), {.snapshot = options.snapshot});
+  const std::string stage = "Saving " + table->name;
+  uint64_t row_count = 0;
+  while (true) {
+    ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, client.read_batch(*scanner));
+    if (!batch) break;
+    row_count += batch->row_count;
+    RETURN_IF_ERROR(writer.write_batch(*std::move(batch)));
+    RETURN_IF_ERROR(observer.report_progress(
+        stage, static_cast<double>(row_count) / std::max(row_count, options.estimated_row_count)));
+  }
+  RETURN_IF_ERROR(writer.finish_file());
+  return row_count;
+}
+
+}  // namespace
+
+Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
+                              const TableHandle& table, const ExportOptions& options,
+                              const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(options.path, options.format));
+  if (format == FileFormat::kJsonLines || absl::EndsWithIgnoreCase(options.path, ".gz")) {
+    return make_error(ErrorCode::kUnsupported, "{}: export writes Parquet or uncompressed CSV",
+                      options.path);
+  }
+  std::error_code error;
+  const auto status = std::filesystem::symlink_status(options.path, error);
+  if (exists(status) && !is_regular_file(status)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} exists and is not a regular file",
+                      options.path);
+  }
+
+  const std::string temporary_path = fmt::format("{}.{}.tmp", options.path, getpid());
+  ASSIGN_OR_RETURN(const auto output,
+                   convert_result(arrow::io::FileOutputStream::Open(temporary_path)));
+  const absl::Cleanup remove_temporary_file = [&] {
+    std::filesystem::remove(temporary_path, error);
+  };
+  if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
+  const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
+  ASSIGN_OR_RETURN(const auto writer,
+                   format == FileFormat::kParquet
+                       ? ParquetWriter::create_writer(table->schema, output)
+                       : CsvWriter::create_writer(table->schema, output, delimiter));
+  ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, table, options, observer, *writer));
+  RETURN_IF_ERROR(convert_result(output->Close()));
+
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kRead));
+  RETURN_IF_ERROR(file->sync_data());
+  RETURN_IF_ERROR(file_system.rename_file(temporary_path, options.path));
+  RETURN_IF_ERROR(
+      file_system.sync_directory(std::filesystem::absolute(options.path).parent_path()));
+  return row_count;
+}
+
+}  // namespace nyala

@@ -1,0 +1,51 @@
+// Divides a text file into chunks of whole records.
+#pragma once
+
+#include <arrow/io/type_fwd.h>
+#include <arrow/util/delimiting.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "interchange/input_file.h"
+
+namespace nyala {
+
+/// Counts LF, CRLF and CR.
+int64_t count_line_breaks(std::string_view text);
+
+struct TextChunk {
+  /// Ends with a line break.
+  std::string text;
+  int64_t first_line_number = 1;
+};
+
+/// Decompresses a file whose name ends in .gz, and drops a UTF-8 byte order mark.
+class TextChunkReader {
+ public:
+  static Result<TextChunkReader> open_file(const std::string& path);
+
+  /// Returns the start of the unread text: about 1 MiB, which may end inside a record. If the file
+  /// ends within it, it ends with a line break.
+  Result<std::string_view> peek_text();
+  /// Requires at most the size of the text that peek_text returned.
+  void skip_bytes(size_t size_bytes);
+
+  /// Consumes the reader. `decode_chunk` may run on any thread.
+  BlockReader make_block_reader(
+      std::unique_ptr<arrow::Chunker> chunker,
+      std::function<Result<InputBatch>(const TextChunk&)> decode_chunk) &&;
+
+ private:
+  Result<void> fill_buffer(size_t size_bytes);
+  Result<std::optional<TextChunk>> read_chunk(arrow::Chunker& chunker);
+
+  std::shared_ptr<arrow::io::ReadableFile> file_;
+  std::shared_ptr<arrow::io::InputStream> stream_;
+  std::string buffer_;
+  int64_t line_number_ = 1;
+  bool is_at_end_ = false;
+};
+
+}  // namespace nyala

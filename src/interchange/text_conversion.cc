@@ -1,0 +1,188 @@
+#include "interchange/text_conversion.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <arrow/api.h>
+#include <arrow/compute/cast.h>
+
+#include "interchange/datetime_text.h"
+#include "interchange/number_text.h"
+
+namespace nyala {
+namespace {
+
+constexpr std::string_view kHexPrefix = "\\x";
+
+bool is_numeric(Type type) {
+  return type.kind >= TypeKind::kInt16 && type.kind <= TypeKind::kDecimal;
+}
+
+bool is_datetime(Type type) {
+  return type.kind >= TypeKind::kDate && type.kind <= TypeKind::kTimestampTz;
+}
+
+Result<Int128> parse_boolean(std::string_view text) {
+  const auto is_text = [&](std::string_view word) { return absl::EqualsIgnoreCase(text, word); };
+  if (std::ranges::any_of(std::array{"true", "t", "yes", "y", "on", "1"}, is_text)) return 1;
+  if (std::ranges::any_of(std::array{"false", "f", "no", "n", "off", "0"}, is_text)) return 0;
+  return make_error(ErrorCode::kInvalidArgument, "expected true, false, yes, no, on, off, 1 or 0");
+}
+
+/// True if Arrow's safe cast keeps the meaning of every value or fails.
+bool has_exact_cast(const arrow::DataType& source, Type type) {
+  const arrow::Type::type id = source.id();
+  if (id == arrow::Type::NA) return true;
+  if (arrow::is_integer(id)) return is_numeric(type);
+  if (arrow::is_binary(id) || id == arrow::Type::FIXED_SIZE_BINARY ||
+      id == arrow::Type::BINARY_VIEW) {
+    return get_physical_type(type) == PhysicalType::kBytes;
+  }
+  if (const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(&source)) {
+    return type.kind ==
+           (timestamp->timezone().empty() ? TypeKind::kTimestamp : TypeKind::kTimestampTz);
+  }
+  const arrow::Type::type target_id = get_arrow_type(type)->id();
+  if (arrow::is_floating(id) && arrow::is_integer(target_id)) return true;
+  return (id == target_id && id != arrow::Type::STRING) ||
+         (id == arrow::Type::FLOAT && target_id == arrow::Type::DOUBLE);
+}
+
+std::string format_cell(const Column& column, size_t row) {
+  const Type type = column.get_type();
+  if (is_datetime(type)) return format_datetime(column.get_int64(row), type);
+  std::string hex = absl::BytesToHexString(column.get_bytes(row));
+  if (type.kind == TypeKind::kBinary) return hex.insert(0, kHexPrefix);
+  for (const size_t offset : {8, 13, 18, 23}) hex.insert(offset, 1, '-');
+  return hex;
+}
+
+}  // namespace
+
+TextParser::TextParser(Type type, const TextFormat& format) : type_(type), format_(format) {
+  const PhysicalType physical_type = get_physical_type(type);
+  if (physical_type == PhysicalType::kInt64 || physical_type == PhysicalType::kInt128)
+    range_ = get_integer_range(type);
+}
+
+Result<void> TextParser::append_value(std::string_view text, Column& column) const {
+  const PhysicalType physical_type = get_physical_type(type_);
+  if (physical_type == PhysicalType::kBytes && type_.kind != TypeKind::kUuid)
+    return append_bytes(text, column);
+  text = absl::StripAsciiWhitespace(text);
+  if (text.empty()) {
+    column.append_null();
+  } else if (physical_type == PhysicalType::kBytes) {
+    return append_bytes(text, column);
+  } else if (physical_type == PhysicalType::kDouble) {
+    ASSIGN_OR_RETURN(const double value, parse_floating_point(text, type_, format_.number_style));
+    column.append_double(value);
+  } else {
+    ASSIGN_OR_RETURN(const Int128 value, parse_integer(text));
+    if (value < range_.min || value > range_.max)
+      return make_error(ErrorCode::kInvalidArgument, "out of range for {}", type_);
+    physical_type == PhysicalType::kInt128 ? column.append_int128(value)
+                                           : column.append_int64(static_cast<int64_t>(value));
+  }
+  return {};
+}
+
+Result<void> TextParser::append_bytes(std::string_view text, Column& column) const {
+  std::string bytes;
+  const bool is_uuid = type_.kind == TypeKind::kUuid;
+  if (is_uuid || (type_.kind == TypeKind::kBinary && text.starts_with(kHexPrefix))) {
+    const std::string hex = is_uuid ? absl::StrReplaceAll(text, {{"-", ""}, {"{", ""}, {"}", ""}})
+                                    : std::string(text.substr(kHexPrefix.size()));
+    if (!absl::HexStringToBytes(hex, &bytes)) {
+      return make_error(ErrorCode::kInvalidArgument, "expected pairs of hexadecimal digits for {}",
+                        type_);
+    }
+    text = bytes;
+  }
+  RETURN_IF_ERROR(validate_value(type_, text));
+  column.append_bytes(text);
+  return {};
+}
+
+Result<Int128> TextParser::parse_integer(std::string_view text) const {
+  if (type_.kind == TypeKind::kBoolean) return parse_boolean(text);
+  if (is_datetime(type_)) return parse_datetime(text, type_, format_);
+  return parse_exact_number(text, type_, format_.number_style);
+}
+
+std::expected<Column, ConversionError> convert_input_column(
+    const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format) {
+  if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get())) {
+    return convert_input_column(extension->storage(), type, format);
+  }
+  if (has_exact_cast(*array->type(), type)) return convert_from_arrow(array, type);
+
+  const auto cast_array = arrow::compute::Cast(*array, arrow::utf8());
+  if (!cast_array.ok())
+    return std::unexpected(ConversionError{0, convert_status(cast_array.status())});
+  const auto& strings = static_cast<const arrow::StringArray&>(**cast_array);
+  const TextParser parser(type, format);
+  Column column(type);
+  column.reserve_rows(strings.length());
+  for (int64_t row = 0; row < strings.length(); ++row) {
+    if (strings.IsNull(row)) {
+      column.append_null();
+    } else if (auto appended = parser.append_value(strings.GetView(row), column); !appended) {
+      return std::unexpected(ConversionError{row, std::move(appended).error()});
+    }
+  }
+  return column;
+}
+
+void FormatDetector::observe_values(const arrow::Array& array, Type type) {
+  if (array.type_id() != arrow::Type::STRING || !(is_numeric(type) || is_datetime(type))) return;
+  for (const auto value : static_cast<const arrow::StringArray&>(array)) {
+    const std::string_view text = absl::StripAsciiWhitespace(value.value_or(""));
+    if (text.empty()) continue;
+    if (is_numeric(type)) {
+      const bool allows_point = scan_number(text, '.').has_value();
+      const bool allows_comma = scan_number(text, ',').has_value();
+      needs_decimal_point_ |= allows_point && !allows_comma;
+      needs_decimal_comma_ |= allows_comma && !allows_point;
+    } else {
+      const auto allows_order = [&](DateOrder order) {
+        return parse_datetime(text, {TypeKind::kTimestampTz}, {.date_order = order}).has_value();
+      };
+      const bool allows_day_first = allows_order(DateOrder::kDayFirst);
+      const bool allows_month_first = allows_order(DateOrder::kMonthFirst);
+      needs_day_first_ |= allows_day_first && !allows_month_first;
+      needs_month_first_ |= allows_month_first && !allows_day_first;
+    }
+  }
+}
+
+std::optional<NumberStyle> FormatDetector::find_number_style() const {
+  if (needs_decimal_point_ == needs_decimal_comma_) return std::nullopt;
+  return needs_decimal_point_ ? NumberStyle::kDecimalPoint : NumberStyle::kDecimalComma;
+}
+
+std::optional<DateOrder> FormatDetector::find_date_order() const {
+  if (needs_day_first_ == needs_month_first_) return std::nullopt;
+  return needs_day_first_ ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
+}
+
+Type get_csv_type(Type type) {
+  const bool needs_formatting =
+      is_datetime(type) || type.kind == TypeKind::kBinary || type.kind == TypeKind::kUuid;
+  return needs_formatting ? Type{TypeKind::kText} : type;
+}
+
+ColumnBatch format_columns_for_csv(ColumnBatch batch) {
+  for (Column& column : batch.columns) {
+    Column formatted(get_csv_type(column.get_type()));
+    if (formatted.get_type() == column.get_type()) continue;
+    for (size_t row = 0; row < batch.row_count; ++row)
+      column.is_null(row) ? formatted.append_null()
+                          : formatted.append_bytes(format_cell(column, row));
+    column = std::move(formatted);
+  }
+  return batch;
+}
+
+}  // namespace nyala

@@ -1,0 +1,54 @@
+// Conversion of the columns of files, which may hold any type as text.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "interchange/arrow_conversion.h"
+#include "interchange/text_format.h"
+
+namespace nyala {
+
+/// Appends the value that `text` spells. Except for text and bytea, surrounding spaces are ignored
+/// and an empty string is NULL.
+class TextParser {
+ public:
+  TextParser(Type type, const TextFormat& format);
+  Result<void> append_value(std::string_view text, Column& column) const;
+
+ private:
+  Result<void> append_bytes(std::string_view text, Column& column) const;
+  Result<Int128> parse_integer(std::string_view text) const;
+
+  Type type_;
+  TextFormat format_;
+  IntegerRange range_;
+};
+
+/// Unlike convert_from_arrow, reads the spellings of `format`, and refuses to round a decimal or to
+/// reinterpret a number as a time.
+std::expected<Column, ConversionError> convert_input_column(
+    const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format);
+
+/// Finds the values that only one convention can read.
+class FormatDetector {
+ public:
+  /// Ignores an array that is not text.
+  void observe_values(const arrow::Array& array, Type type);
+  /// Each returns nothing unless some values need one convention and none needs the other.
+  std::optional<NumberStyle> find_number_style() const;
+  std::optional<DateOrder> find_date_order() const;
+
+ private:
+  bool needs_decimal_point_ = false;
+  bool needs_decimal_comma_ = false;
+  bool needs_day_first_ = false;
+  bool needs_month_first_ = false;
+};
+
+/// Replaces the columns for which Arrow has no text that TextParser and PostgreSQL read back.
+ColumnBatch format_columns_for_csv(ColumnBatch batch);
+/// Returns the type of a column after format_columns_for_csv.
+Type get_csv_type(Type type);
+
+}  // namespace nyala

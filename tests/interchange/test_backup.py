@@ -1,0 +1,194 @@
+"""`nyala backup` and `nyala restore`."""
+
+import itertools
+import shutil
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from cluster_control import BUILD_DIRECTORY, wait_until
+from interchange.table_helpers import (
+    assert_refused,
+    create_extreme_table,
+    create_table,
+    make_table_name,
+    read_rows,
+)
+
+DEFINITIONS = [
+    "CREATE TABLE accounts (old int PRIMARY KEY)",
+    "DROP TABLE accounts",
+    "CREATE SCHEMA sales",
+    "CREATE TABLE draft (id int PRIMARY KEY, removed int, balance int CHECK (balance >= 0), "
+    "opened date DEFAULT current_date, last int) WITH (tablets = 3)",
+    "ALTER TABLE draft RENAME TO accounts",
+    "ALTER TABLE accounts DROP removed, DROP last",
+    "INSERT INTO accounts VALUES (1, 10, '2024-01-01'), (2, 0, '2024-01-02')",
+    "CREATE TABLE sales.events (id int, day date, PRIMARY KEY (id, day)) PARTITION BY RANGE (day) "
+    "WITH (tablets = 2, history_window = '5min')",
+    "SELECT nyala.add_range_partition('sales.events', NULL, '2024-01-01')",
+    "SELECT nyala.add_range_partition('sales.events', '2024-02-01', '2024-03-01')",
+    "INSERT INTO sales.events VALUES (1, '2020-01-01'), (2, '2024-02-02')",
+    "ALTER TABLE sales.events ADD kind text NOT NULL DEFAULT 'sale'",
+    "CREATE VIEW funded AS SELECT id FROM accounts WHERE balance > 0",
+    "CREATE ROLE analyst LOGIN PASSWORD 'secret'",
+    "GRANT SELECT ON funded TO analyst",
+]
+
+
+def list_tables(connection, pattern="%"):
+    query = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename LIKE %s"
+    return sorted(row[0] for row in connection.execute(query, [pattern]))
+
+
+def read_state(cluster, extreme_table):
+    sources = [
+        "accounts",
+        "funded",
+        "imported",
+        "sales.events",
+        "nyala.list_range_partitions('sales.events')",
+        extreme_table,
+    ]
+    with cluster.open_connection() as connection:
+        wait_until(lambda: "accounts" in list_tables(connection))
+        return list_tables(connection), [read_rows(connection, source) for source in sources]
+
+
+def test_full_restore_brings_back_sql_definitions(create_cluster, tmp_path):
+    source = create_cluster(tservers=3, masters=1)
+    (tmp_path / "rows.csv").write_text("id,name\n1,a\n")
+    source.run_command("import", "--create", "--key", "id", "imported", tmp_path / "rows.csv")
+    with source.open_connection() as connection:
+        for statement in DEFINITIONS:
+            connection.execute(statement)
+        extreme_table = create_extreme_table(connection)
+    expected_state = read_state(source, extreme_table)
+
+    # The second generation backs up a DDL log that contains a restore.
+    for generation in range(2):
+        backup = tmp_path / f"backup-{generation}"
+        assert source.run_command("backup", backup).stderr == ""
+        assert all(path.stat().st_mode & 0o077 == 0 for path in [backup, *backup.iterdir()])
+        source.destroy_cluster()
+        source = create_cluster(tservers=1, masters=1)
+        assert source.run_command("restore", backup).stderr == ""
+        assert read_state(source, extreme_table) == expected_state
+    source.restart_nodes("gateway-0")
+    assert read_state(source, extreme_table) == expected_state
+
+    with source.open_connection() as connection:
+        with pytest.raises(psycopg.errors.CheckViolation):
+            connection.execute("INSERT INTO accounts VALUES (3, -1)")
+        connection.execute("ALTER TABLE accounts ADD extra int DEFAULT 7")
+        connection.execute("INSERT INTO accounts (id, balance) VALUES (3, 0)")
+        query = "SELECT opened IS NOT NULL, extra FROM accounts WHERE id = 3"
+        assert connection.execute(query).fetchall() == [(True, 7)]
+    with source.open_connection(user="analyst", password="secret") as connection:
+        assert read_rows(connection, "funded") == ["(1)"]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            read_rows(connection, "accounts")
+
+    # Replaying the log here would drop `accounts` again.
+    with source.open_connection() as connection:
+        connection.execute("DROP TABLE sales.events")
+        assert "were not restored" in source.run_command("restore", backup, "sales.events").stderr
+        assert read_rows(connection, "sales.events") == expected_state[1][3]
+        assert len(read_rows(connection, "accounts")) == 3
+
+
+def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
+    columns, options = "id int PRIMARY KEY", "WITH (tablets = 4, history_window = '1s')"
+    tables = sorted(create_table(connection, columns, options) for _ in range(3))
+    stop_event = threading.Event()
+    acknowledged_ids = []
+
+    def insert_consecutive_ids():
+        with cluster.open_connection() as writer:
+            for key in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+                writer.execute(f"INSERT INTO {tables[key % 3]} VALUES ({key})")
+                acknowledged_ids.append(key)
+
+    minimum_counts = []
+    with ThreadPoolExecutor() as executor:
+        insertion = executor.submit(insert_consecutive_ids)
+        try:
+            wait_until(lambda: len(acknowledged_ids) > 50)
+            for index in range(3):
+                minimum_counts.append(len(acknowledged_ids))
+                result = cluster.run_command("backup", tmp_path / str(index), *tables)
+                assert "omits CHECK constraints" in result.stderr
+        finally:
+            stop_event.set()
+        insertion.result()
+
+    query = " UNION ALL ".join(f"SELECT id FROM {table}" for table in tables)
+    for index, minimum_count in enumerate(minimum_counts):
+        connection.execute(f"DROP TABLE {', '.join(tables)}")
+        cluster.run_command("restore", tmp_path / str(index))
+        restored_ids = sorted(row[0] for row in connection.execute(query))
+        assert restored_ids == list(range(len(restored_ids)))
+        assert len(restored_ids) >= minimum_count
+
+
+def flip_middle_byte(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+def truncate_file(path):
+    path.write_bytes(path.read_bytes()[:-1])
+
+
+def test_damaged_backup_or_existing_table_changes_nothing(cluster, connection, tmp_path):
+    tables = sorted(create_extreme_table(connection) for _ in range(2))
+    expected_rows = read_rows(connection, tables[0])
+    backup, copy = tmp_path / "backup", tmp_path / "copy"
+    cluster.run_command("backup", backup, *tables)
+    assert_refused(cluster, ["backup", backup], "not empty")
+    assert_refused(cluster, ["backup", copy, "absent"], '"absent" does not exist')
+    connection.execute(f"DROP TABLE {tables[0]}")
+    assert_refused(cluster, ["restore", backup], f'"{tables[1]}" already exists')
+    connection.execute(f"DROP TABLE {tables[1]}")
+    initial_tables = list_tables(connection)
+    assert tables[0] not in initial_tables
+
+    for name in ["MANIFEST", "table-2.parquet"]:
+        for damage_file in [flip_middle_byte, truncate_file, lambda path: path.unlink()]:
+            shutil.copytree(backup, copy, dirs_exist_ok=True)
+            damage_file(copy / name)
+            assert_refused(cluster, ["restore", copy], name)
+            assert list_tables(connection) == initial_tables
+    cluster.run_command("restore", backup)
+    assert read_rows(connection, tables[0]) == expected_rows
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_restore_leaves_no_partial_table(create_cluster, tmp_path, signal_number):
+    cluster, table = create_cluster(tservers=1, masters=1), make_table_name()
+    pq.write_table(pa.table({"id": range(1000)}), tmp_path / "rows.parquet")
+    cluster.run_command("import", "--create", "--key", "id", table, tmp_path / "rows.parquet")
+    cluster.run_command("backup", tmp_path / "backup")
+    with cluster.open_connection() as connection:
+        connection.execute(f"DROP TABLE {table}")
+        # The restore cannot finish while the only tablet server is paused.
+        cluster.pause_nodes("tserver-0")
+        arguments = ["restore", "--dir", cluster.directory, tmp_path / "backup"]
+        with subprocess.Popen([BUILD_DIRECTORY / "bin" / "nyala", *arguments]) as process:
+            wait_until(lambda: list_tables(connection, "nyala_restore_%"))
+            process.send_signal(signal_number)
+        cluster.resume_nodes("tserver-0")
+        assert process.returncode != 0
+        assert table not in list_tables(connection)
+        if signal_number == signal.SIGINT:
+            wait_until(lambda: list_tables(connection) == [])
+
+        cluster.run_command("restore", tmp_path / "backup")
+        wait_until(lambda: list_tables(connection) == [table])
+        assert len(read_rows(connection, table)) == 1000
