@@ -37,3 +37,9 @@ raised write p50 by about 0.3 ms (1.04, 1.10, 1.51 against 1.25, 1.39, 1.88).
   election. Leadership therefore moves on to the first successor afterwards, as it does to a preferred
   leader.
 - If the chosen follower stalls, commits take up to 40 ms until the next tick stops deferring.
+
+**What is left.** User time is about 3 microseconds per entry and replica, spread evenly over the code,
+probably because a replica is used once in a few milliseconds and is then no longer cached. Prefetching
+the whole replica object at each entry point showed no gain (0.85, 1.09, 1.59 user cores before; 0.84,
+1.47, 1.28 after; 16 hosts on an overloaded machine), and was dropped. Packing a replica's six small
+vectors into one allocation was not tried.
