@@ -27,6 +27,14 @@ def _is_process_stopped(pid: int) -> bool:
     return all(path.read_text().rpartition(") ")[2].startswith("T") for path in paths)
 
 
+def _invert_byte(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        (byte,) = file.read(1)
+        file.seek(offset)
+        file.write(bytes([byte ^ 0xFF]))
+
+
 class FaultDriver:
     """Requires three masters, three replicas per tablet and at least three tablet servers."""
 
@@ -60,9 +68,16 @@ class FaultDriver:
             self._workload.wait_for_write_result()
 
     def kill_every_process(self) -> None:
+        """The cluster must resume while one master and one tablet server are still down."""
         self._create_table()
-        with self._kill_nodes([*self._tservers, *self._masters, *self._gateways]):
+        nodes = [*self._tservers, *self._masters, *self._gateways]
+        absent_nodes = [self._random.choice(self._tservers), self._random.choice(self._masters)]
+        self._cluster.kill_nodes(*nodes)
+        with self._record_fault("kill", nodes, are_down=True):
             self._workload.wait_for_write_result()
+        self._cluster.start_nodes(*(node for node in nodes if node not in absent_nodes))
+        self._workload.wait_for_success()
+        self._cluster.start_nodes(*absent_nodes)
 
     def kill_during_recovery(self) -> None:
         """Kills and starts servers repeatedly, without waiting for them to recover."""
@@ -81,8 +96,13 @@ class FaultDriver:
                 self._create_table()
 
     def kill_all_masters_and_minority(self) -> None:
-        with self._kill_nodes([*self._masters, self._random.choice(self._tservers)]):
-            self._workload.wait_for_success()
+        """One tablet server must restart without the masters, and take over from another."""
+        first_server, second_server = self._random.sample(self._tservers, 2)
+        with self._kill_nodes(self._masters):
+            with self._kill_nodes([first_server]):
+                self._workload.wait_for_success()
+            with self._kill_nodes([second_server]):
+                self._workload.wait_for_success()
 
     def wipe_gateways(self) -> None:
         with self._kill_nodes(self._gateways):
@@ -120,6 +140,21 @@ class FaultDriver:
 
     def restore_master_disk(self) -> None:
         self._lose_disk(self._masters, has_image=True)
+
+    def corrupt_tserver_files(self) -> None:
+        """Inverts bytes in the WAL and the data files of one server."""
+        self.check_convergence()
+        server = self._random.choice(self._tservers)
+        self._cluster.kill_nodes(server)
+        with self._record_fault("corrupt_files", [server]):
+            directory = Path(self._cluster.get_node(server)["data_directory"])
+            paths = sorted(directory.glob("replicas-*/**/*"))
+            paths = [path for path in paths if path.is_file() and path.stat().st_size > 0]
+            for path in self._random.choices(paths, k=self._random.choice([1, 4, 16])):
+                _invert_byte(path, self._random.randrange(path.stat().st_size))
+        self._cluster.start_nodes(server)
+        self._workload.wait_for_success()
+        self.check_convergence()
 
     def check_convergence(self) -> None:
         """Requires that replicas agree, and that every acknowledged CREATE TABLE has survived."""
@@ -222,6 +257,7 @@ MINORITY_FAULTS = [
     FaultDriver.kill_all_masters_and_minority,
     FaultDriver.restart_gracefully,
     FaultDriver.replace_server,
+    FaultDriver.corrupt_tserver_files,
     FaultDriver.wipe_master_disk,
     FaultDriver.restore_master_disk,
 ]

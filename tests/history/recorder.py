@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from types import ModuleType
 
 import nyala
 
@@ -150,7 +151,9 @@ class Recorder:
             "native_writer_100ms": self._open_native(0.1),
             "native_producer": producer,
         }
-        interfaces = {"native": (native_session, self._open_native)}
+        interfaces: dict[str, tuple[ModuleType, Callable[[], Session]]] = {
+            "native": (native_session, self._open_native)
+        }
         if target.dsn:
             writers["sql_writer"] = SqlSession(target)
             writers["sql_writer_1s"] = SqlSession(target, "-c nyala.commit_timeout=1s")

@@ -37,6 +37,7 @@ class SqlSession:
         """`settings` holds command-line options of PostgreSQL, such as "-c work_mem=1MB"."""
         self._target = target
         self._settings = settings
+        self._connection: psycopg.Connection[Any]
         self._is_connected = False
         self._previous_commit_timestamp: int | None = None
 

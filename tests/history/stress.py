@@ -1,5 +1,6 @@
 """Runs a random sequence of faults on a new local cluster."""
 
+import itertools
 import random
 import time
 from pathlib import Path
@@ -28,8 +29,11 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
         with run_workload(cluster, directory / "history.jsonl", f"--seed={seed}") as workload:
             driver = FaultDriver(cluster, workload, seed, generator.choice([0, 2, 8]))
             deadline = time.monotonic() + duration_seconds
-            while time.monotonic() < deadline:
-                inject_fault = generator.choice([*MINORITY_FAULTS, *OUTAGE_FAULTS])
+            faults = [*MINORITY_FAULTS, *OUTAGE_FAULTS]
+            generator.shuffle(faults)
+            for inject_fault in itertools.cycle(faults):
+                if time.monotonic() > deadline:
+                    break
                 print(time.strftime("%T"), inject_fault.__name__, flush=True)
                 inject_fault(driver)
                 workload.wait_for_success()
