@@ -29,5 +29,12 @@ version, a restarted master serves no client until one has reported (at most 2 s
 **`--recover-incarnation`.** A plain flag that forces a sole voter would split the cluster at the next restart if it stayed
 in a configuration file. The flag therefore names the one incarnation for which it holds.
 
-**Wrong guess.** Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
+**Wrong guesses.** The other masters were thought to be enough as a master's witnesses, with the catalog version as a last
+line of defense. The history checker on real processes disproved it with one restored disk: the old master and a lagging one
+accepted each other, elected a leader and overwrote the intact master's entry when it returned. The version check ran only
+after the election, so it turned the loss into a permanent stop. Now the tablet servers remember every master's WAL position.
+A master that has not heard from all the others listens to them before it votes. They come by themselves, in search of a
+leader, so an old image needs no list of their addresses. That adds 3 s to a start while another master is down.
+
+Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
 only its first configuration to be committed, and in the masters' group that always has one voter.

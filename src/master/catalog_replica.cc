@@ -58,6 +58,7 @@ class CatalogReplica::Machine final : public StateMachine {
       if (auto proposal = proposals_.extract(entry.index)) proposal.mapped()->result = result;
     }
     replica_->report_applied(applied_index_);
+    owner_.callbacks_.on_apply(catalog_.get_version());
     if (applied_index_ - flushed_index_ > kMaxUnflushedEntryCount) request_flush();
   }
 
@@ -143,7 +144,7 @@ void CatalogReplica::propose_entry(const pb::CatalogEntry& entry, CompletionCall
 }
 
 void CatalogReplica::set_leadership(bool is_leader) {
-  if (std::exchange(is_leader_, is_leader) != is_leader) on_leadership_change_(is_leader);
+  if (std::exchange(is_leader_, is_leader) != is_leader) callbacks_.on_leadership_change(is_leader);
 }
 
 Result<void> CatalogReplica::create_state(TabletId tablet_id, const std::string& directory,

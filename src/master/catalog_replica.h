@@ -12,9 +12,15 @@ namespace nyala {
 /// Thread ownership: the event loop, except for the StateMachineFactory methods.
 class CatalogReplica final : public StateMachineFactory {
  public:
-  /// See StateMachine::handle_leadership_change for `on_leadership_change`.
-  CatalogReplica(Environment& environment, std::function<void(bool)> on_leadership_change)
-      : environment_(environment), on_leadership_change_(std::move(on_leadership_change)) {}
+  struct Callbacks {
+    /// See StateMachine::handle_leadership_change.
+    std::function<void(bool is_leader)> on_leadership_change;
+    /// Runs on every replica after entries were applied.
+    std::function<void(uint64_t catalog_version)> on_apply;
+  };
+
+  CatalogReplica(Environment& environment, Callbacks callbacks)
+      : environment_(environment), callbacks_(std::move(callbacks)) {}
 
   /// True if this replica believes that it leads, and has applied every entry of earlier terms.
   bool is_leader() const { return is_leader_; }
@@ -39,7 +45,7 @@ class CatalogReplica final : public StateMachineFactory {
   void set_leadership(bool is_leader);
 
   Environment& environment_;
-  const std::function<void(bool)> on_leadership_change_;
+  const Callbacks callbacks_;
   Machine* machine_ = nullptr;
   bool is_leader_ = false;
 };

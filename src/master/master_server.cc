@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "master/console.h"
+#include "master/master_disk_check.h"
 #include "master/master_group.h"
 #include "master/server_service.h"
 #include "master/table_service.h"
@@ -22,8 +23,8 @@ constexpr Duration kResignTimeout = 3s;
 constexpr uint64_t kMaxSegmentBytes = 4 << 20;
 constexpr uint64_t kWalTargetBytes = 32 << 20;
 
-/// Starts in three steps: it presents its claim to the other masters, starts its replica once they
-/// accept it, and then asks the leader to make it a voter until it is one.
+/// Starts in three steps: it has its disk checked, starts its replica once that is
+/// accepted, and then asks the leader to make it a voter until it is one.
 class MasterServer final : public Server {
  public:
   MasterServer(Environment& environment, const ServerOptions& server_options,
@@ -31,7 +32,12 @@ class MasterServer final : public Server {
       : environment_(environment),
         options_(options),
         master_client_(environment, server_options.master_addresses),
-        replica_(environment, std::bind_front(&Coordinator::set_leadership, &coordinator_)),
+        replica_(environment, {.on_leadership_change =
+                                   std::bind_front(&Coordinator::set_leadership, &coordinator_),
+                               .on_apply =
+                                   [this](uint64_t version) {
+                                     core_->get_witness().observe_catalog_version(version);
+                                   }}),
         coordinator_(environment, options_, replica_) {}
 
   Result<void> open_server(ServerOptions server_options) {
@@ -44,22 +50,23 @@ class MasterServer final : public Server {
         core_, ServerCore::open_core(environment_, server_options, pb::ServerIdentity::ROLE_MASTER,
                                      is_sole_master, replica_, nullptr));
     const uint64_t incarnation = core_->get_directory().get_identity().incarnation();
-    if (options_.recovery_incarnation &&
-        (*options_.recovery_incarnation != incarnation || count_known_voters() == 0)) {
+    if (options_.recovery_incarnation && (*options_.recovery_incarnation != incarnation ||
+                                          count_known_voters(core_->get_host()) == 0)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--recover-incarnation needs a catalog and the current incarnation: "
                         "expected={} actual={} voter_count={}",
-                        incarnation, *options_.recovery_incarnation, count_known_voters());
+                        incarnation, *options_.recovery_incarnation,
+                        count_known_voters(core_->get_host()));
     }
     master_client_.add_addresses(core_->list_peer_addresses());
-    present_claim();
+    start_disk_check();
     return {};
   }
 
   bool is_ready() const override { return is_voter_; }
 
   void prepare_shutdown(Task on_done) override {
-    if (poll_) return on_done();
+    if (disk_check_) return on_done();
     core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
   }
 
@@ -83,52 +90,47 @@ class MasterServer final : public Server {
 
   const Address& get_address() const { return core_->get_options().get_advertised_address(); }
 
-  void present_claim() {
-    std::vector<Address> addresses = master_client_.get_addresses();
-    std::erase(addresses, get_address());
-    poll_.emplace(environment_, core_->make_claim(), addresses, [this] { evaluate_claim(); });
+  void start_disk_check() {
+    disk_check_.emplace(*core_, master_client_.get_addresses(), [this] { evaluate_disk_check(); });
   }
 
-  void evaluate_claim() {
-    if (poll_->is_disk_outdated()) {
-      if (check_start_step(core_->replace_identity("another master has seen a later disk"))) {
-        present_claim();
-      }
-      return;
-    }
-    // The configured count matters to an image from the time when the group was still smaller.
-    const size_t master_count =
-        std::max(core_->get_options().master_addresses.size(), count_known_voters());
-    if (2 * poll_->get_foreign_count() >= master_count) {
-      return environment_.abort_process(
+  void evaluate_disk_check() {
+    using enum MasterDiskCheck::Verdict;
+    const MasterDiskCheck::Verdict verdict = disk_check_->get_verdict();
+    if (verdict == kForeign) {
+      environment_.abort_process(
           {ErrorCode::kInvalidArgument,
            fmt::format("the data directory belongs to cluster {}, and the other masters do not: "
                        "correct --masters or --data-directory",
                        format_hex_id(core_->get_cluster_id().value))});
-    }
-    if (core_->get_cluster_id() || poll_->get_cluster_id()) {
-      if (!poll_->has_waited_for_all()) return;
-      if (2 * (poll_->get_acceptance_count() + 1) > master_count || options_.recovery_incarnation) {
-        return start_replica(poll_->get_cluster_id());
-      }
-      spdlog::warn("waiting for a majority of the masters: incarnation={}",
-                   core_->get_directory().get_identity().incarnation());
-    } else if (poll_->get_acceptance_count() == poll_->get_witness_count()) {
-      // Only an answer from every master shows that no cluster exists.
-      start_replica({});
-    } else if (poll_->has_waited_for_all()) {
-      spdlog::warn("waiting for all masters, to create a cluster: expected={} actual={}",
-                   poll_->get_witness_count() + 1, poll_->get_acceptance_count() + 1);
+    } else if (verdict == kAccepted || options_.recovery_incarnation) {
+      start_replica(disk_check_->get_cluster_id());
+    } else if (verdict == kOutdated) {
+      if (!std::exchange(is_disk_outdated_, true)) replace_outdated_disk();
+    } else if (const auto missing = disk_check_->describe_missing_witnesses(); !missing.empty()) {
+      spdlog::warn("waiting for {} to start", missing);
     }
   }
 
-  size_t count_known_voters() const {
-    const std::vector<ReplicaStatus> statuses = core_->get_host().get_replica_statuses();
-    return statuses.empty() ? 0 : statuses.front().configuration.count_voters();
+  /// Keeps the identity until a leader exists that can rebuild this master. Until then, its old
+  /// catalog may be the best one that an operator can recover from.
+  void replace_outdated_disk() {
+    spdlog::error("the disk is older than what this master has reported: waiting for a leader");
+    master_client_.send_call(
+        kJoinMastersMethod, {}, kJoinTimeout,
+        [this](const Result<pb::JoinMastersResponse>& response) {
+          if (!response) {
+            environment_.get_loop().start_timer(kMaxJoinStepDelay,
+                                                [this] { replace_outdated_disk(); });
+            return;
+          }
+          is_disk_outdated_ = false;
+          if (check_start_step(core_->replace_identity("the disk is outdated"))) start_disk_check();
+        });
   }
 
   void start_replica(ClusterId cluster_id) {
-    poll_.reset();
+    disk_check_.reset();
     if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
     core_->get_host().start_replication([this] {
       if (options_.recovery_incarnation) force_sole_voter();
@@ -214,7 +216,8 @@ class MasterServer final : public Server {
   Coordinator coordinator_;
   std::unique_ptr<ServerCore> core_;
   /// Present until the claim is accepted.
-  std::optional<WitnessPoll> poll_;
+  std::optional<MasterDiskCheck> disk_check_;
+  bool is_disk_outdated_ = false;
   std::optional<Services> services_;
   Duration join_step_delay_ = kJoinStepDelay;
   bool is_voter_ = false;

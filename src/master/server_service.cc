@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "master/cluster_report.h"
 #include "master/master_group.h"
 #include "master/tablet_recovery.h"
@@ -120,10 +122,21 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
                                        view.get_stable_duration() >
                                            coordinator_.get_options().liveness_timeout * 2);
+  describe_masters(response);
+  reply(response);
+}
+
+void ServerService::describe_masters(pb::HeartbeatResponse& response) {
+  std::vector<PeerStatus> known = core_.get_host().get_peers();
+  known.push_back(
+      {.server_id = core_.get_server_id(), .wal_position = core_.get_host().get_wal_position()});
   for (const Member& master : replica_.get_replica().get_status().configuration.members) {
     response.add_master_addresses(master.address);
+    pb::IncarnationClaim& position = *response.add_master_positions();
+    position.set_server_id(master.server_id.value);
+    const auto status = std::ranges::find(known, master.server_id, &PeerStatus::server_id);
+    if (status != known.end()) position.set_wal_position(status->wal_position.value);
   }
-  reply(response);
 }
 
 void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& request,

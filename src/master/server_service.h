@@ -24,6 +24,7 @@ class ServerService {
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
 
+  void describe_masters(pb::HeartbeatResponse& response);
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
   Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version);
   /// Stops the process if the catalog has lost changes, unless the operator is recovering it.

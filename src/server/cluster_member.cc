@@ -65,6 +65,7 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_rack(options.rack);
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
     request.set_catalog_version(core_->get_witness().get_catalog_version());
+    *request.mutable_master_positions() = core_->get_witness().get_master_positions();
     master_client_.send_call(
         kRegisterServerMethod, request, registration_timeout_,
         [this, server_id = get_server_id()](Result<pb::RegisterServerResponse> response) {

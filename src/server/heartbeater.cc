@@ -79,6 +79,7 @@ void Heartbeater::send_heartbeat() {
   request.set_durable_wal_position(host.get_wal_position().value);
   request.set_timestamp(host.get_last_timestamp().value);
   request.set_catalog_version(core_.get_witness().get_catalog_version());
+  *request.mutable_master_positions() = core_.get_witness().get_master_positions();
   request.set_is_full_report(std::exchange(needs_full_report_, false));
   if (request.is_full_report()) {
     led_tablets_.clear();
@@ -168,6 +169,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   core_.get_host().observe_server_timestamp({response->timestamp()});
   Witness& witness = core_.get_witness();
   witness.observe_catalog_version(response->catalog_version());
+  witness.observe_master_positions(response->master_positions());
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
   master_client_.add_addresses(witness.get_master_addresses());

@@ -34,6 +34,7 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
       claims_[ServerId{claim.server_id()}] = claim;
     }
     catalog_version_ = state->catalog_version();
+    master_positions_ = state->master_positions();
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
   } else if (state.error().code != ErrorCode::kNotFound) {
     spdlog::warn("discarding the witness state: {}", state.error());
@@ -53,6 +54,19 @@ void Witness::set_master_addresses(std::vector<Address> addresses) {
   if (addresses == master_addresses_) return;
   master_addresses_ = std::move(addresses);
   is_dirty_ = true;
+}
+
+void Witness::observe_master_positions(ClaimList positions) {
+  for (pb::IncarnationClaim& position : positions) {
+    const auto known = std::ranges::find(master_positions_, position.server_id(),
+                                         &pb::IncarnationClaim::server_id);
+    if (known == master_positions_.end() || known->wal_position() < position.wal_position()) {
+      is_dirty_ = true;
+    } else {
+      position = *known;
+    }
+  }
+  master_positions_ = std::move(positions);
 }
 
 void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
@@ -97,6 +111,7 @@ void Witness::start_save() {
   pb::WitnessState state;
   for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
   state.set_catalog_version(catalog_version_);
+  *state.mutable_master_positions() = master_positions_;
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
   auto finish_save = [this, responders =
                                 std::exchange(waiting_responders_, {})](const Result<void>& saved) {

@@ -17,6 +17,8 @@
 
 namespace nyala {
 
+using ClaimList = google::protobuf::RepeatedPtrField<pb::IncarnationClaim>;
+
 /// Returns true if `claim` comes from an older disk than the one that reported `known`.
 bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim);
 
@@ -37,6 +39,9 @@ class Witness {
   /// The masters as last reported, which may differ from the configured ones.
   const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
   void set_master_addresses(std::vector<Address> addresses);
+  /// The highest WAL position seen of each current master.
+  const ClaimList& get_master_positions() const { return master_positions_; }
+  void observe_master_positions(ClaimList positions);
 
  private:
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
@@ -51,6 +56,7 @@ class Witness {
   std::map<ServerId, pb::IncarnationClaim> claims_;
   uint64_t catalog_version_ = 0;
   std::vector<Address> master_addresses_;
+  ClaimList master_positions_;
   bool is_dirty_ = false;
   bool is_saving_ = false;
   /// Accepted claims, which are answered after the next save.

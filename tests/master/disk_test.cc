@@ -212,6 +212,50 @@ TEST_F(DiskTest, each_master_is_replaced_after_an_empty_or_old_disk) {
   EXPECT_EQ(count_rows(open_table("events")), row_count_);
 }
 
+TEST_F(DiskTest, an_old_master_and_a_lagging_one_wait_for_the_intact_one) {
+  start_with_rows(3);
+  for (const bool are_tablet_servers_down : {false, true}) {
+    run_for(5s);
+    const auto image = get_master(2).get_machine().save_disk();
+    const uint64_t old_id = get_master_id(get_master(2));
+    get_master(0).get_machine().kill_process();
+    const std::string name = fmt::format("table{}", last_request_id_);
+    ASSERT_TRUE(insert_rows(create_table(name, 2), 0, 5));
+    if (are_tablet_servers_down) {
+      run_for(3s);
+      for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+    }
+    get_master(1).get_machine().kill_process();
+    restart_with_disk(get_master(2), image);
+    check_ok(get_master(0).start_server());
+    run_for(20s);
+    if (are_tablet_servers_down) {
+      for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+    }
+    EXPECT_FALSE(run_call(kListTablesMethod, {}, 20s));
+
+    check_ok(get_master(1).start_server());
+    ASSERT_TRUE(cluster_->wait_until_ready());
+    ASSERT_TRUE(get_table(name));
+    EXPECT_EQ(count_rows(open_table(name)), 5);
+    EXPECT_NE(get_master_id(get_master(2)), old_id);
+  }
+}
+
+TEST_F(DiskTest, a_majority_of_the_masters_restarts_after_a_power_loss) {
+  start_with_rows(3);
+  const uint64_t master_id = get_master_id(get_master(1));
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (size_t index = 1; index < 3; ++index) {
+    check_ok(get_master(index).start_server());
+    check_ok(get_tserver(index).start_server());
+  }
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  EXPECT_EQ(count_rows(open_table("events")), row_count_);
+  EXPECT_EQ(get_master_id(get_master(1)), master_id);
+}
+
 TEST_F(DiskTest, an_empty_first_master_creates_no_cluster_while_the_others_are_down) {
   start_with_rows(3);
   const uint64_t cluster_id = get_status().cluster_id();

@@ -58,7 +58,7 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     const std::string name = fmt::format("table{}", random_.draw_below(3));
     pb::TableChange change = make_create_table(name, 1 + random_.draw_below(8));
     if (!tables_.contains(name)) {
-      ASSERT_TRUE(change_table(change));
+      check_ok(change_table(change));
       tables_[name] = {open_table(name)};
       return;
     }

@@ -1,0 +1,64 @@
+// Decides whether a starting master may vote with the disk that it has.
+//
+// A majority of the masters is not enough as witnesses: the one master that saw this one's last
+// acknowledgement may be the one that is down. So the tablet servers remember the masters' WAL
+// positions too, and present them in the requests with which they search for a leader.
+#pragma once
+
+#include <memory>
+
+#include "protocol/master_client.h"
+#include "server/server_core.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class MasterDiskCheck {
+ public:
+  enum class Verdict : uint8_t {
+    kPending,
+    kAccepted,
+    kOutdated,
+    /// Most other masters belong to another cluster.
+    kForeign,
+  };
+
+  /// `on_progress` runs whenever the verdict may have changed, and may destroy the check. A check
+  /// answers heartbeats and registrations until their handlers are replaced. `core` must outlive
+  /// it.
+  MasterDiskCheck(ServerCore& core, std::vector<Address> master_addresses,
+                  std::function<void()> on_progress);
+  ~MasterDiskCheck();
+
+  Verdict get_verdict() const;
+  /// Names the witnesses that a pending check needs, or is empty while it has only just begun.
+  std::string_view describe_missing_witnesses() const;
+  /// The cluster of the other masters, or 0 if none of those that answered has joined one.
+  ClusterId get_cluster_id() const { return poll_.get_cluster_id(); }
+
+ private:
+  template <class Request, class Response>
+  void listen_to_tablet_servers(ProtobufMethod<Request, Response> method);
+  void observe_positions(const ClaimList& positions);
+  /// on_progress runs when it fires.
+  void start_evidence_timer(Duration delay);
+  size_t count_masters() const;
+  bool has_master_quorum() const;
+  bool has_tablet_server_evidence() const;
+
+  ServerCore& core_;
+  const std::function<void()> on_progress_;
+  const pb::IncarnationClaim claim_;
+  WitnessPoll poll_;
+  /// Lets the RPC handlers outlive this object.
+  const std::shared_ptr<MasterDiskCheck*> self_;
+  TimerId evidence_timer_;
+  bool has_heard_tablet_server_ = false;
+  bool is_refused_by_tablet_server_ = false;
+};
+
+/// Returns the number of voters in the last configuration that the replica knows to be committed,
+/// or 0 if there is no replica.
+size_t count_known_voters(ReplicaHost& host);
+
+}  // namespace nyala
