@@ -20,3 +20,17 @@ that messages and syncs, not bytes, are the cost of 60 servers on one machine.
   sends one byte after the handshake, and the client sends nothing before it.
 - Checking certificate validity periods would let a wrong wall clock cut a server
   off from its cluster, against the promise that clocks do not matter, so the check is off.
+
+**Failed: short time slices.** A write crosses about eight wake-ups, and each can wait behind a scan.
+Commit `253027e` asked the kernel for a 0.3 ms slice on the event loop and the WAL thread. `wide`, 12 s,
+three alternating runs on an otherwise idle 32-core machine, with one writer thread:
+
+| | Default slice | 0.3 ms |
+|---|---|---|
+| `status_board` p99, ms | 95, 45, 47 | 55, 55, 55 |
+| Acknowledgement p50, ms | 122, 33, 36 | 900, 836, 850 |
+| Server cores | 20.8, 20.1, 20.4 | 21.0, 21.3, 21.2 |
+
+Queries gained nothing, and the writer fell behind its schedule. The likely cause is that each of its
+60 sends per batch woke a server that then preempted it. The change was reverted. It also suggested
+that one writer thread is at its limit in `wide`, so the benchmark now uses four there.

@@ -18,11 +18,10 @@ class PriorityExecutor final : public Executor {
  public:
   explicit PriorityExecutor(size_t thread_count)
       : thread_count_(thread_count),
-        pools_{{"write", std::max<size_t>(2, thread_count), TaskPriority::kWrite},
-               {"short-scan", thread_count, TaskPriority::kShortScan},
-               {"long-scan", (thread_count + 1) / 2, TaskPriority::kLongScan},
-               {"maintenance", std::max<size_t>(2, thread_count / 2), TaskPriority::kMaintenance}} {
-  }
+        pools_{{"write", std::max<size_t>(2, thread_count), 0},
+               {"short-scan", thread_count, 0},
+               {"long-scan", (thread_count + 1) / 2, 5},
+               {"maintenance", std::max<size_t>(2, thread_count / 2), 10}} {}
 
   void submit_task(TaskPriority priority, Task task) override {
     pools_[std::to_underlying(priority)].submit_task(std::move(task));
@@ -81,7 +80,7 @@ class RealEnvironment final : public Environment {
   Random random_{draw_seed()};
   AsioEventLoop loop_;
   PriorityExecutor executor_;
-  ThreadPool durable_writer_{"wal", 1, TaskPriority::kWrite};
+  ThreadPool durable_writer_{"wal", 1, 0};
   std::unique_ptr<FileSystem> file_system_ = create_posix_file_system(loop_, durable_writer_);
   std::unique_ptr<Network> network_;
 };

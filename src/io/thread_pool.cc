@@ -2,35 +2,11 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 
 namespace nyala {
-namespace {
-
-constexpr Duration kShortTimeSlice = std::chrono::microseconds(300);
-
-/// A zero `time_slice` is the kernel's default. A refusal costs only latency, so it is ignored.
-void set_scheduling_attributes(int added_niceness, Duration time_slice) {
-  // The first version of sched_attr, which glibc does not declare.
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t niceness;
-    uint32_t priority;
-    uint64_t runtime, deadline, period;
-  } attributes{.size = sizeof attributes,
-               .policy = SCHED_OTHER,
-               .niceness = getpriority(PRIO_PROCESS, getpid()) + added_niceness,
-               .runtime = static_cast<uint64_t>(time_slice.count())};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-}  // namespace
-
-void request_short_time_slice() { set_scheduling_attributes(0, kShortTimeSlice); }
 
 void ThreadPool::submit_task(Task task) {
   std::unique_lock lock(mutex_);
@@ -72,9 +48,8 @@ void ThreadPool::start_worker() {
 
 void ThreadPool::run_worker(Worker& worker) {
   pthread_setname_np(pthread_self(), name_.c_str());
-  constexpr int kAddedNiceness[] = {0, 0, 5, 10};
-  set_scheduling_attributes(kAddedNiceness[std::to_underlying(priority_)],
-                            priority_ == TaskPriority::kWrite ? kShortTimeSlice : Duration());
+  // On Linux, `who` 0 is the calling thread and the process ID is the main thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + niceness_);
 
   std::unique_lock lock(mutex_);
   while (!is_stopped_) {

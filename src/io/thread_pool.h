@@ -12,16 +12,12 @@
 
 namespace nyala {
 
-/// Asks the kernel to let the calling thread preempt CPU-bound ones when it wakes, without giving
-/// it a greater share of the CPU. Has an effect from Linux 6.12. See journal/io-layer.md.
-void request_short_time_slice();
-
 /// Thread-safe. Its threads block every signal.
 class ThreadPool {
  public:
-  /// `priority` selects the threads' scheduling attributes, so the kernel ranks the pools.
-  ThreadPool(std::string name, size_t max_thread_count, TaskPriority priority)
-      : name_(std::move(name)), max_thread_count_(max_thread_count), priority_(priority) {}
+  /// `niceness` is added to the process's, so the kernel ranks pools across processes.
+  ThreadPool(std::string name, size_t max_thread_count, int niceness)
+      : name_(std::move(name)), max_thread_count_(max_thread_count), niceness_(niceness) {}
   ~ThreadPool() { stop_threads(); }
 
   /// Discards `task` after stop_threads.
@@ -41,7 +37,7 @@ class ThreadPool {
 
   const std::string name_;
   const size_t max_thread_count_;
-  const TaskPriority priority_;
+  const int niceness_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::deque<Task> tasks_;

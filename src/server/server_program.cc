@@ -10,7 +10,6 @@
 #include <csignal>
 #include <thread>
 
-#include "io/thread_pool.h"
 #include "server/http_endpoint.h"
 
 namespace nyala {
@@ -86,7 +85,6 @@ void run_until_signal(EventLoop& loop, Server& server, const sigset_t& signals) 
       server.prepare_shutdown([&] { loop.start_timer(kDrainTime, [&] { is_finished = true; }); });
     });
   });
-  request_short_time_slice();
   while (!is_finished) loop.run_until([&] { return is_finished; }, 1h);
 }
 

@@ -143,7 +143,7 @@ class BenchmarkRun {
       if (!result) context_.stop_run(result.error());
       return result;
     });
-    writer_records_ = run_writers(context_, options_.writes, time_range);
+    writer_records_ = run_writers(context_, options_.writes, options_.tablet_count, time_range);
     const double write_seconds =
         std::max(options_.duration_seconds, get_seconds(Clock::now() - time_range.start));
     measurements_.queries = queries.get();

@@ -84,8 +84,8 @@ Result<void> run_demo(const DemoOptions& options) {
                                         cluster.dsn, cluster.console_url);
   fmt::println("\n{}\n{};\n", usage, kDashboardSql);
   const TimeRange time_range{Clock::now(), Clock::now() + make_duration(options.duration_seconds)};
-  auto writers =
-      std::async(std::launch::async, [&] { run_writers(context, kWriteMix, time_range); });
+  auto writers = std::async(std::launch::async,
+                            [&] { run_writers(context, kWriteMix, kTabletCount, time_range); });
   size_t line_count = 0;
   do {
     if (auto printed = print_dashboard(context, connection, line_count); !printed)

@@ -10,20 +10,23 @@ namespace {
 /// The unacknowledged rows per writer when no rate is set.
 constexpr uint64_t kClosedLoopWindowRows = 64'000;
 constexpr uint64_t kRowsPerSecondPerWriter = 500'000;
-constexpr uint64_t kBatchesPerSecondPerWriter = 50'000;
+/// A batch costs its writer for each tablet that it touches, and for each server.
+constexpr uint64_t kTabletWritesPerSecondPerWriter = 80'000;
 constexpr size_t kSqlWriterCount = 16;
 
 size_t get_generator_thread_count() {
   return std::max(1U, std::thread::hardware_concurrency() / 5);
 }
 
-size_t choose_writer_count(const WriteMixOptions& options) {
+size_t choose_writer_count(const WriteMixOptions& options, size_t tablet_count) {
   if (options.writer_count != 0) return options.writer_count;
   if (options.uses_sql) return kSqlWriterCount;
   if (options.rows_per_second == 0) return get_generator_thread_count();
-  return 1 +
-         std::max(options.rows_per_second / kRowsPerSecondPerWriter,
-                  options.rows_per_second / options.batch_row_count / kBatchesPerSecondPerWriter);
+  const uint64_t tablet_writes_per_second = options.rows_per_second *
+                                            std::min(options.batch_row_count, tablet_count) /
+                                            options.batch_row_count;
+  return 1 + std::max(options.rows_per_second / kRowsPerSecondPerWriter,
+                      tablet_writes_per_second / kTabletWritesPerSecondPerWriter);
 }
 
 /// One writer's share of the schedule, and its record.
@@ -157,8 +160,8 @@ Result<void> load_rows(RunContext& context, uint64_t first_id, uint64_t end_id,
 }
 
 std::vector<WriterRecord> run_writers(RunContext& context, const WriteMixOptions& options,
-                                      TimeRange time_range) {
-  std::vector<WriterRecord> records(choose_writer_count(options));
+                                      size_t tablet_count, TimeRange time_range) {
+  std::vector<WriterRecord> records(choose_writer_count(options, tablet_count));
   context.run_threads(records.size(), [&](size_t index) {
     Writer writer(context, options, time_range, index, records.size(), records[index]);
     return options.uses_sql ? writer.write_through_sql() : writer.write_natively();

@@ -27,6 +27,6 @@ struct TimeRange {
 /// Writes the batches that are due in `time_range`, and returns once all are acknowledged. A write
 /// that fails stops the run.
 std::vector<WriterRecord> run_writers(RunContext& context, const WriteMixOptions& options,
-                                      TimeRange time_range);
+                                      size_t tablet_count, TimeRange time_range);
 
 }  // namespace nyala::workload
