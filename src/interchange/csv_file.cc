@@ -1,5 +1,6 @@
 // open_csv_file of input_file.h.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <arrow/api.h>
 #include <arrow/csv/chunker.h>
 #include <arrow/csv/parser.h>
@@ -145,7 +146,14 @@ class CsvChunkDecoder {
       if (has_padding && !is_quoted) text = absl::StripAsciiWhitespace(text);
       const bool is_null =
           !is_quoted && (text.empty() || std::ranges::contains(options_.null_values, text));
-      is_null ? builder.UnsafeAppendNull() : builder.UnsafeAppend(text);
+      // The parser does not recognize a quote that follows a space.
+      if (has_padding && !is_quoted && text.size() > 1 && text.front() == '"' &&
+          text.back() == '"') {
+        builder.UnsafeAppend(
+            absl::StrReplaceAll(text.substr(1, text.size() - 2), {{"\"\"", "\""}}));
+      } else {
+        is_null ? builder.UnsafeAppendNull() : builder.UnsafeAppend(text);
+      }
     });
     return builder.Finish();
   }

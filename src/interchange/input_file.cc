@@ -25,7 +25,7 @@ Result<FileFormat> resolve_file_format(const std::string& path, std::optional<Fi
 
 std::string normalize_name(std::string_view name) {
   const std::string lower_case = absl::AsciiStrToLower(name);
-  return absl::StrJoin(absl::StrSplit(lower_case, absl::ByAnyChar(" -\t\r\n"), absl::SkipEmpty()),
+  return absl::StrJoin(absl::StrSplit(lower_case, absl::ByAnyChar(" -\"\t\r\n"), absl::SkipEmpty()),
                        "_");
 }
 

@@ -21,7 +21,7 @@ enum class FileFormat : uint8_t { kCsv, kJsonLines, kParquet };
 /// Returns `format` if it is set, and otherwise the format that the extension of `path` names.
 Result<FileFormat> resolve_file_format(const std::string& path, std::optional<FileFormat> format);
 
-/// Returns `name` trimmed and in lower case, with underscores for spaces and hyphens.
+/// Returns `name` trimmed, unquoted and in lower case, with underscores for spaces and hyphens.
 std::string normalize_name(std::string_view name);
 
 struct InputBatch {

@@ -1,6 +1,7 @@
 // open_parquet_file of input_file.h.
 #include <arrow/api.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/exception.h>
 #include <parquet/metadata.h>
 
 #include "interchange/input_file.h"
@@ -36,7 +37,8 @@ arrow::Result<std::unique_ptr<parquet::arrow::FileReader>> open_file_reader(
 
   parquet::arrow::FileReaderBuilder builder;
   ARROW_RETURN_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, properties));
-  arrow_properties.set_batch_size(choose_block_row_count(*builder.raw_reader()->metadata()));
+  PARQUET_CATCH_NOT_OK(
+      arrow_properties.set_batch_size(choose_block_row_count(*builder.raw_reader()->metadata())));
   return builder.properties(arrow_properties)->Build();
 }
 
@@ -48,6 +50,7 @@ Result<BlockReader> open_reader(const std::string& path) {
           row_count = int64_t{0}] mutable -> Result<std::optional<InputBlock>> {
     ASSIGN_OR_RETURN(const auto rows, convert_result(batches->Next()));
     if (rows == nullptr) return std::nullopt;
+    RETURN_IF_ERROR(convert_result(rows->Validate()));
     const InputBatch batch{.rows = rows, .first_row_number = row_count + 1};
     row_count += rows->num_rows();
     return InputBlock{[batch] -> Result<InputBatch> { return batch; }, row_count / total_row_count};

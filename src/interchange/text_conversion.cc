@@ -58,6 +58,14 @@ std::string format_cell(const Column& column, size_t row) {
   return hex;
 }
 
+Column format_column(const Column& column) {
+  Column formatted({TypeKind::kText});
+  for (size_t row = 0; row < column.get_row_count(); ++row)
+    column.is_null(row) ? formatted.append_null()
+                        : formatted.append_bytes(format_cell(column, row));
+  return formatted;
+}
+
 }  // namespace
 
 TextParser::TextParser(Type type, const TextFormat& format) : type_(type), format_(format) {
@@ -113,6 +121,9 @@ Result<Int128> TextParser::parse_integer(std::string_view text) const {
 
 std::expected<Column, ConversionError> convert_input_column(
     const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format) {
+  const bool is_text = type.kind == TypeKind::kText || type.kind == TypeKind::kVarchar;
+  if (is_text && array->type()->Equals(get_arrow_type({TypeKind::kUuid})))
+    return convert_from_arrow(array, {TypeKind::kUuid}).transform(format_column);
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get())) {
     return convert_input_column(extension->storage(), type, format);
   }
@@ -175,12 +186,7 @@ Type get_csv_type(Type type) {
 
 ColumnBatch format_columns_for_csv(ColumnBatch batch) {
   for (Column& column : batch.columns) {
-    Column formatted(get_csv_type(column.get_type()));
-    if (formatted.get_type() == column.get_type()) continue;
-    for (size_t row = 0; row < batch.row_count; ++row)
-      column.is_null(row) ? formatted.append_null()
-                          : formatted.append_bytes(format_cell(column, row));
-    column = std::move(formatted);
+    if (get_csv_type(column.get_type()) != column.get_type()) column = format_column(column);
   }
   return batch;
 }

@@ -62,6 +62,8 @@ def read_state(cluster, extreme_table):
 
 def test_full_restore_brings_back_sql_definitions(create_cluster, tmp_path):
     source = create_cluster(tservers=3, masters=1)
+    source.run_command("backup", tmp_path / "empty")
+    assert "0 tables" in source.run_command("restore", tmp_path / "empty").stdout
     (tmp_path / "rows.csv").write_text("id,name\n1,a\n")
     source.run_command("import", "--create", "--key", "id", "imported", tmp_path / "rows.csv")
     with source.open_connection() as connection:
@@ -134,6 +136,20 @@ def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
         restored_ids = sorted(row[0] for row in connection.execute(query))
         assert restored_ids == list(range(len(restored_ids)))
         assert len(restored_ids) >= minimum_count
+
+
+def test_tables_without_rows_or_ranges_are_restored(cluster, connection, tmp_path):
+    tables = [
+        create_table(connection, "id int PRIMARY KEY"),
+        create_table(
+            connection, "id int, day date, PRIMARY KEY (id, day)", "PARTITION BY RANGE (day)"
+        ),
+    ]
+    for table in tables:
+        cluster.run_command("backup", tmp_path / table, table)
+        connection.execute(f"DROP TABLE {table}")
+        assert "1 tables with 0 rows" in cluster.run_command("restore", tmp_path / table).stdout
+        assert read_rows(connection, table) == []
 
 
 def flip_middle_byte(path):

@@ -3,11 +3,16 @@
 import datetime
 import decimal
 import gzip
+import os
 import random
+import re
+import subprocess
+import uuid
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from cluster_control import BUILD_DIRECTORY
 from interchange.table_helpers import (
     ALL_TYPES_COLUMNS,
     assert_refused,
@@ -31,10 +36,12 @@ EQUIVALENT_FILES = {
     "no_final_newline.csv": CLEAN_CSV.strip(),
     "tab.tsv": CLEAN_CSV.replace(",", "\t"),
     "padded.csv": CLEAN_CSV.replace(",", ", "),
+    "padded_and_quoted.csv": re.sub(r"[^,\n]+", r'"\g<0>"', CLEAN_CSV).replace(",", ", "),
     "trailing_delimiter.csv": CLEAN_CSV.replace("\n", ",\n"),
     "title_and_empty_rows.csv": "Orders, 2024\n\n" + CLEAN_CSV.replace("\n", "\n\n,,,,\n  \n"),
     "german.csv": (
-        "ID;Paid ;Order Date;Customer;PRICE\n1;yes;01.02.2024;Zoë;1.234,5\n2;no;31.12.2024;Bo;-0,25\n"
+        "ID;Paid ;Order Date;Customer;PRICE\n"
+        "1;yes;01.02.2024;Zoë;1.234,5\n2;no;31.12.2024;Bo;-0,25\n"
     ),
     "american.csv": (
         'id,customer,price,order_date,paid\n"1","Zoë","1,234.50","2/1/2024","TRUE"\n'
@@ -44,8 +51,9 @@ EQUIVALENT_FILES = {
         "2024-12-31", '"December 31, 2024"'
     ),
     "lines.jsonl": (
-        '{"id": 1, "customer": "Zo\\u00eb", "price": 1234.5, "order_date": "2024-02-01", "paid": true}'
-        '\n\n{"paid": "no", "id": "2", "customer": "Bo", "price": -25e-2, "order_date": "2024-12-31"}'
+        '{"id": 1, "customer": "Zo\\u00eb", "price": 1234.5, "order_date": "2024-02-01", '
+        '"paid": true}\n\n{"paid": "no", "id": "2", "customer": "Bo", "price": -25e-2, '
+        '"order_date": "2024-12-31"}'
     ),
 }
 
@@ -136,6 +144,19 @@ def test_parquet_values_are_not_rounded_or_reinterpreted(
     pq.write_table(pa.table({"id": [1, 2], column: values}), tmp_path / "bad.parquet")
     arguments = ["import", empty_table, tmp_path / "bad.parquet"]
     assert_refused(cluster, arguments, f'row 2, column "{column}"', expected_fragment)
+
+
+def test_parquet_values_convert_to_other_types(cluster, connection, tmp_path):
+    table = create_table(connection, "id int PRIMARY KEY, price numeric(4,2), token text, day date")
+    columns = {
+        "id": [1.0],
+        "price": [0.1],
+        "token": pa.array([uuid.UUID(int=5).bytes], pa.uuid()),
+        "day": pa.array(["2024-01-02"]).dictionary_encode(),
+    }
+    pq.write_table(pa.table(columns), tmp_path / "rows.parquet")
+    cluster.run_command("import", table, tmp_path / "rows.parquet")
+    assert read_rows(connection, table) == [f"(1,0.10,{uuid.UUID(int=5)},2024-01-02)"]
 
 
 def test_options_resolve_ambiguous_values(cluster, connection, write_file):
@@ -253,6 +274,17 @@ def test_postgresql_reads_exported_csv(cluster, connection, tmp_path):
     with connection.cursor().copy("COPY loaded FROM STDIN (FORMAT csv, HEADER match)") as copy:
         copy.write((tmp_path / "rows.csv").read_bytes())
     assert read_rows(connection, "loaded") == read_rows(connection, source)
+
+
+def test_progress_bar_is_drawn_only_on_a_terminal(cluster, connection, write_file):
+    arguments = ["import", create_table(connection, ORDER_COLUMNS), write_file("a.csv", CLEAN_CSV)]
+    assert cluster.run_command(*arguments).stderr == ""
+    reader, terminal = os.openpty()
+    command = [BUILD_DIRECTORY / "bin" / "nyala", *arguments, "--dir", cluster.directory]
+    subprocess.run(command, stderr=terminal, check=True)
+    os.close(terminal)
+    with open(reader, "rb", buffering=0) as output:
+        assert b"#] 100% Checking" in output.read(4096)
 
 
 def test_export_replaces_only_regular_files(cluster, tmp_path, empty_table):

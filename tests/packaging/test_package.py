@@ -56,6 +56,8 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
         )
         for _ in range(2):
             assert run_installed(producer / "producer", cluster) == "delivered 20 batches"
+        run_installed("nyala", "export", "--dir", cluster, "trucks", "trucks.parquet")
+        run_installed("nyala", "import", "--dir", cluster, "trucks", "trucks.parquet")
         summary = run_installed(
             sys.executable, REPOSITORY_DIRECTORY / "examples/analyze_trucks.py", cluster
         )
