@@ -10,7 +10,7 @@ witnesses are down overtakes it. So an incarnation is claimed again until it has
 that retry from another copy of the disk, which is what the random token does. The WAL position catches an image from
 within the last incarnation.
 
-**Whom to ask.** A majority of witnesses is the least that lets an honest majority restart. It is not the best that can be
+**Whom to ask.** A majority of the masters is the most that an honest restart of a majority can wait for. It is not the best that can be
 done: often a single peer saw the lost acknowledgement. So a server always asks every peer, even when the masters have
 accepted it, and waits up to 1 s for them. That second is the cost of restarting while a peer is down.
 
@@ -35,6 +35,11 @@ accepted each other, elected a leader and overwrote the intact master's entry wh
 after the election, so it turned the loss into a permanent stop. Now the tablet servers remember every master's WAL position.
 A master that has not heard from all the others listens to them before it votes. They come by themselves, in search of a
 leader, so an old image needs no list of their addresses. That adds 3 s to a start while another master is down.
+
+The checker found the same flaw for a tablet server that started while the masters were down: a majority of its peers
+accepted it, one of them lagging, and 9 s of acknowledged writes were lost. To those two servers this looks exactly like a power
+loss at the time of the image, so no protocol can serve one case and refuse the other. Without the masters, every peer must
+now accept. The cost is that a restart waits while the masters and one of its peers are all down.
 
 Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
 only its first configuration to be committed, and in the masters' group that always has one voter.

@@ -41,6 +41,8 @@ struct MasterClient::Call {
   size_t attempt_count = 0;
   size_t timeout_count = 0;
   bool may_have_effect = false;
+  /// The last error from each master. The leader's is the informative one.
+  std::map<Address, std::string> errors;
   TimerId retry_timer;
 };
 
@@ -87,6 +89,7 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
   if (!response && is_retryable(response.error().code)) {
     const ErrorCode code = response.error().code;
     call.may_have_effect |= is_ambiguous(code);
+    call.errors[addresses_[address_index]] = response.error().message;
     if (leader_index_ == address_index) leader_index_ = (leader_index_ + 1) % addresses_.size();
     if (code == ErrorCode::kTimedOut && ++call.timeout_count > 1) {
       call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
@@ -101,8 +104,8 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
       return;
     }
     response = make_error(call.may_have_effect ? ErrorCode::kTimedOut : ErrorCode::kUnavailable,
-                          "no master completed the request: masters={} attempt_count={}: {}",
-                          fmt::join(addresses_, ","), call.attempt_count, response.error());
+                          "no master completed the request: attempt_count={} errors={}",
+                          call.attempt_count, call.errors);
   }
   RpcCallback on_response = std::move(call.on_response);
   calls_.erase(call_id);

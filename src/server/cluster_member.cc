@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After this long without a master, a majority of the Raft peers may accept the claim instead.
+/// After this long without a master, all of the Raft peers together may accept the claim instead.
 constexpr Duration kRegistrationTimeout = 1500ms;
 constexpr Duration kResignTimeout = 3s;
 
@@ -99,10 +99,11 @@ class ClusterMemberImpl final : public ClusterMember {
   void evaluate_claim() {
     if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
+    // A majority of the peers is not enough: the missing one may be the only one that was running
+    // when this server last acknowledged a write.
     const size_t peer_count = poll_->get_witness_count();
-    const bool has_peer_majority =
-        peer_count > 0 && 2 * (poll_->get_acceptance_count() + 1) > peer_count + 1;
-    if (registration_ == Registration::kAccepted || has_peer_majority) start_service();
+    const bool do_all_peers_accept = peer_count > 0 && poll_->get_acceptance_count() == peer_count;
+    if (registration_ == Registration::kAccepted || do_all_peers_accept) start_service();
   }
 
   void handle_outdated_disk(std::string_view verdict) {

@@ -130,22 +130,36 @@ TEST_F(DiskTest, an_old_image_does_not_outvote_an_acknowledged_write) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
-TEST_F(DiskTest, a_majority_restarts_without_the_masters_and_the_minority) {
+TEST_F(DiskTest, the_tablet_servers_restart_without_the_masters) {
   start_with_rows(1);
   const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
   kill_masters();
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
-  check_ok(get_tserver(0).start_server());
-  run_for(10s);
-  EXPECT_FALSE(get_tserver(0).get_server()->is_ready());
-  check_ok(get_tserver(1).start_server());
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
   add_rows();
   EXPECT_EQ(count_rows(table_), row_count_);
 
   check_ok(get_master(0).start_server());
-  check_ok(get_tserver(2).start_server());
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(get_server_status(get_tserver(0)).server_id(), server_id);
+}
+
+TEST_F(DiskTest, an_old_server_and_a_lagging_one_wait_for_the_masters_or_the_intact_one) {
+  start_with_rows(1);
+  const auto image = get_tserver(1).get_machine().save_disk();
+  get_tserver(0).get_machine().kill_process();
+  add_rows();
+  run_for(3s);
+  kill_masters();
+  get_tserver(2).get_machine().kill_process();
+  restart_with_disk(get_tserver(1), image);
+  check_ok(get_tserver(0).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+
+  check_ok(get_tserver(2).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+  check_ok(get_master(0).start_server());
+  EXPECT_TRUE(wait_until_healthy());
 }
 
 TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {

@@ -38,9 +38,16 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     });
   }
 
+  /// Repair needs an active server as its target.
+  void activate_servers() {
+    for (const SimulatedNode& node : cluster_->get_tservers())
+      set_server_mode(node, pb::SERVER_MODE_ACTIVE);
+  }
+
   /// Only from a healthy cluster, so that no majority is lost.
   void wipe_node(SimulatedNode& node) {
     ASSERT_TRUE(cluster_->wait_until_ready());
+    activate_servers();
     ASSERT_TRUE(wait_until_healthy());
     restart_with_disk(node, nullptr);
     ASSERT_TRUE(cluster_->wait_until_ready());
@@ -109,14 +116,14 @@ TEST_P(RandomOperationsTest, keeps_every_row_and_converges) {
   options_.master.repair_grace_period = 4s;
   options_.master.balance_delay = 1s;
   start_cluster(3, 4);
+  // While a table exists, the masters refuse to decommission the servers that a new table needs.
+  tables_["permanent"] = {create_table("permanent", 1)};
   for (int step = 0; step < 25 && !HasFailure(); ++step) run_step();
   if (HasFailure()) return;
 
   cluster_->get_simulation().set_fault_injection(false);
   ASSERT_TRUE(cluster_->wait_until_ready());
-  for (const SimulatedNode& node : cluster_->get_tservers()) {
-    set_server_mode(node, pb::SERVER_MODE_ACTIVE);
-  }
+  activate_servers();
   run_for(20s);
   ASSERT_TRUE(wait_until_healthy());
   for (const auto& [name, table] : tables_) EXPECT_EQ(count_rows(table.handle), table.row_count);
