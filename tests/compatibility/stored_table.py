@@ -1,0 +1,63 @@
+"""The statements behind the data directory fixtures. Never change them: add to a new version.
+
+`python -m compatibility.stored_table VERSION`, in tests/, writes the fixture of the current build.
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from cluster_control import Cluster
+
+CLUSTER_OPTIONS = {"masters": 1, "tservers": 1, "memory_limit": "128MiB"}
+NODE_NAMES = ["master-0", "tserver-0"]
+FIXTURE_DIRECTORY = Path(__file__).parent
+
+CREATE_TABLE = """TABLE stored (
+    id bigint, code varchar(8), flag boolean, small smallint DEFAULT 7, total integer CHECK (total >= 0),
+    ratio real, reading double precision, price numeric(12, 2), huge numeric(38, 6), note text,
+    payload bytea, token uuid, day date, local_time timestamp, utc_time timestamptz,
+    PRIMARY KEY (id, code))"""
+
+CHANGES = [
+    """INSERT INTO stored (id, code, flag, total, ratio, reading, price, huge, note, payload, token,
+                           day, local_time, utc_time)
+       SELECT n, 'c' || n % 3, n % 2 = 0, n, n / 4.0, n * 0.1, n * 1.25, n * 1e25, nullif('note ' || n % 5, 'note 0'),
+              int4send(n), md5((n % 7)::text)::uuid, date '2026-01-01' + n,
+              timestamp '2026-01-01' + n * interval '1 second', to_timestamp(n * 1000.5)
+       FROM generate_series(1, 10000) n""",
+    # Enough writes to cause flushes, so that the fixture has files as well as a log.
+    *[
+        f"UPDATE stored SET total = total + {step}, note = repeat('x', 300) || {step} WHERE id % 2 = 0"
+        for step in range(1, 30)
+    ],
+    "DELETE FROM stored WHERE id % 11 = 0",
+    "ALTER TABLE stored ADD COLUMN added text DEFAULT 'default'",
+    "ALTER TABLE stored DROP COLUMN ratio",
+    "UPDATE stored SET added = 'changed', price = NULL WHERE id < 100",
+]
+
+
+def write_fixture(version):
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(Path(directory) / "cluster")
+        cluster.start_cluster(**CLUSTER_OPTIONS)
+        try:
+            with cluster.open_connection() as connection:
+                connection.execute(
+                    f"CREATE {CREATE_TABLE} WITH (tablets = 2, history_window = '1s')"
+                )
+                for statement in CHANGES:
+                    connection.execute(statement)
+                connection.execute("CREATE VIEW stored_view AS SELECT * FROM stored")
+            cluster.kill_nodes(*NODE_NAMES)
+        finally:
+            cluster.stop_cluster()
+        with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz", "w:xz") as archive:
+            for name in NODE_NAMES:
+                archive.add(cluster.get_node(name)["data_directory"], name)
+
+
+if __name__ == "__main__":
+    write_fixture(sys.argv[1])
