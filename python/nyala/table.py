@@ -54,7 +54,7 @@ class Table(Writer):
         self.primary_key = table.get_primary_key()
 
     def create_writer(self, client_id: int) -> Writer:
-        """Returns a writer whose sequence numbers apply once, even across restarts of the caller."""
+        """Returns a writer whose sequence numbers apply once, even if the caller restarts."""
         if not 0 < client_id < 2**64:
             raise ValueError(f"client_id must be between 1 and 2**64 - 1, not {client_id}")
         return Writer(self._client, self._table, client_id)

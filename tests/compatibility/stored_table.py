@@ -15,7 +15,8 @@ NODE_NAMES = ["master-0", "tserver-0"]
 FIXTURE_DIRECTORY = Path(__file__).parent
 
 CREATE_TABLE = """TABLE stored (
-    id bigint, code varchar(8), flag boolean, small smallint DEFAULT 7, total integer CHECK (total >= 0),
+    id bigint, code varchar(8), flag boolean, small smallint DEFAULT 7,
+    total integer CHECK (total >= 0),
     ratio real, reading double precision, price numeric(12, 2), huge numeric(38, 6), note text,
     payload bytea, token uuid, day date, local_time timestamp, utc_time timestamptz,
     PRIMARY KEY (id, code))"""
@@ -23,13 +24,15 @@ CREATE_TABLE = """TABLE stored (
 CHANGES = [
     """INSERT INTO stored (id, code, flag, total, ratio, reading, price, huge, note, payload, token,
                            day, local_time, utc_time)
-       SELECT n, 'c' || n % 3, n % 2 = 0, n, n / 4.0, n * 0.1, n * 1.25, n * 1e25, nullif('note ' || n % 5, 'note 0'),
+       SELECT n, 'c' || n % 3, n % 2 = 0, n, n / 4.0, n * 0.1, n * 1.25, n * 1e25,
+              nullif('note ' || n % 5, 'note 0'),
               int4send(n), md5((n % 7)::text)::uuid, date '2026-01-01' + n,
               timestamp '2026-01-01' + n * interval '1 second', to_timestamp(n * 1000.5)
        FROM generate_series(1, 10000) n""",
     # Enough writes to cause flushes, so that the fixture has files as well as a log.
     *[
-        f"UPDATE stored SET total = total + {step}, note = repeat('x', 300) || {step} WHERE id % 2 = 0"
+        f"UPDATE stored SET total = total + {step}, note = repeat('x', 300) || {step}"
+        " WHERE id % 2 = 0"
         for step in range(1, 30)
     ],
     "DELETE FROM stored WHERE id % 11 = 0",

@@ -1,7 +1,7 @@
 """Injects faults into a local cluster while a workload runs.
 
-Each fault lasts until the clients have shown the progress, or the refusal, that it calls for. It then
-restores the cluster, and raises TimeoutError if a client does not recover.
+Each fault lasts until the clients have shown the progress, or the refusal, that it calls for. It
+then restores the cluster, and raises TimeoutError if a client does not recover.
 """
 
 import contextlib

@@ -33,7 +33,7 @@ class Session(Protocol):
 
 
 def append_rows(read: Read, rows: Iterable[Sequence[Any]]) -> None:
-    """Adds `rows` to the result. If they have padding, stores its checksum and delays the caller."""
+    """Adds `rows` to the result. With padding, stores its checksum and delays the caller."""
     padded_row_count = 0
     for row in rows:
         values = [None if value is None else int(value) for value in row[: len(COLUMNS)]]
