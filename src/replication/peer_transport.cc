@@ -232,14 +232,16 @@ void PeerTransport::update_peer_state(Peer& peer) {
   if (is_up == std::exchange(peer.is_up, is_up)) return;
   spdlog::debug("peer is {}: server_id={} address={}", is_up ? "up" : "down", peer.server_id,
                 peer.address);
-  open_frame(peer);
+  // A former peer is expected to be silent. It would answer a frame, and so be up again.
+  const bool is_expected_silence = !peer.is_heard && !peer.shares_group && !peer.wants_pings;
+  if (!is_expected_silence) open_frame(peer);
   if (is_up) {
     ++peer.outgoing_session;
     peer.down_tick_count = 0;
     handler_.handle_peer_up(peer.server_id);
   } else {
-    peer.frame.resize(sizeof(FrameHeader));
-    peer_failures_.Increment();
+    if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
+    if (!is_expected_silence) peer_failures_.Increment();
     handler_.handle_peer_down(peer.server_id);
   }
 }

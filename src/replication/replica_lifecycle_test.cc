@@ -188,6 +188,25 @@ TEST(Membership, a_removed_replica_leaves_a_tombstone_and_can_be_added_again) {
   EXPECT_EQ(cluster.wait_for_result(remove_replica).error().code, ErrorCode::kConflict);
 }
 
+TEST(Membership, hosts_that_no_longer_share_a_group_stop_sending_frames) {
+  SimulatedHosts cluster(/*host_count=*/3, {});
+  cluster.create_group(kTabletId, {0, 1, 2});
+  ASSERT_TRUE(cluster.write_value(kTabletId));
+  SimulatedHost& host = cluster.get_host(2);
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kRemoveMember, host));
+  host.host->drop_replica(kTabletId, [](Result<void> result) { check_ok(result); });
+  cluster.get_simulation().run_for(10s);
+  const double frame_count = host.get_counter_value("nyala_raft_sent_frames_total");
+  cluster.get_simulation().run_for(30s);
+  EXPECT_EQ(host.get_counter_value("nyala_raft_sent_frames_total"), frame_count);
+  EXPECT_EQ(host.get_counter_value("nyala_raft_peer_failures_total"), 0);
+
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, host));
+  EXPECT_TRUE(cluster.wait_until([&] {
+    return std::ranges::any_of(host.host->get_peers(), &PeerStatus::is_alive);
+  }));
+}
+
 TEST(Membership, a_dropped_replica_is_never_created_or_copied_again) {
   SmallLogHosts cluster;
   SimulatedHost& host = cluster.get_host(2);
