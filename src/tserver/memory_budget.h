@@ -36,6 +36,9 @@ class MemoryBudget {
   /// restores them. Call it a few times a second, and while memory use grows quickly.
   void observe_resident_bytes(size_t resident_bytes);
 
+  /// True while observe_resident_bytes holds the shares below their maxima.
+  bool is_reduced() const { return usable_bytes_ < limit_bytes_ / 4 * 3; }
+
   size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_log_cache_bytes() const;
   size_t get_unapplied_log_bytes() const;

@@ -42,7 +42,10 @@ TEST(MemoryBudget, settles_below_the_limit_despite_memory_that_is_not_accounted)
       budget.observe_resident_bytes(budget.get_block_cache_bytes({}) + unaccounted_bytes);
     }
     EXPECT_NEAR(budget.get_block_cache_bytes({}) + unaccounted_bytes, 900 * kMebibyte, kMebibyte);
+    EXPECT_TRUE(budget.is_reduced());
   }
+  for (int step = 0; step < 200; ++step) budget.observe_resident_bytes(500 * kMebibyte);
+  EXPECT_FALSE(budget.is_reduced());
 }
 
 TEST(WriteThrottle, does_not_delay_below_the_throttle_pressure) {

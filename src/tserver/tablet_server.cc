@@ -31,6 +31,7 @@ class TabletServer final : public Server, public TabletService {
       : environment_(environment),
         poll_interval_(options.maintenance.poll_interval),
         read_resident_bytes_(options.read_resident_bytes),
+        release_free_memory_(options.release_free_memory),
         budget_(options.memory_limit_bytes),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment, options.storage)),
@@ -97,6 +98,9 @@ class TabletServer final : public Server, public TabletService {
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
     balance_memory();
+    if (release_free_memory_ && budget_.is_reduced()) {
+      environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
+    }
     update_tablet_metrics();
     const uint64_t activity_count =
         registry_.get_apply_count() + read_service_->get_started_count();
@@ -152,6 +156,7 @@ class TabletServer final : public Server, public TabletService {
   Environment& environment_;
   const Duration poll_interval_;
   const std::function<size_t()> read_resident_bytes_;
+  const std::function<void()> release_free_memory_;
   MemoryBudget budget_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;

@@ -19,6 +19,9 @@ struct TabletServerOptions {
   /// Returns the resident size of the process. Null where that says nothing about this server, as
   /// in simulation.
   std::function<size_t()> read_resident_bytes;
+  /// Returns the allocator's free memory to the operating system. If set, it runs on the executor
+  /// at each poll while the resident size holds the memory budget below its maximum.
+  std::function<void()> release_free_memory;
 };
 
 /// Opens the data directory and starts listening; the rest of the start is asynchronous. It uses

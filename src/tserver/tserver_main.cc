@@ -45,12 +45,21 @@ size_t monitor_resident_size() {
   return resident_bytes;
 }
 
+/// mimalloc's delayed purge can leave gigabytes of free memory resident; only a forced one returns
+/// them. See journal/memory-limit.md.
+void release_free_memory() {
+#ifdef NYALA_MIMALLOC
+  mi_collect(/*force=*/true);
+#endif
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   nyala::TabletServerOptions options{
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
-      .read_resident_bytes = monitor_resident_size};
+      .read_resident_bytes = monitor_resident_size,
+      .release_free_memory = release_free_memory};
   const auto add_flags = [&](CLI::App& app) {
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
