@@ -8,7 +8,9 @@
 #include <cmath>
 #include <map>
 #include <ranges>
+#include <utility>
 
+#include "exec/comparison_kinds.h"
 #include "exec/plan_validation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
@@ -109,32 +111,61 @@ void expect_same_rows(const ScanPlan& plan, const std::vector<Row>& actual,
   }
 }
 
-bool contains_constant_predicate(const Expression& predicate) {
-  const auto is_constant = [](const Expression& operand) {
-    return operand.kind == ExpressionKind::kConstant;
-  };
-  const auto is_null_constant = [&](const Expression& operand) {
-    return is_constant(operand) && is_null(operand.values[0]);
-  };
-  switch (predicate.kind) {
-    case ExpressionKind::kAnd:
-    case ExpressionKind::kOr:
-    case ExpressionKind::kNot:
-      return std::ranges::any_of(predicate.arguments, contains_constant_predicate);
-    case ExpressionKind::kCase:
-    case ExpressionKind::kCoalesce:
-    case ExpressionKind::kColumn:
-      return false;
-    default:
-      return std::ranges::all_of(predicate.arguments, is_constant) ||
-             std::ranges::any_of(predicate.arguments, is_null_constant);
-  }
+/// In this order, AND is the minimum of its operands and OR is the maximum.
+enum class Truth : int8_t { kFalse = -1, kNull = 0, kTrue = 1 };
+
+struct TruthRange {
+  Truth min = Truth::kFalse;
+  Truth max = Truth::kTrue;
+};
+
+Truth negate_truth(Truth truth) { return static_cast<Truth>(-std::to_underlying(truth)); }
+
+bool has_column(const Expression& expression) {
+  return expression.kind == ExpressionKind::kColumn ||
+         std::ranges::any_of(expression.arguments, has_column);
 }
 
-/// False if an operand may be skipped: AND is unordered, and PostgreSQL folds constants.
+bool is_null_constant(const Expression& expression) {
+  return expression.kind == ExpressionKind::kConstant && is_null(expression.values[0]);
+}
+
+/// Returns the results that `predicate` can have, judging only by its constants.
+TruthRange fold_constants(const Expression& predicate) {
+  using enum ExpressionKind;
+  if (predicate.kind == kNot) {
+    const TruthRange operand = fold_constants(predicate.arguments[0]);
+    return {negate_truth(operand.max), negate_truth(operand.min)};
+  }
+  if (predicate.kind == kAnd || predicate.kind == kOr) {
+    const auto combine_truths = [&](Truth left, Truth right) {
+      return predicate.kind == kAnd ? std::min(left, right) : std::max(left, right);
+    };
+    const Truth identity = predicate.kind == kAnd ? Truth::kTrue : Truth::kFalse;
+    TruthRange range{identity, identity};
+    for (const Expression& argument : predicate.arguments) {
+      const TruthRange next = fold_constants(argument);
+      range = {combine_truths(range.min, next.min), combine_truths(range.max, next.max)};
+    }
+    return range;
+  }
+  if (exec::is_comparison(predicate.kind) &&
+      std::ranges::any_of(predicate.arguments, is_null_constant)) {
+    return {Truth::kNull, Truth::kNull};
+  }
+  if (has_column(predicate)) return {};
+  const std::optional<Value> value = evaluate_reference(predicate, {});
+  if (!value) return {};
+  if (is_null(*value)) return {Truth::kNull, Truth::kNull};
+  const Truth truth = std::get<int64_t>(*value) != 0 ? Truth::kTrue : Truth::kFalse;
+  return {truth, truth};
+}
+
+/// False if the conjuncts may be reordered, or if constants accept or reject every row.
 bool needs_every_operand(const Expression& filter) {
-  if (filter.kind == ExpressionKind::kNot) return needs_every_operand(filter.arguments[0]);
-  return filter.kind != ExpressionKind::kAnd && !contains_constant_predicate(filter);
+  const TruthRange range = fold_constants(filter);
+  return filter.kind != ExpressionKind::kAnd && range.min != Truth::kTrue &&
+         range.max == Truth::kTrue;
 }
 
 /// Returns true if the plan has a result, which was compared.

@@ -174,8 +174,10 @@ def test_table_is_replaced_in_one_transaction(table):
         table.execute("CREATE TABLE next (id bigint PRIMARY KEY, value text)")
         table.execute("INSERT INTO next SELECT id, value FROM t")
         table.execute("DROP TABLE t; ALTER TABLE next RENAME TO t")
-        table.execute("CREATE TABLE brief (id int PRIMARY KEY); INSERT INTO brief VALUES (1)")
-        table.execute("DROP TABLE brief")
+        table.execute(
+            "CREATE TABLE transient (id int PRIMARY KEY); INSERT INTO transient VALUES (1)"
+        )
+        table.execute("DROP TABLE transient")
     assert list_rows(table) == [(1, "10"), (2, "20")]
 
 

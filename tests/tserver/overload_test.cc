@@ -46,7 +46,9 @@ TEST_F(OverloadTest, stores_and_scans_more_data_than_fits_in_memory) {
 // Tablets apply in parallel, but flush one at a time, so a slow executor limits only the flushes.
 TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
   constexpr size_t kTabletCount = 24;
-  constexpr int64_t kKeysPerWrite = 30 * kTabletCount;
+  constexpr uint64_t kWriteCount = 3000;
+  constexpr int64_t kRowsPerWrite = 30;
+  constexpr int64_t kKeysPerWrite = kRowsPerWrite * kTabletCount;
   options_.simulation.max_executor_delay = 100ms;
   options_.tserver.maintenance.poll_interval = 10ms;
   start_cluster(kTabletCount);
@@ -66,16 +68,20 @@ TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
     --pending_count;
   };
   // The writes arrive at 15 MB/s, each from another client, and none is retried.
-  for (uint64_t step = 1; step <= 3000; ++step, run_for(2ms)) {
+  for (uint64_t step = 1; step <= kWriteCount; ++step, run_for(2ms)) {
     const size_t index = step % kTabletCount;
     TabletWrite write = make_write(step * kKeysPerWrite, kKeysPerWrite, 1000, index);
     write.identity.client_id = ClientId{step + 1};
     ++pending_count;
     send_call<WriteResponse>(*leaders[index], kWriteMethod, WriteRequest{kRequestTimeout, {write}},
                              count_rows);
-    ASSERT_LT(leaders[index]->get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      ASSERT_LT(node.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+    }
   }
   ASSERT_TRUE(wait_until([&] { return pending_count == 0; }));
+  EXPECT_GT(row_count, 0);
+  EXPECT_LT(row_count, kWriteCount * kRowsPerWrite / 2);
   EXPECT_GT(sum_metric("nyala_throttled_writes_total"), 0);
   EXPECT_GT(sum_metric("nyala_rejected_writes_total"), 0);
   const Timestamp timestamp = write_keys(0, 100);
