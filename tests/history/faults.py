@@ -9,7 +9,7 @@ import json
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from cluster_control import Cluster, wait_until
@@ -135,11 +135,17 @@ class FaultDriver:
     def restore_tserver_disk(self) -> None:
         self._lose_disk(self._tservers, has_image=True)
 
+    def restore_tserver_disk_without_masters(self) -> None:
+        self._lose_disk(self._tservers, has_image=True, absent_witnesses=self._masters)
+
     def wipe_master_disk(self) -> None:
         self._lose_disk(self._masters, has_image=False)
 
     def restore_master_disk(self) -> None:
         self._lose_disk(self._masters, has_image=True)
+
+    def restore_master_disk_without_tservers(self) -> None:
+        self._lose_disk(self._masters, has_image=True, absent_witnesses=self._tservers)
 
     def corrupt_tserver_files(self) -> None:
         """Inverts bytes in the WAL and the data files of one server."""
@@ -174,7 +180,9 @@ class FaultDriver:
                     if (rows := connection.execute(f"TABLE {table}").fetchall()) != [(1,)]:
                         raise AssertionError(f"{table} has rows={rows}, expected [(1,)]")
 
-    def _lose_disk(self, nodes: list[str], *, has_image: bool) -> None:
+    def _lose_disk(
+        self, nodes: list[str], *, has_image: bool, absent_witnesses: Sequence[str] = ()
+    ) -> None:
         """Runs a lagging node and one that has lost its data, without the nodes that have the data.
 
         The two would form a majority that lacks acknowledged writes if the second could vote.
@@ -191,20 +199,21 @@ class FaultDriver:
             self._workload.wait_for_success()
             if has_image:
                 time.sleep(_MIN_IMAGE_AGE_SECONDS)
-        self._cluster.kill_nodes(damaged_node, *intact_nodes)
+        down_nodes = [damaged_node, *intact_nodes, *absent_witnesses]
+        self._cluster.kill_nodes(*down_nodes)
         if has_image:
             self._cluster.restore_disk(damaged_node, image_directory)
             shutil.rmtree(image_directory)
         else:
             self._cluster.wipe_node(damaged_node)
         name = "restore_disk" if has_image else "wipe_disk"
-        with self._record_fault(name, [damaged_node, *intact_nodes], are_down=True):
+        with self._record_fault(name, down_nodes, are_down=True):
             self._cluster.start_nodes(lagging_node, damaged_node, wait=False)
-            for _ in range(4):
+            for _ in range(6):
                 self._workload.wait_for_write_result()
-            if nodes is self._masters:
+            if nodes is self._masters and not absent_witnesses:
                 self._workload.wait_for_success()
-        self._cluster.start_nodes(*nodes)
+        self._cluster.start_nodes(*nodes, *absent_witnesses)
         self.check_convergence()
 
     def _create_table(self) -> None:
@@ -269,4 +278,6 @@ OUTAGE_FAULTS = [
     FaultDriver.wipe_gateways,
     FaultDriver.wipe_tserver_disk,
     FaultDriver.restore_tserver_disk,
+    FaultDriver.restore_tserver_disk_without_masters,
+    FaultDriver.restore_master_disk_without_tservers,
 ]
