@@ -20,6 +20,7 @@ SETUP_STATEMENTS = [
     "CREATE TABLE orders (id int PRIMARY KEY, unused int, due timestamptz DEFAULT '2030-01-01')",
     "INSERT INTO orders (id) VALUES (1)",
     "DO $$ BEGIN EXECUTE 'ALTER TABLE orders DROP unused, ADD note text DEFAULT ''é'''; END $$",
+    "CREATE TABLE audits (id int PRIMARY KEY, created_at timestamptz DEFAULT 'now')",
     "CREATE FUNCTION double_value(int) RETURNS int IMMUTABLE RETURN $1 * 2",
     "CREATE VIEW doubled AS SELECT double_value(id), note FROM orders",
     "BEGIN; CREATE VIEW kept AS SELECT 1; SAVEPOINT s; DROP VIEW doubled; ROLLBACK TO s; COMMIT",

@@ -23,6 +23,7 @@ std::string encode_statements(std::span<const LoggedStatement> statements) {
       writer.write_string(name);
       writer.write_string(value);
     }
+    writer.write_fixed(statement.transaction_start_time);
   }
   return payload;
 }
@@ -43,6 +44,7 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
       name = reader.read_string();
       value = reader.read_string();
     }
+    statement.transaction_start_time = reader.read_fixed<int64_t>();
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
   return statements;

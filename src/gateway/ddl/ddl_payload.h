@@ -1,6 +1,7 @@
 // The gateways' part of an entry of the DDL log. See docs/formats/ddl-payload.md.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,8 @@ struct LoggedStatement {
   std::string current_role;
   std::string session_role;
   std::vector<std::pair<std::string, std::string>> settings;
+  /// The `TimestampTz` that a literal such as 'now' or 'today' refers to.
+  int64_t transaction_start_time = 0;
 
   friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;
 };

@@ -10,7 +10,8 @@ namespace {
 const std::vector<LoggedStatement> kStatements = {{"CREATE VIEW v AS SELECT",
                                                    "owner",
                                                    "postgres",
-                                                   {{"search_path", "sales"}, {"TimeZone", "UTC"}}},
+                                                   {{"search_path", "sales"}, {"TimeZone", "UTC"}},
+                                                   852'000'000'000'000},
                                                   {"DROP VIEW v", "postgres", "postgres", {}}};
 
 TEST(ddl_payload, round_trips_statements) {

@@ -6,6 +6,7 @@
 #include "gateway/error_bridge.h"
 
 extern "C" {
+#include <access/xact.h>
 #include <catalog/pg_authid_d.h>
 #include <libpq/crypt.h>
 #include <parser/scanner.h>
@@ -105,7 +106,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
   LoggedStatement logged{
       .text = std::string(std::string_view(query_string).substr(offset, length)),
       .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
-      .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); })};
+      .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); }),
+      .transaction_start_time = GetCurrentTransactionStartTimestamp()};
   resolve_role_options(statement->utilityStmt, logged.text, offset);
   for (const char* name : kLoggedSettings) {
     logged.settings.emplace_back(name,
@@ -119,6 +121,9 @@ void replay_statement(const LoggedStatement& statement) {
     const int level = NewGUCNestLevel();
     for (const auto& [name, value] : statement.settings) set_setting(name.c_str(), value.c_str());
     set_setting("check_function_bodies", "off");
+    // PostgreSQL has no other setter for the transaction's time. This one assigns two variables.
+    SetParallelStartTimestamps(statement.transaction_start_time,
+                               GetCurrentStatementStartTimestamp());
     const Oid session_role_id = get_role_oid(statement.session_role.c_str(), false);
     SetSessionAuthorization(session_role_id, superuser_arg(session_role_id));
     // The flag keeps any function that the statement calls from changing the role.
