@@ -5,7 +5,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -30,9 +30,11 @@ std::string encode_statements(std::span<const LoggedStatement> statements) {
 
 Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload) {
   ByteReader reader(payload);
-  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "DDL log entry has format version {}; expected {}",
-                      version, kFormatVersion);
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version == 0 || version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported,
+                      "DDL log entry has format version {}; expected 1 to {}", version,
+                      kFormatVersion);
   }
   std::vector<LoggedStatement> statements(reader.read_count());
   for (LoggedStatement& statement : statements) {
@@ -44,7 +46,7 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
       name = reader.read_string();
       value = reader.read_string();
     }
-    statement.transaction_start_time = reader.read_fixed<int64_t>();
+    if (version >= 2) statement.transaction_start_time = reader.read_fixed<int64_t>();
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
   return statements;

@@ -18,7 +18,7 @@ struct LoggedStatement {
   std::string current_role;
   std::string session_role;
   std::vector<std::pair<std::string, std::string>> settings;
-  /// The `TimestampTz` that a literal such as 'now' or 'today' refers to.
+  /// The `TimestampTz` that a literal such as 'now' or 'today' refers to; 0 if unknown.
   int64_t transaction_start_time = 0;
 
   friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;

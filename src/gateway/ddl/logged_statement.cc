@@ -121,9 +121,11 @@ void replay_statement(const LoggedStatement& statement) {
     const int level = NewGUCNestLevel();
     for (const auto& [name, value] : statement.settings) set_setting(name.c_str(), value.c_str());
     set_setting("check_function_bodies", "off");
-    // PostgreSQL has no other setter for the transaction's time. This one assigns two variables.
-    SetParallelStartTimestamps(statement.transaction_start_time,
-                               GetCurrentStatementStartTimestamp());
+    if (statement.transaction_start_time != 0) {
+      // PostgreSQL has no other setter for the transaction's time. This one assigns two variables.
+      SetParallelStartTimestamps(statement.transaction_start_time,
+                                 GetCurrentStatementStartTimestamp());
+    }
     const Oid session_role_id = get_role_oid(statement.session_role.c_str(), false);
     SetSessionAuthorization(session_role_id, superuser_arg(session_role_id));
     // The flag keeps any function that the statement calls from changing the role.
