@@ -41,6 +41,9 @@ Replay first retried any failure forever, on the theory that skipping a statemen
 could have stopped all gateways from starting. Replay now retries only errors that depend on locks or
 resources. After skipping a statement, it hides any table whose columns differ from the masters'.
 
+Replay first ran at the current time, so `DEFAULT 'now'` became another constant on each gateway and after
+each restart. Each statement now carries its transaction's start time.
+
 A request for an exclusive lock makes new queries queue behind the longest running scan. So DDL first
 waits for the current users of the table without requesting the lock, and replay requests it for 200 ms
 in every second.

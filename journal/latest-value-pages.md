@@ -31,9 +31,9 @@ compaction, and buying that down rewrites columns constantly. Delete and reinser
 small hot set, but it copies 40 columns to change 8, and moving rows spoils the min/max statistics
 of `created_at` when the hot rows are scattered.
 
-## What changed from the first plan
+## What changed from the first design
 
-The plan had a row buffer, a sparse delta store, two tiers of delta files and blind updates whose
+It had a row buffer, a sparse delta store, two tiers of delta files and blind updates whose
 undo said "the value in the files". The store has one mechanism instead: a buffer pool of
 copy-on-write pages.
 

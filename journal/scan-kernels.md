@@ -19,7 +19,7 @@ stale bound would then give a wrong sum or index outside an array, so they only 
 ## What each technique gains
 
 `bench/micro/scan_kernels.cc`, 2 million rows from memory, with one technique disabled at a time.
-Variants ran alternately in one process; the figures are medians of 9, in ns per row. The Zen 5
+The versions ran alternately in one process; the figures are medians of 9, in ns per row. The Zen 5
 virtual machine had a load average near 90 on 32 vCPUs, which about doubles every time.
 
 | Technique | Case | With | Without |

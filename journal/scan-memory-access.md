@@ -7,7 +7,7 @@ Over the tablet store it took 2.3 to 3 ns. In the profile, most samples were on 
 first load from a page: its reference count, its null bitmap, then its data.
 
 All figures are thread CPU time on a 32-vCPU Zen 5 virtual machine that was running other loads,
-which moved absolute times by 30% between runs. Variants within one table row ran alternately in one
+which moved absolute times by 30% between runs. The versions within one table row ran alternately in one
 process, over 5 million `shipments` rows in 8 tablets, with the caches flushed before each scan.
 
 ## What the memory system allows
