@@ -14,6 +14,14 @@ using namespace std::chrono_literals;
 constexpr Duration kLeaderCallTimeout = 2s;
 /// A call is slow once it has taken this multiple of the median latency.
 constexpr int kSlowCallFactor = 4;
+/// One reissued call becomes a call to each of the server's peers, and an aggregate's response is
+/// about as large for a few tablets as for many. When responses are large, many late calls mean
+/// that the client's own link is saturated, and reissuing them all would keep it so. See
+/// journal/separate-machines.md.
+constexpr size_t kLargeResponseBytes = 16 << 10;
+constexpr size_t kMaxLargeReissueCount = 2;
+/// After this silence a server's calls are reissued whatever their size.
+constexpr Duration kLongSilence = 5s;
 
 }  // namespace
 
@@ -99,6 +107,7 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
 void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
   if (!on_done_) return;
   const Call call = std::move(calls_.extract(call_id).mapped());
+  if (response && response->get_size() >= kLargeResponseBytes) has_large_response_ = true;
   current_call_ = &call;
   cursor_ = 0;
   current_positions_.clear();
@@ -214,6 +223,8 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
     return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
   }
 
+  const bool may_reissue = !has_large_response_ || reissue_count_ < kMaxLargeReissueCount ||
+                           context_.servers.get_silence_duration(server) >= kLongSilence;
   std::vector<uint32_t> reissued_positions;
   for (const uint32_t position : call.positions) {
     TabletProgress& progress = progress_[position];
@@ -227,6 +238,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
                         server.address);
     }
     if (is_silent && tablet.leader == &server) context_.router.probe_leader(tablet);
+    if (!may_reissue) continue;
     // A tablet that is slow on a second replica too has more work, which a third would not change.
     if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
     const RemoteServer& alternative = choose_server(position, &server, now);
@@ -236,6 +248,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   }
   if (reissued_positions.empty()) return {};
   context_.servers.avoid_server(server);
+  ++reissue_count_;
   context_.statistics.hedged_tablet_count += reissued_positions.size();
   send_calls(reissued_positions, &server);
   return {};

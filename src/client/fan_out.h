@@ -117,6 +117,9 @@ class FanOut {
   MonotonicTime start_time_;
   /// The time that it took to serve half of the tablets, which defines a slow call.
   std::optional<Duration> median_latency_;
+  /// Calls whose tablets were sent to other replicas because the server was slow or silent.
+  size_t reissue_count_ = 0;
+  bool has_large_response_ = false;
   std::vector<uint32_t> retry_positions_;
   Timer retry_timer_;
   std::optional<Ticker> ticker_;

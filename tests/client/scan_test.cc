@@ -223,6 +223,30 @@ TEST_F(ClientScanTest, hedges_around_a_paused_server) {
   EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);
 }
 
+TEST_F(ClientScanTest, reissues_only_two_calls_at_once_when_responses_are_large) {
+  constexpr size_t kServerCount = 10;
+  constexpr int64_t kGroupCount = 100'000;
+  cluster_options_.tserver_count = kServerCount;
+  start_cluster(make_count_table(kServerCount));
+  const Snapshot snapshot{increment_rows(0, kGroupCount)};
+  const ScanPlan plan{
+      .projections = {make_reference(kKeyColumn)}, .aggregates = {{}}, .is_aggregation = true};
+  const auto set_responses_blocked = [&](bool is_blocked) {
+    for (size_t index = 0; index < kServerCount / 2; ++index) {
+      get_simulation().set_link_blocked(cluster_->get_tservers()[index].get_host_name(), "client",
+                                        is_blocked);
+    }
+  };
+  const uint64_t previous_count = client_->get_statistics().hedged_tablet_count;
+  set_responses_blocked(true);
+  get_simulation().schedule_task(3s, [&] { set_responses_blocked(false); });
+  const ScanResult result = check_ok(collect_rows(plan, {snapshot}));
+  size_t group_count = 0;
+  for (const ColumnBatch& batch : result.batches) group_count += batch.row_count;
+  EXPECT_EQ(group_count, kGroupCount);
+  EXPECT_EQ(client_->get_statistics().hedged_tablet_count - previous_count, 2);
+}
+
 TEST_F(ClientScanTest, times_out_without_a_majority) {
   start_with_rows();
   for (size_t index = 0; index < 3; ++index)
