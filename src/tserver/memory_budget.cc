@@ -20,6 +20,10 @@ MemoryBudget::MemoryBudget(size_t limit_bytes)
 void MemoryBudget::observe_resident_bytes(size_t resident_bytes) {
   // The gains are low because the resident size follows with a delay of several observations.
   const size_t target_bytes = limit_bytes_ / 10 * 9;
+  // Under a large limit, evicted pages leave gaps that the allocator reuses but cannot return, so
+  // an excess may never go away. This term bounds the reduction at five times the excess.
+  if (limit_bytes_ >= kSmallLimitBytes)
+    usable_bytes_ += (limit_bytes_ / 4 * 3 - usable_bytes_) / 20;
   const size_t adjusted_bytes =
       resident_bytes > target_bytes
           ? subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4)

@@ -15,6 +15,9 @@ inline constexpr double kRejectPressure = 1.0;
 inline constexpr double kSuspendApplyPressure = 1.1;
 
 inline constexpr size_t kMinMemoryLimitBytes = size_t{32} << 20;
+/// Below this limit, what the allocator holds back for speed is a large part of the whole, so the
+/// server makes it return free memory at once.
+inline constexpr size_t kSmallLimitBytes = size_t{1} << 30;
 
 struct MemoryUsage {
   StorageMemoryUsage storage;

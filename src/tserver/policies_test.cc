@@ -48,6 +48,14 @@ TEST(MemoryBudget, settles_below_the_limit_despite_memory_that_is_not_accounted)
   EXPECT_FALSE(budget.is_reduced());
 }
 
+TEST(MemoryBudget, reduces_a_large_cache_in_proportion_to_an_excess_that_persists) {
+  MemoryBudget budget(10'000 * kMebibyte);
+  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(9100 * kMebibyte);
+  EXPECT_NEAR(budget.get_block_cache_bytes({}), 7000 * kMebibyte, kMebibyte);
+  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(10'000 * kMebibyte);
+  EXPECT_NEAR(budget.get_block_cache_bytes({}), 2500 * kMebibyte, kMebibyte);
+}
+
 TEST(WriteThrottle, does_not_delay_below_the_throttle_pressure) {
   WriteThrottle throttle;
   for (int request = 0; request < 100; ++request) {

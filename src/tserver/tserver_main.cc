@@ -6,6 +6,7 @@
 
 #include "common/machine_resources.h"
 #include "server/server_program.h"
+#include "tserver/memory_budget.h"
 #include "tserver/tablet_server.h"
 
 #ifdef NYALA_MIMALLOC
@@ -16,15 +17,13 @@ namespace {
 
 /// A thread of each pool needs about this much for its buffers and its allocator heap.
 constexpr size_t kBytesPerThread = size_t{48} << 20;
-/// Below this limit, what the allocator holds back for speed is a large part of the whole.
-constexpr size_t kSmallLimitBytes = size_t{1} << 30;
 
 /// journal/memory-limit.md has what each setting saves.
 void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
   size_t& thread_count = environment.executor_thread_count;
   if (thread_count == 0) thread_count = nyala::get_available_cpu_count();
   thread_count = std::min(thread_count, std::max<size_t>(2, limit_bytes / kBytesPerThread));
-  if (limit_bytes >= kSmallLimitBytes) return;
+  if (limit_bytes >= nyala::kSmallLimitBytes) return;
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #ifdef NYALA_MIMALLOC
   mi_option_set_default(mi_option_purge_delay, 0);
