@@ -17,7 +17,7 @@ from cluster_control import Cluster, wait_until
 from history.record import Fault
 from history.workload import NATIVE_CLIENTS, Workload
 
-# The age from which docs/guarantees.md promises that a restored image is detected.
+# Above the interval at which witnesses persist WAL positions. A newer image may go undetected.
 _MIN_IMAGE_AGE_SECONDS = 4
 
 
