@@ -142,24 +142,30 @@ class ReconciliationPass {
     }
   }
 
-  /// The tablet is fenced when a majority of its recorded voters are gone. That majority intersects
-  /// every majority of the next membership too, so the group can neither commit nor confirm a read.
+  /// The tablet is fenced when a majority of its recorded voters have dropped it. That majority
+  /// intersects every majority of the next membership too, so the group can neither commit nor
+  /// confirm a read, and the reported clocks cover every committed write. A lost server reports no
+  /// clock, so without such a majority every other voter must have dropped the tablet.
   void reconcile_dropped_tablet(const pb::TabletRecord& tablet) {
     const TabletId tablet_id{tablet.tablet_id()};
     const TabletView& tablet_view = view_.get_tablet(tablet_id);
     if (record_membership(tablet, tablet_view)) return;
     const ServerList voters = load_.list_voters(tablet.membership());
+    size_t dropped_count = 0;
     size_t remaining_count = 0;
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
-      if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) continue;
+      if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
+        ++dropped_count;
+        continue;
+      }
       if (server->is_live) add_drop_command(server->server_id, tablet_id);
       const bool is_gone =
           server->has_failed && (server->record->is_replaced() ||
                                  server->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
       if (!is_gone) ++remaining_count;
     }
-    if (voters.empty() || 2 * remaining_count < voters.size()) {
+    if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
       plan_.update.add_fenced_tablet_ids(tablet_id.value);
     }
   }
