@@ -164,8 +164,6 @@ TableHandle Client::get_current_routes(const TableHandle& table) {
   return context_->router.get_current_routes(table);
 }
 
-uint64_t Client::get_route_version() const { return context_->router.get_version(); }
-
 std::unique_ptr<WriteSession> Client::create_session(ClientId client_id) {
   return context_->writes.create_session(client_id);
 }

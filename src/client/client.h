@@ -86,8 +86,6 @@ class Client {
   /// Returns the newest version of `table` that the client knows, with the current replicas and
   /// leaders, for a shared cache.
   TableHandle get_current_routes(const TableHandle& table);
-  /// Increases whenever the client learns of a new leader or replica.
-  uint64_t get_route_version() const;
 
   // Writes.
 

@@ -61,7 +61,6 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
       tablet->is_deleted = true;
       old_tablets[tablet->id] = tablet;
     }
-    ++version_;
   }
   auto routes = std::make_shared<TableRoutes>();
   routes->table = table;
@@ -174,7 +173,6 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
     tablet.replicas.push_back(&server);
   }
   tablet.leader = &server;
-  ++version_;
 }
 
 void Router::rotate_leader(RemoteTablet& tablet) {

@@ -86,7 +86,6 @@ class Router {
   /// Fetches the table in the background, unless that was done within `min_interval`.
   void refresh_table(RemoteTable& table, Duration min_interval);
   TableHandle get_current_routes(const TableHandle& table);
-  uint64_t get_version() const { return version_; }
 
   /// Learns from a transient failure of `tablet` on `server`. The request has been failing for
   /// `failure_duration`.
@@ -111,7 +110,6 @@ class Router {
   MasterClient& master_;
   std::map<TableId, RemoteTable> tables_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
-  uint64_t version_ = 0;
   Lifetime lifetime_;
 };
 

@@ -205,6 +205,11 @@ void TableScanner::handle_read_failure(const Error& error) {
     uses_stream_ = true;  // The rows are too large for one response.
     return start_scan();
   }
+  // A read of the latest state that was delayed past the history window can read a later one.
+  if (error.code == ErrorCode::kSnapshotTooOld && !options_.snapshot && delivered_row_count_ == 0 &&
+      !std::exchange(has_replaced_snapshot_, true)) {
+    return start_scan();
+  }
   if (error.code != ErrorCode::kSchemaMismatch) return fail_scan(error);
   if (delivered_row_count_ == 0) return start_scan();
 

@@ -61,6 +61,7 @@ class TableScanner : public Scanner {
 
   /// Waiting for the master or for the leaders' confirmation.
   bool is_preparing_ = false;
+  bool has_replaced_snapshot_ = false;
   std::unique_ptr<LeaderConfirmation> confirmation_;
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;

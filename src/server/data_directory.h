@@ -27,7 +27,6 @@ class DataDirectory {
   const pb::ServerIdentity& get_identity() const { return identity_; }
   const std::string& get_path() const { return path_; }
   std::string get_replicas_path() const;
-  bool has_suspect_data() const { return has_suspect_data_; }
 
   /// Records that the witnesses have accepted the incarnation. `cluster_id` may be 0 if unknown.
   Result<void> accept_incarnation(ClusterId cluster_id);

@@ -15,31 +15,32 @@ TimeRange get_fault_time_range(TimeRange run_range) {
 Result<Duration> inject_fault(RunContext& context, FaultKind fault, const std::string& directory,
                               TimeRange fault_range) {
   ASSIGN_OR_RETURN(const LocalClusterStatus cluster, get_local_cluster_status(directory));
-  std::vector<NodeStatus> victims;
-  std::ranges::copy_if(cluster.nodes, std::back_inserter(victims), [&](const NodeStatus& node) {
-    return node.pid && (fault == FaultKind::kKillAll || node.role == NodeRole::kTabletServer);
-  });
+  std::vector<NodeStatus> faulted_nodes;
+  std::ranges::copy_if(
+      cluster.nodes, std::back_inserter(faulted_nodes), [&](const NodeStatus& node) {
+        return node.pid && (fault == FaultKind::kKillAll || node.role == NodeRole::kTabletServer);
+      });
   if (fault != FaultKind::kKillAll)
-    victims = {victims.at(context.dataset.get_seed() % victims.size())};
+    faulted_nodes = {faulted_nodes.at(context.dataset.get_seed() % faulted_nodes.size())};
 
   if (!context.sleep_until(fault_range.start)) return Duration();
-  for (const NodeStatus& node : victims)
+  for (const NodeStatus& node : faulted_nodes)
     kill(*node.pid, fault == FaultKind::kPause ? SIGSTOP : SIGKILL);
   if (fault != FaultKind::kPause) {
-    for (const NodeStatus& node : victims)
+    for (const NodeStatus& node : faulted_nodes)
       RETURN_IF_ERROR(stop_local_node(directory, node.name, true));
   }
-  if (fault == FaultKind::kWipe) std::filesystem::remove_all(victims[0].data_directory);
+  if (fault == FaultKind::kWipe) std::filesystem::remove_all(faulted_nodes[0].data_directory);
   // An empty server returns at once, so that the repair has the rest of the run.
   if (fault == FaultKind::kKill || fault == FaultKind::kPause) context.sleep_until(fault_range.end);
 
   const Clock::time_point restore_time = Clock::now();
   if (fault == FaultKind::kPause) {
-    kill(*victims[0].pid, SIGCONT);
+    kill(*faulted_nodes[0].pid, SIGCONT);
   } else if (fault == FaultKind::kKillAll) {
     RETURN_IF_ERROR(start_local_cluster({.directory = directory}));
   } else {
-    RETURN_IF_ERROR(start_local_node(directory, victims[0].name, true));
+    RETURN_IF_ERROR(start_local_node(directory, faulted_nodes[0].name, true));
   }
   return Clock::now() - restore_time;
 }

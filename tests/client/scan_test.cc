@@ -210,6 +210,16 @@ TEST_F(ClientScanTest, keeps_a_snapshot_only_while_it_is_leased) {
   EXPECT_EQ(get_error_code(acquire_lease()), ErrorCode::kSnapshotTooOld);
 }
 
+TEST_F(ClientScanTest, takes_a_new_snapshot_if_its_own_expires_before_the_first_row) {
+  start_with_rows(1s);
+  increment_rows(0, kRowCount);
+  // The client stalls for several history windows between choosing the snapshot and reading it.
+  SimulatedMachine& machine = get_simulation().get_machine("client");
+  get_simulation().schedule_task(40us, [&] { machine.set_paused(true); });
+  get_simulation().schedule_task(1900ms, [&] { machine.set_paused(false); });
+  EXPECT_EQ(count_rows({.replica_preference = ReplicaPreference::kFollower}), kRowCount);
+}
+
 TEST_F(ClientScanTest, hedges_around_a_paused_server) {
   start_with_rows();
   SimulatedNode& leader = find_leader(0);

@@ -36,8 +36,8 @@ FaultInjector::FaultInjector(Workload& workload, SimulatedCluster& cluster,
   for (const ClientHost& client : clients) host_names_.push_back(client.get_host_name());
 
   const Address address = draw_element(random_, workload.initial_table->tablets[0].replicas);
-  victims_.push_back({*std::ranges::find(nodes_, address, &SimulatedNode::get_address)});
-  if (cluster.get_masters().size() == 3) victims_.push_back({nodes_[random_.draw_below(3)]});
+  fault_targets_.push_back({*std::ranges::find(nodes_, address, &SimulatedNode::get_address)});
+  if (cluster.get_masters().size() == 3) fault_targets_.push_back({nodes_[random_.draw_below(3)]});
   supervise_processes();
 }
 
@@ -67,7 +67,7 @@ void FaultInjector::restart_node(SimulatedNode& node) {
   if (code == ErrorCode::kDiskFull && is_injecting_) return;
   if (workload_.scenario.has_fault(FaultKind::kCorruption) &&
       (code == ErrorCode::kCorruption || code == ErrorCode::kUnsupported) &&
-      std::ranges::contains(victims_, &node, &Victim::node)) {
+      std::ranges::contains(fault_targets_, &node, &Target::node)) {
     return node.get_machine().restore_disk(nullptr);  // The operator replaces the disk.
   }
   workload_.report_violation(
@@ -76,9 +76,9 @@ void FaultInjector::restart_node(SimulatedNode& node) {
 
 void FaultInjector::save_disk_images() {
   if (!workload_.scenario.has_fault(FaultKind::kRestoredDisk)) return;
-  for (Victim& victim : victims_) {
-    victim.image = victim.node->get_machine().save_disk();
-    if (random_.draw_bool(0.3)) victim.node->get_machine().kill_process();
+  for (Target& fault_target : fault_targets_) {
+    fault_target.image = fault_target.node->get_machine().save_disk();
+    if (random_.draw_bool(0.3)) fault_target.node->get_machine().kill_process();
   }
   simulation_.run_for(kWitnessDelay);
 }
@@ -221,18 +221,19 @@ void FaultInjector::inject_disk_fault(FaultKind kind) {
 }
 
 void FaultInjector::destroy_data(FaultKind kind) {
-  const Victim& victim = random_.draw_bool(0.7) ? victims_.front() : victims_.back();
-  SimulatedMachine& machine = victim.node->get_machine();
-  spdlog::info("victim: {}", victim.node->get_host_name());
+  const Target& fault_target =
+      random_.draw_bool(0.7) ? fault_targets_.front() : fault_targets_.back();
+  SimulatedMachine& machine = fault_target.node->get_machine();
+  spdlog::info("fault_target: {}", fault_target.node->get_host_name());
   if (kind == FaultKind::kCorruption) {
     machine.corrupt_file(
         draw_element<std::string_view>(random_, {"", "tablets", "tablets", "wal"}));
     // A restart empties the caches that would hide the damage.
-    if (random_.draw_bool(0.5)) crash_machine(victim.node->get_host_name(), false);
+    if (random_.draw_bool(0.5)) crash_machine(fault_target.node->get_host_name(), false);
     return;
   }
-  crash_machine(victim.node->get_host_name(), random_.draw_bool(0.5));
-  machine.restore_disk(kind == FaultKind::kRestoredDisk ? victim.image : nullptr);
+  crash_machine(fault_target.node->get_host_name(), random_.draw_bool(0.5));
+  machine.restore_disk(kind == FaultKind::kRestoredDisk ? fault_target.image : nullptr);
 }
 
 void FaultInjector::shut_down_node(SimulatedNode& node) {

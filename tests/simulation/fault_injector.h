@@ -32,7 +32,7 @@ class FaultInjector {
   void stop_faults();
 
  private:
-  struct Victim {
+  struct Target {
     SimulatedNode* node = nullptr;
     std::shared_ptr<const DiskImage> image;
   };
@@ -65,7 +65,7 @@ class FaultInjector {
   MasterClient& master_client_;
   std::vector<SimulatedNode*> nodes_;
   std::vector<std::string> host_names_;
-  std::vector<Victim> victims_;
+  std::vector<Target> fault_targets_;
   std::map<std::string, MonotonicTime> restart_times_;
   std::map<std::pair<std::string, std::string>, int> link_block_counts_;
   std::set<std::string> stopping_hosts_;

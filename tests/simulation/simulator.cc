@@ -222,6 +222,7 @@ class Simulator {
     const Timestamp refused_timestamp = final_scan_->get_timestamp();
     RETURN_IF_ERROR(run_scan());
     const bool has_expired =
+        refused_timestamp &&
         final_scan_->get_timestamp() > add_duration(refused_timestamp, scenario_.history_window);
     return has_expired ? Result<void>() : result;
   }
