@@ -118,7 +118,14 @@ const ReplicaView* ClusterView::find_leader(const TabletView& tablet) const {
   const ReplicaView* leader = nullptr;
   Term highest_term;
   for (const ReplicaView& replica : tablet.replicas) {
-    highest_term = std::max(highest_term, replica.term);
+    // A replica that campaigned just before it was removed or lost keeps a term that no leader of
+    // the group will ever have to exceed.
+    const auto& members = tablet.newest_membership.members();
+    const bool is_member =
+        members.empty() ||
+        std::ranges::contains(members, replica.server_id.value, &pb::Member::server_id);
+    if (is_member && is_server_live(replica.server_id))
+      highest_term = std::max(highest_term, replica.term);
   }
   for (const ReplicaView& replica : tablet.replicas) {
     if (replica.is_leader && replica.term == highest_term && is_server_live(replica.server_id)) {
