@@ -1,6 +1,7 @@
 // compute_answer of reference_table.h: each query as a plain loop over the rows.
 #include <absl/container/flat_hash_map.h>
 
+#include <ranges>
 #include <thread>
 
 #include "workload/query_load.h"
@@ -69,6 +70,26 @@ using Groups = absl::flat_hash_map<Row, Totals, RowHash>;
 
 Value make_value(std::optional<int64_t> integer) { return integer ? Value(*integer) : Value(); }
 
+void keep_first_rows(std::vector<Row>& rows, size_t limit, const auto& get_sort_key) {
+  std::ranges::sort(rows, {}, get_sort_key);
+  rows.resize(std::min(rows.size(), limit));
+}
+
+void keep_first_open_shipments(std::vector<Row>& rows) {
+  keep_first_rows(rows, 50,
+                  [](const Row& row) { return std::tuple(is_null(row[4]), row[4], row[0]); });
+}
+
+/// Bounds the memory: in a large table, one customer has tens of millions of open shipments.
+void prune_open_shipments(Groups& groups) {
+  constexpr size_t kMaxCandidateCount = 200;
+  if (groups.size() < kMaxCandidateCount) return;
+  auto rows = std::ranges::to<std::vector<Row>>(groups | std::views::keys);
+  keep_first_open_shipments(rows);
+  groups.clear();
+  for (Row& row : rows) groups.try_emplace(std::move(row));
+}
+
 void accumulate_row(const Query& query, const RowReader& row, Groups& groups) {
   switch (query.kind) {
     case QueryKind::kStatusBoard:
@@ -93,6 +114,7 @@ void accumulate_row(const Query& query, const RowReader& row, Groups& groups) {
       if (row.read_integer(kCustomerId) == query.customer_id && row.is_undelivered()) {
         groups[{row.read_value(0), row.read_value(kTrackingCode), row.read_value(kStatus),
                 row.read_value(kDestinationCity), row.read_value(kEta)}];
+        prune_open_shipments(groups);
       }
       break;
     case QueryKind::kDepotJoin: {
@@ -147,11 +169,6 @@ Row make_output_row(QueryKind kind, Row row, const Totals& totals) {
   return row;
 }
 
-void keep_first_rows(std::vector<Row>& rows, size_t limit, const auto& get_sort_key) {
-  std::ranges::sort(rows, {}, get_sort_key);
-  rows.resize(std::min(rows.size(), limit));
-}
-
 }  // namespace
 
 std::vector<Row> compute_answer(const ReferenceTable& table, const Query& query) {
@@ -176,8 +193,7 @@ std::vector<Row> compute_answer(const ReferenceTable& table, const Query& query)
       return std::pair(-std::get<int64_t>(row[1]), std::get<int64_t>(row[0]));
     });
   } else if (query.kind == QueryKind::kCustomerOpen) {
-    keep_first_rows(rows, 50,
-                    [](const Row& row) { return std::tuple(is_null(row[4]), row[4], row[0]); });
+    keep_first_open_shipments(rows);
   }
   return rows;
 }
