@@ -212,8 +212,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   clock_.observe_timestamp({header.timestamp});
   const auto wall_time = std::clamp(std::chrono::microseconds(header.wall_time_microseconds),
                                     std::chrono::microseconds(0), kMaxWallTime);
-  peer.clock_offset =
-      ClockReading{wall_time, environment_.get_loop().get_monotonic_time()}.get_offset();
+  update_clock_offset(peer, wall_time);
   if (!was_heard) update_clock_reference();
 
   if (!was_heard || !peer.hears_us) open_frame(peer);
@@ -224,6 +223,20 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
     handler_.handle_peer_up(peer.server_id);
   }
   return true;
+}
+
+// A frame understates the offset by its delay. The frames that follow a silence may have been
+// queued for all of it, and would stop the hybrid clock, so that snapshot leases stamped then
+// expire early.
+void PeerTransport::update_clock_offset(Peer& peer, std::chrono::microseconds wall_time) {
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  if (now - std::exchange(peer.last_frame_time, now) > options_.failure_timeout / 2) {
+    peer.backlog_deadline = now + options_.failure_timeout;
+  }
+  const Duration offset = ClockReading{wall_time, now}.get_offset();
+  if (!peer.clock_offset || offset > *peer.clock_offset || now >= peer.backlog_deadline) {
+    peer.clock_offset = offset;
+  }
 }
 
 void PeerTransport::update_peer_state(Peer& peer) {

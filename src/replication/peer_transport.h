@@ -100,7 +100,11 @@ class PeerTransport {
     uint64_t boot_id = 0;
     uint32_t incoming_session = 0;
     WalPosition wal_position;
+    MonotonicTime last_frame_time{};
+
     std::optional<Duration> clock_offset;
+    /// Until this time frames may be delayed ones, and do not lower `clock_offset`.
+    MonotonicTime backlog_deadline{};
 
     /// Increases each time the peer comes up, to tell it that messages may have been lost.
     uint32_t outgoing_session = 0;
@@ -120,6 +124,7 @@ class PeerTransport {
   void handle_frame(const SharedBytes& frame);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
+  void update_clock_offset(Peer& peer, std::chrono::microseconds wall_time);
   void handle_disconnect(const Address& address);
   void update_peer_state(Peer& peer);
   void update_clock_reference();

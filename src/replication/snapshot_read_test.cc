@@ -1,6 +1,8 @@
 // Leadership confirmation, closure and the clock. SimulatedHosts checks every grant.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "replication/testing/simulated_hosts.h"
 
@@ -127,6 +129,22 @@ TEST_F(SnapshotRead, one_wrong_wall_clock_does_not_move_cluster_time) {
     leader_.machine->kill_process();
     check_ok(cluster_.start_host(leader_));
     ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.find_leader(kTabletId) == &leader_; }));
+  }
+}
+
+TEST_F(SnapshotRead, frames_delayed_by_a_partition_do_not_stop_cluster_time) {
+  Simulation& simulation = cluster_.get_simulation();
+  for (const Duration partition_duration : {1500ms, 1900ms, 3700ms}) {
+    for (const SimulatedHost& host : cluster_.get_hosts()) cluster_.isolate_host(host);
+    simulation.run_for(partition_duration);
+    simulation.unblock_links();
+    const auto has_lagging_clock = [](const SimulatedHost& host) {
+      return get_physical_time(host.host->read_clock()) <
+             host.environment->get_loop().get_wall_time() - 100ms;
+    };
+    EXPECT_FALSE(cluster_.wait_until(
+        [&] { return std::ranges::any_of(cluster_.get_hosts(), has_lagging_clock); }, 5s))
+        << "partition_duration=" << partition_duration;
   }
 }
 
