@@ -107,10 +107,11 @@ of `customer_open` hardly did, and disk writes rose by 12%.
 | `track` | 1.3, 1.4, 1.4 | 1.2, 1.2, 1.3 |
 | All queries | 8.1, 8.2, 8.8 | 7.0, 6.7, 8.0 |
 
-During writes, every p50 fell by half or more, and the ranges do not overlap. The p99 ranges do: the
-newer commit's worst run is slower than the baseline's two better ones, so three runs do not establish
-a p99 ratio. The load is no faster. The newer commit still writes to disk in the quiet phase, probably
-flushes left from the load, so its quiet figures include background work.
+During writes, the median of every p50 fell by half or more, and the ranges do not overlap. The p99
+ranges do: over all queries, the newer commit's worst run is slower than the baseline's two better
+ones, so three runs do not establish a p99 ratio. The load is no faster. The newer commit still writes
+to disk in the quiet phase, probably flushes left from the load, so its quiet figures include
+background work.
 
 ## Earlier baseline runs of `wide`
 
