@@ -43,3 +43,6 @@ of 2, 20 and 200 MB/s (`policies_test.cc`) the admitted rate settles within 5% o
 rejection. Followers cannot refuse committed entries, so they stop applying, and the log bounds the rest.
 Real bulk loads at 128 MiB still saw rejections, because clients had 40 MB in flight and the queue of delayed
 requests holds 4 MB.
+
+**Large limits.** At 12.6 GB the controller shrank the cache to its minimum, because eviction did not lower the resident
+size. [separate-machines.md](separate-machines.md) has the figures and the fix.
