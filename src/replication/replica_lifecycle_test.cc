@@ -202,9 +202,8 @@ TEST(Membership, hosts_that_no_longer_share_a_group_stop_sending_frames) {
   EXPECT_EQ(host.get_counter_value("nyala_raft_peer_failures_total"), 0);
 
   ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, host));
-  EXPECT_TRUE(cluster.wait_until([&] {
-    return std::ranges::any_of(host.host->get_peers(), &PeerStatus::is_alive);
-  }));
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return std::ranges::any_of(host.host->get_peers(), &PeerStatus::is_alive); }));
 }
 
 TEST(Membership, a_dropped_replica_is_never_created_or_copied_again) {
