@@ -68,7 +68,7 @@ def test_psql_cancels_a_write(orders, schema_dsn):
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
-def test_pgbench_runs_a_script(orders, schema_dsn, tmp_path, protocol):
+def test_pgbench_executes_a_script(orders, schema_dsn, tmp_path, protocol):
     (tmp_path / "script.sql").write_text(
         "\\set id random(1, 10)\n"
         "INSERT INTO orders VALUES (:id, 'x', 1)"
