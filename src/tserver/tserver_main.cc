@@ -59,16 +59,24 @@ int main(int argc, char** argv) {
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
       .read_resident_bytes = monitor_resident_size,
       .release_free_memory = release_free_memory};
+  nyala::ReplicaHostOptions replication;
   const auto add_flags = [&](CLI::App& app) {
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+    app.add_option("--min-copy-rate", replication.min_copy_bytes_per_second,
+                   "Bytes per second that replica copies may always use (default: 8MiB)")
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+    app.add_option("--max-copy-rate", replication.max_copy_bytes_per_second,
+                   "Bytes per second that replica copies never exceed (default: 1GiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
   };
   const auto prepare_process = [&](nyala::RealEnvironmentOptions& environment) {
     fit_process_to_limit(environment, options.memory_limit_bytes);
   };
   const auto start_server = [&](nyala::Environment& environment,
-                                const nyala::ServerOptions& server_options) {
+                                nyala::ServerOptions server_options) {
+    server_options.replication = replication;
     return nyala::start_tablet_server(environment, server_options, options);
   };
   return nyala::run_server_main(argc, argv,
