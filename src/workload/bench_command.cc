@@ -45,6 +45,13 @@ Result<void> complete_options(BenchmarkOptions& options) {
     return refuse("--active-rows must be less than --rows");
   if (options.load_part_index >= options.load_part_count)
     return refuse("--load-part must be less than --load-parts");
+  if (options.writes.part_index >= options.writes.part_count)
+    return refuse("--write-part must be less than --write-parts");
+  if (options.writes.part_count > 1 &&
+      (options.phase != Phase::kRun || options.writes.writer_count == 0 ||
+       options.queries_per_second > 0 || options.long_scan_count > 0)) {
+    return refuse("--write-parts needs --phase run, --writers, --query-rate 0 and --long-scans 0");
+  }
   if (!existing.is_specified() && (options.profile == "full" || options.phase != Phase::kAll)) {
     return refuse("--profile full and --phase need an existing cluster: pass --masters and --dsn");
   }
@@ -112,6 +119,8 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
       ->check(positive);
   command.add_flag("!--no-table-check", options.compares_table,
                    "Skip the final comparison of every row");
+  command.add_option("--latency-file", options.latency_path,
+                     "Write every request's latency to this CSV file before the checks");
 }
 
 void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
@@ -140,6 +149,9 @@ void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--load-parts", options.load_part_count,
                      "Processes that share the load phase");
   command.add_option("--load-part", options.load_part_index, "Index of this process among them");
+  command.add_option("--write-parts", options.writes.part_count,
+                     "Processes that share the writes of the run phase");
+  command.add_option("--write-part", options.writes.part_index, "Index of this process among them");
 }
 
 }  // namespace

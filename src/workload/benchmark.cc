@@ -67,6 +67,8 @@ class BenchmarkRun {
     if (has_phase(Phase::kRun)) {
       RETURN_IF_ERROR(measure_quiet_queries());
       RETURN_IF_ERROR(measure_traffic());
+      if (!options_.latency_path.empty())
+        RETURN_IF_ERROR(write_latencies(measurements_, options_.latency_path));
       RETURN_IF_ERROR(verify_results());
     }
     return std::move(report_);
@@ -205,7 +207,8 @@ class BenchmarkRun {
     ReferenceTable table(context_.dataset, writer_records_);
     VerificationResult result;
     verify_queries(table, std::move(records), result);
-    if (options_.compares_table) RETURN_IF_ERROR(compare_table(context_, table, result));
+    if (options_.compares_table)
+      RETURN_IF_ERROR(compare_table(context_, options_.writes, table, result));
     const uint64_t wrong_write_count =
         table.get_wrong_outcome_count() + table.get_reordered_event_count();
     report_["checks"] = {{"checked_answers", result.checked_answer_count},

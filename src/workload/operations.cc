@@ -32,11 +32,10 @@ uint64_t EventGenerator::get_next_shipment_id(uint64_t operation_index) const {
          (operation_index + kOperationsPerInsert - 1) / kOperationsPerInsert;
 }
 
-// SQL reports one commit timestamp per statement, which cannot order two connections' writes to a
-// row. So each SQL writer owns the IDs with one remainder.
+// Each disjoint writer owns the IDs with one remainder.
 uint32_t EventGenerator::assign_to_writer(uint64_t shipment_id) const {
-  return options_.uses_sql ? shipment_id - shipment_id % writer_count_ + writer_index_
-                           : shipment_id;
+  return options_.has_disjoint_writers() ? shipment_id - shipment_id % writer_count_ + writer_index_
+                                         : shipment_id;
 }
 
 uint64_t EventGenerator::draw_active_row(uint64_t next_shipment_id) {
@@ -87,7 +86,7 @@ std::vector<Event> EventGenerator::generate_batch(uint64_t batch_index) {
       continue;
     }
     uint64_t shipment_id = get_next_shipment_id(operation_index);
-    if (options_.uses_sql) {
+    if (options_.has_disjoint_writers()) {
       // Renumbers the inserts of each round of batches so that every writer gets its own remainder.
       const uint64_t own_index = batch_index / writer_count_ * options_.batch_row_count + offset;
       shipment_id =

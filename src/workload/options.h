@@ -19,6 +19,13 @@ struct WriteMixOptions {
   /// 0 chooses a count that suits the rate.
   size_t writer_count = 0;
   bool uses_sql = false;
+  /// Several processes can share the schedule. Each writes the IDs whose remainder is its index.
+  size_t part_index = 0;
+  size_t part_count = 1;
+
+  /// SQL reports one commit timestamp per statement, which cannot order two connections' writes to
+  /// a row, and a process has no record of another's writes.
+  bool has_disjoint_writers() const { return uses_sql || part_count > 1; }
 };
 
 enum class FaultKind : uint8_t { kNone, kKill, kPause, kWipe, kKillAll };
@@ -37,6 +44,9 @@ struct BenchmarkOptions {
   size_t long_scan_count = 1;
   double long_scan_seconds = 90;
   FaultKind fault = FaultKind::kNone;
+
+  /// Receives the latency of every request before the checks begin. May be empty.
+  std::string latency_path;
 
   Phase phase = Phase::kAll;
   size_t load_part_index = 0;

@@ -32,6 +32,8 @@ Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_rang
 Json summarize_usage(const UsageSample& first, const UsageSample& last);
 /// Returns one element per interval.
 Json make_timeline(const Measurements& measurements);
+/// Writes one CSV line per write batch and successful query.
+Result<void> write_latencies(const Measurements& measurements, const std::string& path);
 
 void print_report(const Json& report);
 

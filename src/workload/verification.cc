@@ -64,16 +64,21 @@ uint64_t count_stale_snapshots(const ReferenceTable& table,
 /// Compares rows from several threads, and tracks which it has seen.
 class RowComparator {
  public:
-  explicit RowComparator(const ReferenceTable& table)
-      : table_(table), seen_words_(table.get_end_id() / 64 + 1) {}
+  RowComparator(const ReferenceTable& table, const WriteMixOptions& writes)
+      : table_(table), writes_(writes), seen_words_(table.get_end_id() / 64 + 1) {}
 
   void compare_batch(const ColumnBatch& batch) {
-    for (size_t row = 0; row < batch.row_count; ++row) compare_row(batch, row);
-    compared_row_count += batch.row_count;
+    uint64_t own_row_count = 0;
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      if (batch.columns[0].get_int64(row) % writes_.part_count != writes_.part_index) continue;
+      compare_row(batch, row);
+      ++own_row_count;
+    }
+    compared_row_count += own_row_count;
   }
 
   void find_missing_rows() {
-    for (uint64_t id = 0; id < table_.get_end_id(); ++id) {
+    for (uint64_t id = writes_.part_index; id < table_.get_end_id(); id += writes_.part_count) {
       if ((seen_words_[id / 64] >> (id % 64) & 1) == 0 && table_.get_versions(id).is_present())
         report_row(id, "is missing");
     }
@@ -105,6 +110,7 @@ class RowComparator {
   }
 
   const ReferenceTable& table_;
+  const WriteMixOptions& writes_;
   std::vector<std::atomic<uint64_t>> seen_words_;
 };
 
@@ -130,7 +136,8 @@ void verify_queries(ReferenceTable& table, std::vector<const QueryRecord*> recor
   table.advance_to(kMaxTimestamp);
 }
 
-Result<void> compare_table(RunContext& context, ReferenceTable& table, VerificationResult& result) {
+Result<void> compare_table(RunContext& context, const WriteMixOptions& writes,
+                           ReferenceTable& table, VerificationResult& result) {
   ASSIGN_OR_RETURN(const auto coordinator, context.connect_client());
   ASSIGN_OR_RETURN(const ScanPlan plan, make_projection_plan(coordinator.table->schema, {}));
   const SnapshotTarget target{coordinator.table};
@@ -138,7 +145,7 @@ Result<void> compare_table(RunContext& context, ReferenceTable& table, Verificat
   ASSIGN_OR_RETURN(const auto parts,
                    split_scan(*coordinator.table, plan, snapshot,
                               std::max(1U, std::thread::hardware_concurrency() / 2)));
-  RowComparator comparator(table);
+  RowComparator comparator(table, writes);
   context.run_threads(parts.size(), [&](size_t index) -> Result<void> {
     ASSIGN_OR_RETURN(const auto connection, context.connect_client());
     ASSIGN_OR_RETURN(ScanPart part, decode_scan_part(parts[index]));

@@ -19,7 +19,9 @@ struct VerificationResult {
 void verify_queries(ReferenceTable& table, std::vector<const QueryRecord*> records,
                     VerificationResult& result);
 
-/// Compares every cell of the cluster's table with the final state of `table`.
-Result<void> compare_table(RunContext& context, ReferenceTable& table, VerificationResult& result);
+/// Compares every cell in this process's part of the cluster's table with the final state of
+/// `table`.
+Result<void> compare_table(RunContext& context, const WriteMixOptions& writes,
+                           ReferenceTable& table, VerificationResult& result);
 
 }  // namespace nyala::workload

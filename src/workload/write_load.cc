@@ -163,7 +163,8 @@ std::vector<WriterRecord> run_writers(RunContext& context, const WriteMixOptions
                                       size_t tablet_count, TimeRange time_range) {
   std::vector<WriterRecord> records(choose_writer_count(options, tablet_count));
   context.run_threads(records.size(), [&](size_t index) {
-    Writer writer(context, options, time_range, index, records.size(), records[index]);
+    Writer writer(context, options, time_range, index * options.part_count + options.part_index,
+                  records.size() * options.part_count, records[index]);
     return options.uses_sql ? writer.write_through_sql() : writer.write_natively();
   });
   return records;

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_control import run_nyala
@@ -43,6 +44,24 @@ def test_checks_detect_a_row_changed_behind_the_writers(create_cluster):
     checks = json.loads(result.stdout)["checks"]
     assert checks["wrong_answers"] > 0
     assert checks["wrong_rows"] == 99
+
+
+def test_processes_share_the_writes_and_check_their_own_rows(create_cluster, tmp_path):
+    cluster = create_cluster()
+    for phase in ("create", "load"):
+        cluster.run_command(*SMOKE, "--phase", phase)
+
+    def run_part(part_index):
+        flags = "--phase run --query-rate 0 --long-scans 0 --writers 2 --write-parts 2".split()
+        flags += ["--write-part", str(part_index), "--latency-file", tmp_path / f"{part_index}.csv"]
+        return json.loads(cluster.run_command(*SMOKE, *flags).stdout)
+
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(run_part, range(2)))
+    with cluster.open_connection() as connection:
+        (row_count,) = connection.execute("SELECT count(*) FROM shipments").fetchone()
+    assert sum(report["checks"]["compared_rows"] for report in reports) == row_count
+    assert (tmp_path / "0.csv").read_text().count("write,") == 150
 
 
 def test_demo_shows_a_dashboard_and_leaves_a_usable_cluster(tmp_path):
