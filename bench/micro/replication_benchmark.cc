@@ -31,7 +31,7 @@ struct Workload {
   size_t entry_bytes;
   /// Each confirms and closes every group.
   size_t reads_per_second;
-  Duration max_deferral = ReplicaHostOptions().max_deferral;
+  Duration hedge_delay = ReplicaHostOptions().hedge_delay;
   Duration max_commit_delay = ReplicaHostOptions().max_commit_delay;
 };
 
@@ -55,7 +55,7 @@ class BenchmarkHost {
                                         {.server_id = {host_index + 1},
                                          .address = addresses[host_index],
                                          .directory = fmt::format("{}/{}", directory, host_index),
-                                         .max_deferral = workload.max_deferral,
+                                         .hedge_delay = workload.hedge_delay,
                                          .max_commit_delay = workload.max_commit_delay}));
     host_->start_replication();
     for (size_t group = 0; group < workload.host_count * workload.groups_per_leader; ++group) {

@@ -9,7 +9,7 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
-constexpr uint16_t kProtocolVersion = 1;
+constexpr uint16_t kProtocolVersion = 2;
 constexpr char kAcceptedByte = 'A';
 
 struct Greeting {

@@ -92,7 +92,7 @@ LogIndex RaftGroup::force_sole_voter(std::string address) {
   const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};
   LogEntry entry{get_term(), index, driver_.issue_timestamp(), EntryKind::kConfiguration,
                  SharedBytes(encode_configuration(configuration))};
-  driver_.persist_entry(entry, /*is_deferrable=*/false);
+  driver_.persist_entry(entry);
   log_.append_entry(std::move(entry));
   start_election();
   return index;

@@ -107,10 +107,7 @@ void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& messag
       return handle_append(message);
     case kHeartbeat:
       follow_commit_index(message.index);
-      if (message.round != 0)
-        send_in_term(sender, {.kind = kHeartbeatAck,
-                              .round = message.round,
-                              .is_deferrable = message.is_deferrable});
+      if (message.round != 0) send_in_term(sender, {.kind = kHeartbeatAck, .round = message.round});
       return;
     case kCopyOffer:
       if (can_continue_from(message.id)) handle_append({.kind = kAppend, .id = message.id});
@@ -143,12 +140,11 @@ void RaftGroup::handle_append(const RaftMessage& message) {
     }
     // Only a malformed message contradicts the terms of the committed entries.
     if (entry.term < log_.get_last_id().term) return;
-    driver_.persist_entry(entry, message.is_deferrable);
+    driver_.persist_entry(entry);
     log_.append_entry(entry);
   }
   matched_index_ = std::max(matched_index_, message.id.index + message.entries.size());
   is_ack_requested_ = true;
-  is_ack_urgent_ = is_ack_urgent_ || !message.is_deferrable;
   follow_commit_index(message.index);
 }
 
@@ -161,9 +157,9 @@ void RaftGroup::acknowledge_entries() {
   const LogIndex index = std::min(matched_index_, durable_index_);
   const bool is_complete = index == matched_index_;
   if (index <= acknowledged_index_ && !(is_ack_requested_ && is_complete)) return;
-  send_in_term(leader_id_, {.kind = kAppendAck, .index = index, .is_deferrable = !is_ack_urgent_});
+  send_in_term(leader_id_, {.kind = kAppendAck, .index = index});
   acknowledged_index_ = index;
-  if (is_complete) is_ack_requested_ = is_ack_urgent_ = false;
+  if (is_complete) is_ack_requested_ = false;
 }
 
 void RaftGroup::flush_messages() {

@@ -40,7 +40,7 @@ class RaftDriver {
   /// Makes the hard state and the log's base durable, in order with persist_entry.
   virtual void persist_state() = 0;
   /// Replaces the entries from entry.index on. The driver later calls set_durable_index.
-  virtual void persist_entry(const LogEntry& entry, bool is_deferrable) = 0;
+  virtual void persist_entry(const LogEntry& entry) = 0;
   /// Asks for entries that are not cached. The driver later calls send_fetched_entries.
   virtual void fetch_entries(ServerId target, LogIndex first_index) = 0;
   /// Returns a timestamp above that of every entry and of every message received.
@@ -72,11 +72,13 @@ struct Progress {
   bool is_voter = false;
   Mode mode = Mode::kProbing;
   bool is_fetching = false;
-  /// A majority forms without this member. See RaftMessage::is_deferrable.
+  /// A majority forms without this member, so it gets entries in batches and no confirmation
+  /// rounds.
   bool is_deferred = false;
   LogIndex match_index;
   LogIndex next_index;
   LogIndex sent_commit_index;
+  uint64_t sent_round = 0;
   uint64_t acknowledged_round = 0;
   /// An upper bound on the bytes in flight, of which `marked_bytes` are at or before
   /// `marked_index`.
@@ -89,6 +91,8 @@ struct RaftOptions {
   size_t max_append_bytes = 1 << 20;
   /// Per follower.
   size_t max_unacknowledged_bytes = 8 << 20;
+  /// Deferred followers get their entries once this much has accumulated.
+  size_t max_deferred_bytes = 32 << 10;
 };
 
 /// Invariant: log.base.index <= commit_index <= log.last_index, and durable_index <=
@@ -170,10 +174,17 @@ class RaftGroup {
   void step_down() { become_follower(); }
   /// Picks the followers that form a majority with this leader, by descending `get_priority`, and
   /// defers the traffic of the others. Defers none while a chosen follower is behind another one.
-  /// This affects only latency: every acknowledgement counts.
+  /// This affects only latency: every acknowledgement counts. Each call first sends what was
+  /// deferred, so the driver repeats it periodically.
   void choose_quorum(const std::function<uint64_t(ServerId)>& get_priority);
+  /// True if a follower is deferred while an entry or a round awaits a majority. The driver then
+  /// calls hedge_majority after a delay.
+  bool awaits_chosen_followers() const;
+  /// Sends what was deferred if a majority has not acknowledged what it awaited at the last call.
+  void hedge_majority();
   /// Sends the commit index to the followers that have not got it with an append.
   void send_commit_index();
+  /// Sends `target` any deferred entries and then the commit index.
   void send_commit_index(ServerId target);
   /// Repeats kCopyOffer and kRetainLog while a member needs a copy.
   void send_copy_offers();
@@ -206,6 +217,11 @@ class RaftGroup {
     Timestamp commit_timestamp_bound;
     uint64_t round = 0;
     bool is_round_requested = false;
+    /// The size of the entries that were appended since send_deferred_messages.
+    size_t deferred_bytes = 0;
+    /// The last index and the round at the last call of hedge_majority.
+    LogIndex awaited_index;
+    uint64_t awaited_round = 0;
     ServerId transfer_target;
     bool has_sent_campaign_now = false;
   };
@@ -248,7 +264,9 @@ class RaftGroup {
   void resynchronize_member(Progress& progress);
   void send_entries(Progress& progress, std::span<const LogEntry> entries);
   void replicate_entries(Progress& progress);
-  void send_heartbeat(Progress& progress, uint64_t round, bool is_deferrable);
+  void send_heartbeat(Progress& progress, uint64_t round);
+  void send_pending_messages(Progress& progress);
+  void send_deferred_messages();
   void flush_leader_messages();
   void advance_commit_index();
   bool is_majority_up(const Configuration& configuration) const;
@@ -270,8 +288,6 @@ class RaftGroup {
   LogIndex matched_index_;
   LogIndex acknowledged_index_;
   bool is_ack_requested_ = false;
-  /// An append that was not deferrable is not yet fully acknowledged.
-  bool is_ack_urgent_ = false;
 };
 
 }  // namespace nyala

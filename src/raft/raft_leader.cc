@@ -72,6 +72,7 @@ void RaftGroup::clear_deferrals() {
 }
 
 void RaftGroup::choose_quorum(const std::function<uint64_t(ServerId)>& get_priority) {
+  send_deferred_messages();
   clear_deferrals();
   if (get_transfer_target()) return;
   std::array<Progress*, kMaxMemberCount> storage;
@@ -97,11 +98,33 @@ void RaftGroup::choose_quorum(const std::function<uint64_t(ServerId)>& get_prior
   for (Progress* other : followers.subspan(needed_count)) other->is_deferred = true;
 }
 
+bool RaftGroup::awaits_chosen_followers() const {
+  return (commit_index_ < log_.get_last_index() || get_confirmed_round() < get_leader().round) &&
+         std::ranges::any_of(get_progress(), &Progress::is_deferred);
+}
+
+void RaftGroup::hedge_majority() {
+  Leader& leader = get_leader();
+  if (commit_index_ < leader.awaited_index || get_confirmed_round() < leader.awaited_round) {
+    send_deferred_messages();
+  }
+  leader.awaited_index = log_.get_last_index();
+  leader.awaited_round = leader.round;
+}
+
+void RaftGroup::send_deferred_messages() {
+  get_leader().deferred_bytes = 0;
+  for (Progress& progress : get_leader().progress) {
+    if (progress.is_deferred) send_pending_messages(progress);
+  }
+}
+
 LogPosition RaftGroup::append_own_entry(EntryKind kind, SharedBytes payload) {
   const LogPosition position{get_term(), log_.get_last_index() + 1, driver_.issue_timestamp()};
   LogEntry entry{position.term, position.index, position.timestamp, kind, std::move(payload)};
   get_leader().last_timestamp = position.timestamp;
-  driver_.persist_entry(entry, /*is_deferrable=*/false);
+  get_leader().deferred_bytes += get_charged_bytes(entry);
+  driver_.persist_entry(entry);
   log_.append_entry(std::move(entry));
   return position;
 }
@@ -171,10 +194,8 @@ void RaftGroup::probe_member(Progress& progress, LogIndex previous_index) {
 
 void RaftGroup::resynchronize_member(Progress& progress) {
   probe_member(progress, log_.get_last_index());
-  Leader& leader = get_leader();
-  if (progress.is_voter && get_confirmed_round() < leader.round) {
-    send_heartbeat(progress, leader.round, progress.is_deferred);
-  }
+  progress.sent_round = 0;
+  send_pending_messages(progress);
 }
 
 void RaftGroup::send_entries(Progress& progress, std::span<const LogEntry> entries) {
@@ -183,8 +204,7 @@ void RaftGroup::send_entries(Progress& progress, std::span<const LogEntry> entri
   send_in_term(progress.server_id, {.kind = kAppend,
                                     .id = {log_.get_term(previous_index), previous_index},
                                     .index = commit_index_,
-                                    .entries = entries,
-                                    .is_deferrable = progress.is_deferred});
+                                    .entries = entries});
   progress.next_index = progress.next_index + entries.size();
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
 }
@@ -217,26 +237,30 @@ void RaftGroup::send_fetched_entries(ServerId target, std::span<const LogEntry> 
   }
 }
 
-void RaftGroup::send_heartbeat(Progress& progress, uint64_t round, bool is_deferrable) {
-  send_in_term(
-      progress.server_id,
-      {.kind = kHeartbeat, .index = commit_index_, .round = round, .is_deferrable = is_deferrable});
+void RaftGroup::send_heartbeat(Progress& progress, uint64_t round) {
+  send_in_term(progress.server_id, {.kind = kHeartbeat, .index = commit_index_, .round = round});
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
+}
+
+void RaftGroup::send_pending_messages(Progress& progress) {
+  replicate_entries(progress);
+  const uint64_t round = get_leader().round;
+  if (progress.is_voter && progress.sent_round < round) {
+    progress.sent_round = round;
+    if (get_confirmed_round() < round) send_heartbeat(progress, round);
+  }
 }
 
 void RaftGroup::flush_leader_messages() {
   Leader& leader = get_leader();
-  const bool starts_round = std::exchange(leader.is_round_requested, false);
-  if (starts_round) ++leader.round;
+  if (std::exchange(leader.is_round_requested, false)) ++leader.round;
+  if (leader.deferred_bytes >= options_.max_deferred_bytes) send_deferred_messages();
   for (Progress& progress : leader.progress) {
     if (progress.server_id == server_id_) {
       progress.acknowledged_round = leader.round;
       continue;
     }
-    replicate_entries(progress);
-    if (starts_round && progress.is_voter) {
-      send_heartbeat(progress, leader.round, progress.is_deferred);
-    }
+    if (!progress.is_deferred) send_pending_messages(progress);
     if (progress.server_id == leader.transfer_target && !leader.has_sent_campaign_now &&
         std::min(progress.match_index, commit_index_) == log_.get_last_index()) {
       leader.has_sent_campaign_now = true;
@@ -260,14 +284,15 @@ void RaftGroup::send_commit_index() {
   for (Progress& progress : get_leader().progress) {
     if (progress.server_id != server_id_ && progress.mode == Progress::Mode::kReplicating &&
         progress.sent_commit_index < std::min(commit_index_, progress.next_index - 1)) {
-      send_heartbeat(progress, 0, /*is_deferrable=*/true);
+      send_heartbeat(progress, 0);
     }
   }
 }
 
 void RaftGroup::send_commit_index(ServerId target) {
   if (Progress* progress = find_progress(target)) {
-    send_heartbeat(*progress, 0, /*is_deferrable=*/false);
+    replicate_entries(*progress);
+    send_heartbeat(*progress, 0);
   }
 }
 
@@ -309,7 +334,7 @@ bool RaftGroup::is_caught_up(const Progress& progress) const {
   return progress.mode == Progress::Mode::kReplicating && driver_.is_peer_up(progress.server_id) &&
          progress.match_index >= get_term_start_index() &&
          progress.match_index + kMaxCaughtUpLagEntries >= commit_index_ &&
-         progress.next_index > commit_index_;
+         (progress.is_deferred || progress.next_index > commit_index_);
 }
 
 bool RaftGroup::is_majority_up(const Configuration& configuration) const {
@@ -348,7 +373,7 @@ Result<LogIndex> RaftGroup::change_configuration(const ConfigurationChange& chan
   append_own_entry(EntryKind::kConfiguration, SharedBytes(encode_configuration(changed)));
   update_members();
   if (change.kind == kAddLearner) resynchronize_member(*find_progress(change.server_id));
-  // A round in flight did not go to a promoted learner, which its majority may now need.
+  // The new majority may lack members that acknowledged the last round, or never got it.
   if (get_confirmed_round() < get_leader().round) request_round();
   advance_commit_index();
   return changed.index;

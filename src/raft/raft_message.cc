@@ -10,7 +10,6 @@ namespace {
 
 /// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
 constexpr uint64_t kMaxCounterValue = uint64_t{1} << 62;
-constexpr uint8_t kDeferrableBit = 0x80;
 
 uint64_t read_counter(ByteReader& reader) {
   const uint64_t value = reader.read_varint();
@@ -48,8 +47,7 @@ std::string_view get_kind_name(MessageKind kind) {
 
 void encode_message(const RaftMessage& message, std::string& output) {
   ByteWriter writer(output);
-  writer.write_fixed<uint8_t>(std::to_underlying(message.kind) |
-                              message.is_deferrable * kDeferrableBit);
+  writer.write_fixed(message.kind);
   writer.write_varint(message.term.value);
   writer.write_varint(message.id.term.value);
   writer.write_varint(message.id.index.value);
@@ -70,9 +68,7 @@ void encode_message(const RaftMessage& message, std::string& output) {
 RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
                            std::vector<LogEntry>& entry_storage) {
   RaftMessage message;
-  const auto kind_byte = reader.read_fixed<uint8_t>();
-  message.kind = static_cast<MessageKind>(kind_byte & ~kDeferrableBit);
-  message.is_deferrable = (kind_byte & kDeferrableBit) != 0;
+  message.kind = reader.read_fixed<MessageKind>();
   message.term = {read_counter(reader)};
   message.id.term = {read_counter(reader)};
   message.id.index = {read_counter(reader)};

@@ -45,9 +45,6 @@ struct RaftMessage {
   Timestamp timestamp;
   std::span<const LogEntry> entries;
   std::string_view configuration;
-  /// No majority is expected to wait for this append, heartbeat or acknowledgement, so it and what
-  /// it causes may be held for some milliseconds, to share frames and syncs.
-  bool is_deferrable = false;
 };
 
 std::string_view get_kind_name(MessageKind kind);

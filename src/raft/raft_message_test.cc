@@ -12,7 +12,7 @@ const Configuration kConfiguration{.members = {{{1}, "a:1"}, {{2}, "b:1"}, {{3},
 class NullDriver final : public RaftDriver {
   void send_message(ServerId, const RaftMessage&) override {}
   void persist_state() override {}
-  void persist_entry(const LogEntry&, bool) override {}
+  void persist_entry(const LogEntry&) override {}
   void fetch_entries(ServerId, LogIndex) override {}
   Timestamp issue_timestamp() override { return ++last_timestamp_; }
   bool is_peer_up(ServerId) const override { return true; }

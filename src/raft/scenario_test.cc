@@ -124,7 +124,7 @@ class Server final : public RaftDriver {
     send_packet(std::move(packet));
   }
   void persist_state() override { is_state_dirty_ = true; }
-  void persist_entry(const LogEntry&, bool) override {}
+  void persist_entry(const LogEntry&) override {}
   void fetch_entries(ServerId, LogIndex) override { FAIL() << "scenarios evict no entry"; }
   Timestamp issue_timestamp() override { return {++network_.last_timestamp}; }
   bool is_peer_up(ServerId peer) const override { return network_.is_connected(server_id_, peer); }

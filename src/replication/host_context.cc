@@ -70,17 +70,17 @@ void HostContext::flush_work() {
   transport->send_frames();
   is_flush_scheduled_ = false;
   if (!scheduled_workers_.empty()) schedule_flush();
-  if (transport->has_deferred_frames() || wal->has_deferred_records()) start_deferral_timer();
 }
 
-void HostContext::start_deferral_timer() {
-  if (std::exchange(is_deferral_timer_running_, true)) return;
-  loop.start_timer(options.max_deferral, [this, position = wal->get_durable_position()] {
-    is_deferral_timer_running_ = false;
-    transport->expedite_frames();
-    // While other records cause writes, the deferred ones need none of their own.
-    if (position == wal->get_durable_position()) wal->expedite_records();
-    schedule_flush();
+void HostContext::schedule_hedge(BatchedWorker& worker) {
+  if (std::exchange(worker.awaits_hedge_, true)) return;
+  workers_awaiting_hedge_.push_back(&worker);
+  if (workers_awaiting_hedge_.size() > 1) return;
+  loop.start_timer(options.hedge_delay, [this] {
+    for (BatchedWorker* waiting_worker : std::exchange(workers_awaiting_hedge_, {})) {
+      waiting_worker->awaits_hedge_ = false;
+      waiting_worker->handle_hedge_timeout();
+    }
   });
 }
 

@@ -19,6 +19,7 @@ inline constexpr TaskPriority kReplicaFilePriority = TaskPriority::kLongScan;
 class BatchedWorker {
  public:
   virtual void process_work() = 0;
+  virtual void handle_hedge_timeout() = 0;
 
  protected:
   ~BatchedWorker() = default;
@@ -28,6 +29,7 @@ class BatchedWorker {
   bool is_scheduled_ = false;
   bool awaits_sync_ = false;
   bool awaits_send_capacity_ = false;
+  bool awaits_hedge_ = false;
 };
 
 /// Thread ownership: the event loop. Workers must live as long as the context.
@@ -52,6 +54,8 @@ class HostContext {
   void schedule_after_sync(BatchedWorker& worker);
   /// Schedules `worker` shortly, to retry PeerTransport::has_send_capacity.
   void schedule_send_retry(BatchedWorker& worker);
+  /// Calls handle_hedge_timeout within ReplicaHostOptions::hedge_delay.
+  void schedule_hedge(BatchedWorker& worker);
   /// Runs `task` once the record at `position` is durable, but not inside this call.
   void run_when_durable(WalPosition position, Task task);
   /// Passes `error` to `on_done`, unless that is null, after the current task.
@@ -104,14 +108,13 @@ class HostContext {
   void flush_work();
   void handle_wal_write(Duration write_time);
   void retry_sends();
-  void start_deferral_timer();
 
   std::function<void()> before_send_;
   bool is_flush_scheduled_ = false;
-  bool is_deferral_timer_running_ = false;
   std::vector<BatchedWorker*> scheduled_workers_;
   std::vector<BatchedWorker*> workers_awaiting_sync_;
   std::vector<BatchedWorker*> workers_awaiting_send_capacity_;
+  std::vector<BatchedWorker*> workers_awaiting_hedge_;
   std::multimap<WalPosition, Task> tasks_awaiting_sync_;
 };
 

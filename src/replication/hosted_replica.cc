@@ -16,10 +16,13 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
+/// A follower applies when this much has accumulated, or this many ticks after it last did.
+constexpr size_t kApplyBatchBytes = 3 << 10;
+constexpr uint64_t kMaxApplyDelayTicks = 3;
 
 RaftOptions choose_raft_options(Environment& environment) {
   if (!environment.should_inject_fault("replication.small_appends")) return {};
-  return {.max_append_bytes = 1, .max_unacknowledged_bytes = 256};
+  return {.max_append_bytes = 1, .max_unacknowledged_bytes = 256, .max_deferred_bytes = 512};
 }
 
 }  // namespace
@@ -162,7 +165,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
 }
 
 void HostedReplica::handle_peer_down(ServerId server_id) {
-  if (group_.get_leader_id() == server_id) context_.schedule_worker(*this);
+  if (is_leader() || group_.get_leader_id() == server_id) context_.schedule_worker(*this);
   group_.handle_peer_down(server_id);
 }
 
@@ -175,19 +178,35 @@ void HostedReplica::handle_peer_up(ServerId server_id) {
 void HostedReplica::update_durable_index() {
   const LogIndex durable_index = store_.get_durable_index();
   if (durable_index != group_.get_durable_index()) group_.set_durable_index(durable_index);
-  if (durable_index == group_.get_log().get_last_index()) return;
-  context_.schedule_after_sync(*this);
-  if (read_waiters_ && read_waiters_->has_waiters()) context_.wal->expedite_records();
+  if (durable_index < group_.get_log().get_last_index()) context_.schedule_after_sync(*this);
+}
+
+// Nothing waits for a follower's apply, so it applies several entries together: the first one
+// takes the cache misses of the tablet's state for all of them.
+bool HostedReplica::is_apply_due() const {
+  return is_leader() || !group_.get_leader_id() || !applier_->is_idle() ||
+         read_waiters_->has_waiters() || group_.get_log().get_cached_bytes() >= kApplyBatchBytes ||
+         context_.tick_count >= last_apply_tick_ + kMaxApplyDelayTicks;
 }
 
 void HostedReplica::process_work() {
   if (group_.get_durable_index() < group_.get_log().get_last_index()) update_durable_index();
-  if (is_running()) applier_->process_entries();
+  if (is_running() && is_apply_due()) {
+    last_apply_tick_ = context_.tick_count;
+    applier_->process_entries();
+  }
   group_.flush_messages();
+  if (is_leader() && group_.awaits_chosen_followers()) context_.schedule_hedge(*this);
   if (is_running()) read_waiters_->process_waiters();
   election_timer_.cancel_if_led();
   evict_entries();
   report_status_change();
+}
+
+void HostedReplica::handle_hedge_timeout() {
+  if (!is_leader() || !group_.awaits_chosen_followers()) return;
+  group_.hedge_majority();
+  context_.schedule_hedge(*this);
 }
 
 void HostedReplica::evict_entries() {
@@ -246,6 +265,9 @@ void HostedReplica::handle_tick() {
     handle_leader_tick();
   } else {
     quorumless_tick_count_ = transfer_tick_count_ = 0;
+    if (is_running() && applier_->get_delivered_index() < group_.get_commit_index()) {
+      context_.schedule_worker(*this);
+    }
   }
 }
 
@@ -275,7 +297,7 @@ void HostedReplica::handle_leader_tick() {
 }
 
 void HostedReplica::choose_quorum() {
-  if (context_.options.max_deferral == Duration()) return;
+  if (context_.options.hedge_delay == Duration()) return;
   // All groups that this server leads choose from one order, so that few peers get urgent frames.
   group_.choose_quorum([&](ServerId server_id) {
     const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
@@ -338,9 +360,9 @@ void HostedReplica::persist_state() {
   context_.schedule_flush();
 }
 
-void HostedReplica::persist_entry(const LogEntry& entry, bool is_deferrable) {
+void HostedReplica::persist_entry(const LogEntry& entry) {
   if (entry.kind == EntryKind::kConfiguration) is_membership_settled_ = false;
-  store_.append_entry(entry, is_deferrable);
+  store_.append_entry(entry);
 }
 
 void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {

@@ -49,6 +49,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_peer_up(ServerId server_id);
   void handle_tick();
   void process_work() override;
+  void handle_hedge_timeout() override;
   /// Asks for leadership if this replica is ready, and is the preferred leader or, while that is
   /// down,
   /// its first successor. Returns whether it asked.
@@ -89,7 +90,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   void send_message(ServerId target, const RaftMessage& message) override;
   void persist_state() override;
-  void persist_entry(const LogEntry& entry, bool is_deferrable) override;
+  void persist_entry(const LogEntry& entry) override;
   void fetch_entries(ServerId target, LogIndex first_index) override;
   Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
   bool is_peer_up(ServerId server_id) const override;
@@ -103,6 +104,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_leader_tick();
   void choose_quorum();
   void update_durable_index();
+  bool is_apply_due() const;
   void evict_entries();
   void report_status_change();
   /// Returns the index after which other replicas need this one's entries.
@@ -141,6 +143,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   std::optional<ReadWaiters> read_waiters_;
 
   uint64_t start_count_ = 0;
+  uint64_t last_apply_tick_ = 0;
   size_t accounted_cached_bytes_ = 0;
   StatusSummary reported_status_;
   /// While true, only a change of state or of this leader epoch can change the status.

@@ -34,6 +34,10 @@ class LogApplier {
   Timestamp get_applied_timestamp() const { return applied_timestamp_; }
   /// True while committed entries have to be read back from the WAL.
   bool is_replaying() const;
+  /// True unless process_entries has more to do than to deliver cached entries.
+  bool is_idle() const {
+    return proposals_.is_empty() && !reported_leader_term_ && !is_replaying();
+  }
 
  private:
   struct Proposal {

@@ -39,14 +39,14 @@ void LogStore::truncate_to(size_t entry_count) {
   positions_.truncate_to(entry_count);
 }
 
-void LogStore::append_entry(const LogEntry& entry, bool is_deferrable) {
+void LogStore::append_entry(const LogEntry& entry) {
   const size_t previous_count = entry.index - base_index_ - 1;
   NYALA_CHECK(previous_count <= positions_.get_size(), "index={} base_index={} entry_count={}",
               entry.index, base_index_, positions_.get_size());
   if (previous_count < positions_.get_size()) truncate_to(previous_count);
   encode_entry_prefix(tablet_id_, entry, context_.record_prefix);
   positions_.push_back(
-      context_.wal->append_record(context_.record_prefix, entry.payload.get_view(), is_deferrable));
+      context_.wal->append_record(context_.record_prefix, entry.payload.get_view()));
   ++context_.stored_entry_count;
 }
 

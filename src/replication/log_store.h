@@ -18,7 +18,7 @@ class LogStore {
            SlidingVector<WalPosition> positions);
 
   /// Appends `entry` to the WAL, in place of the entries from its index on.
-  void append_entry(const LogEntry& entry, bool is_deferrable);
+  void append_entry(const LogEntry& entry);
   void discard_through(LogIndex index);
   /// Forgets every entry.
   void reset_store(LogIndex base_index);

@@ -17,8 +17,6 @@ constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 /// Also bounds the time for which a frame delays the next, and so looks like silence.
 constexpr size_t kMaxQueuedBytes = 4 << 20;
-/// A frame of this size already amortizes its system calls.
-constexpr size_t kMaxDeferredBytes = 32 << 10;
 constexpr size_t kRetainedFrameCapacity = 2 * kMaxQueuedBytes;
 constexpr auto kMaxWallTime = get_physical_time(kMaxTimestamp) / 2;
 
@@ -107,11 +105,9 @@ void PeerTransport::set_health(ServerHealth health) {
   }
 }
 
-void PeerTransport::open_frame(Peer& peer, bool is_deferrable) {
-  if (peer.is_frame_urgent || !is_started_) return;
-  peer.is_frame_urgent = !is_deferrable;
+void PeerTransport::open_frame(Peer& peer) {
+  if (!peer.frame.empty() || !is_started_) return;
   handler_.schedule_flush();
-  if (!peer.frame.empty()) return;
   peer.frame.resize(sizeof(FrameHeader));
   peers_with_frames_.push_back(&peer);
 }
@@ -119,20 +115,14 @@ void PeerTransport::open_frame(Peer& peer, bool is_deferrable) {
 void PeerTransport::send_message(ServerId target, TabletId tablet_id, const RaftMessage& message) {
   Peer* peer = find_peer(target);
   if (peer == nullptr || !peer->is_up) return;
-  open_frame(*peer, message.is_deferrable);
+  open_frame(*peer);
   ByteWriter(peer->frame).write_varint(tablet_id.value);
   encode_message(message, peer->frame);
 }
 
 void PeerTransport::send_frames() {
-  for (Peer* peer : peers_with_frames_) {
-    if (peer->is_frame_urgent || peer->frame.size() >= kMaxDeferredBytes) send_frame(*peer);
-  }
-  std::erase_if(peers_with_frames_, [](const Peer* peer) { return peer->frame.empty(); });
-}
-
-void PeerTransport::expedite_frames() {
-  for (Peer* peer : peers_with_frames_) peer->is_frame_urgent = true;
+  for (Peer* peer : peers_with_frames_) send_frame(*peer);
+  peers_with_frames_.clear();
 }
 
 void PeerTransport::send_frame(Peer& peer) {
@@ -155,7 +145,6 @@ void PeerTransport::send_frame(Peer& peer) {
   rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
   peer.queued_bytes += peer.frame.size();
   peer.ticks_since_send = 0;
-  peer.is_frame_urgent = false;
   sent_frames_.Increment();
   peer.frame.clear();
   if (is_ping || peer.frame.capacity() > kRetainedFrameCapacity) peer.frame.shrink_to_fit();

@@ -60,11 +60,7 @@ class PeerTransport {
 
   /// Queues `message` for the next frame.
   void send_message(ServerId target, TabletId tablet_id, const RaftMessage& message);
-  /// Sends the frames that hold a message that is not deferrable.
   void send_frames();
-  bool has_deferred_frames() const { return !peers_with_frames_.empty(); }
-  /// Makes the next send_frames send every frame.
-  void expedite_frames();
   /// Sends pings and detects silence.
   void handle_tick();
 
@@ -110,7 +106,6 @@ class PeerTransport {
     uint32_t outgoing_session = 0;
     /// Empty, or space for a header and then the queued messages.
     std::string frame;
-    bool is_frame_urgent = false;
     size_t ticks_since_send = 0;
     /// An upper bound on RpcClient::get_queued_bytes.
     size_t queued_bytes = 0;
@@ -119,7 +114,7 @@ class PeerTransport {
   Peer* find_peer(ServerId server_id) const;
   Peer& get_or_add_peer(ServerId server_id);
   /// Makes send_frames send a frame to `peer`, even if it has no messages.
-  void open_frame(Peer& peer, bool is_deferrable = false);
+  void open_frame(Peer& peer);
   void send_frame(Peer& peer);
   void handle_frame(const SharedBytes& frame);
   /// Returns false for a frame of an earlier session.

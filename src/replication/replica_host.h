@@ -149,9 +149,9 @@ struct ReplicaHostOptions {
   Duration failure_timeout = std::chrono::milliseconds(1000);
   /// A server gives up its leaderships when one WAL write has taken this long.
   Duration disk_hang_timeout = std::chrono::seconds(5);
-  /// How long the traffic of a follower that no majority waits for may be held, to share frames and
-  /// syncs. Zero sends everything at once. See journal/deferred-follower.md.
-  Duration max_deferral = std::chrono::milliseconds(10);
+  /// A leader sends at once only to the followers that a majority needs, and to the others if those
+  /// take this long. Zero sends to all at once. See journal/deferred-follower.md.
+  Duration hedge_delay = std::chrono::milliseconds(10);
   /// The longest that an idle WAL waits for more records, while they usually come.
   Duration max_commit_delay = std::chrono::microseconds(500);
   /// A client's timestamp is refused if it is this far ahead of the local clock.

@@ -5,8 +5,8 @@
 namespace nyala {
 namespace {
 
-/// About 30 narrow rows, which take as long to apply as a hand-off to the executor and back.
-constexpr size_t kMaxInlineBytes = 2 << 10;
+/// About 80 narrow rows. A hand-off to the executor and back costs as much as applying 30.
+constexpr size_t kMaxInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged, and the memory that
 /// is consumed between two calls of TabletOwner::admit_apply.
 constexpr size_t kMaxTaskBytes = 256 << 10;

@@ -9,8 +9,8 @@ namespace {
 
 /// A larger batch would gain no throughput, and delay its first records.
 constexpr size_t kMaxBatchBytes = 4 << 20;
-/// Beyond this, deferred records would noticeably delay the write that carries them.
-constexpr size_t kMaxDeferredBytes = 128 << 10;
+/// A batch of this size amortizes its sync without a commit delay.
+constexpr size_t kMaxDelayedBytes = 128 << 10;
 /// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
 /// than the factor, so that a steady load keeps one size and recycles its segments.
 constexpr uint64_t kSizeFactor = 4;
@@ -54,26 +54,22 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
   }
 }
 
-WriteAheadLog::Batch& WriteAheadLog::get_open_batch(bool is_deferrable) {
-  urgent_append_count_ += !is_deferrable;
+WriteAheadLog::Batch& WriteAheadLog::get_open_batch() {
+  ++append_count_;
   WalPosition position = submitted_position_;
   if (!queued_batches_.empty()) {
     Batch& last = queued_batches_.back();
-    last.is_deferrable =
-        last.is_deferrable && is_deferrable && last.bytes.size() < kMaxDeferredBytes;
     if (last.bytes.size() < kMaxBatchBytes) return last;
     position = last.position + round_to_blocks(last.bytes.size());
   }
-  Batch& batch =
-      queued_batches_.emplace_back(position, std::string(), start_position_, is_deferrable);
+  Batch& batch = queued_batches_.emplace_back(position, std::string(), start_position_);
   batch.bytes.reserve(round_to_blocks(std::min(2 * last_batch_bytes_, kMaxBatchBytes) + 1));
   batch.bytes.resize(sizeof(BatchHeader));
   return batch;
 }
 
-WalPosition WriteAheadLog::append_record(std::string_view prefix, std::string_view suffix,
-                                         bool is_deferrable) {
-  Batch& batch = get_open_batch(is_deferrable && suffix.size() < kMaxDeferredBytes);
+WalPosition WriteAheadLog::append_record(std::string_view prefix, std::string_view suffix) {
+  Batch& batch = get_open_batch();
   const WalPosition position = batch.position + batch.bytes.size();
   write_record(batch.bytes, get_record_seed(salt_, position), prefix, suffix);
   return position;
@@ -122,14 +118,13 @@ bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
 }
 
 void WriteAheadLog::submit_records() {
-  if (queued_batches_.empty() || queued_batches_.front().is_deferrable ||
-      submitted_position_ != durable_position_ || is_delaying_) {
+  if (queued_batches_.empty() || submitted_position_ != durable_position_ || is_delaying_) {
     return;
   }
   if (!std::exchange(is_idle_, false)) return write_batch();
-  first_append_count_ = urgent_append_count_;
+  first_append_count_ = append_count_;
   const Duration delay = commit_delay_.get_delay();
-  if (delay == Duration() || get_queued_bytes() >= kMaxDeferredBytes) return write_batch();
+  if (delay == Duration() || get_queued_bytes() >= kMaxDelayedBytes) return write_batch();
   is_delaying_ = true;
   environment_.get_loop().start_timer(delay, [this] {
     is_delaying_ = false;
@@ -167,9 +162,9 @@ void WriteAheadLog::finish_write(const Result<void>& result, Batch batch,
   durable_position_ = submitted_position_;
   stalled_tick_count_ = idle_tick_count_ = 0;
   if (const auto append_count = std::exchange(first_append_count_, std::nullopt)) {
-    commit_delay_.record_write(write_time, urgent_append_count_ != *append_count);
+    commit_delay_.record_write(write_time, append_count_ != *append_count);
   }
-  is_idle_ = queued_batches_.empty() || queued_batches_.front().is_deferrable;
+  is_idle_ = queued_batches_.empty();
   for (std::shared_ptr<LogFile>& log_file : batch.released_segments) {
     pool_.recycle_file(std::move(log_file), segment_bytes_);
   }

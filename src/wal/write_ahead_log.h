@@ -37,15 +37,7 @@ class WriteAheadLog {
 
   /// Queues a record that holds the concatenation of `prefix` and `suffix`, and returns its
   /// position.
-  /// A deferrable record causes no write until expedite_records is called or many are queued.
-  WalPosition append_record(std::string_view prefix, std::string_view suffix = {},
-                            bool is_deferrable = false);
-  bool has_deferred_records() const {
-    return !queued_batches_.empty() && queued_batches_.back().is_deferrable;
-  }
-  void expedite_records() {
-    if (!queued_batches_.empty()) queued_batches_.back().is_deferrable = false;
-  }
+  WalPosition append_record(std::string_view prefix, std::string_view suffix = {});
   /// Starts to write the queued records, unless a write is in progress. The owner calls it after a
   /// series of appends, and again after WalOptions::on_durable.
   void submit_records();
@@ -84,12 +76,11 @@ class WriteAheadLog {
     /// Starts with space for the header.
     std::string bytes;
     WalPosition start_position;
-    bool is_deferrable = true;
     std::vector<std::shared_ptr<LogFile>> released_segments;
     std::vector<std::shared_ptr<LogFile>> released_spill_files;
   };
 
-  Batch& get_open_batch(bool is_deferrable = false);
+  Batch& get_open_batch();
   /// Returns false if a batch of `size_bytes` has to wait for a segment.
   bool reserve_segment_space(uint64_t size_bytes);
   void write_batch();
@@ -113,9 +104,9 @@ class WriteAheadLog {
   WalPosition submitted_position_;
   GroupCommitDelay commit_delay_;
   bool is_delaying_ = false;
-  /// Counts the appends that are not deferrable.
-  uint64_t urgent_append_count_ = 0;
-  /// Its value when the log last stopped being idle, until the first write since then is durable.
+  uint64_t append_count_ = 0;
+  /// append_count_ when the log last stopped being idle, until the first write since then is
+  /// durable.
   std::optional<uint64_t> first_append_count_;
   bool is_idle_ = true;
   size_t last_batch_bytes_ = 0;

@@ -105,20 +105,6 @@ TEST(WriteAheadLog, groups_the_records_that_arrive_during_a_write) {
   EXPECT_EQ(fixture.wal->get_durable_position().value, 3 * kDiskBlockBytes);
 }
 
-TEST(WriteAheadLog, writes_deferrable_records_only_with_others_or_on_request) {
-  WalFixture fixture;
-  fixture.wal->append_record("deferred", {}, /*is_deferrable=*/true);
-  fixture.wal->submit_records();
-  fixture.get_simulation().run_for(1s);
-  EXPECT_TRUE(fixture.wal->has_deferred_records());
-  fixture.write_records(1);
-  fixture.wal->append_record("deferred", {}, /*is_deferrable=*/true);
-  fixture.wal->expedite_records();
-  fixture.sync_log();
-  EXPECT_EQ(fixture.wal->get_durable_position().value, 2 * kDiskBlockBytes);
-  EXPECT_EQ(fixture.reopen_log()->size(), 3);
-}
-
 TEST(GroupCommitDelay, applies_only_while_more_records_usually_arrive) {
   GroupCommitDelay delay(500us);
   for (const bool had_arrivals : {false, true, false}) {
