@@ -7,3 +7,6 @@ foreach(source IN LISTS benchmark_sources)
   target_link_libraries(${name} PRIVATE nyala_allocator nyala_client nyala_master nyala_sim nyala_tablet
                                         benchmark::benchmark_main nyala_workload)
 endforeach()
+
+add_executable(client_rates client_rates.cc)
+target_link_libraries(client_rates PRIVATE nyala_allocator nyala_client)

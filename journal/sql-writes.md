@@ -42,7 +42,7 @@ rollback.
 
 ## Speed
 
-Gateway CPU per 9-column row, from `bench/sql_writes.py` on a machine with a load average of 30 to 45.
+Gateway CPU per 9-column row, from `bench/interface_rates.py` on a machine with a load average of 30 to 45.
 Runs of the same code differed by up to 30%, so small gains are given as shares of a profile.
 
 | Change, each on top of the previous | Before | After |
