@@ -204,12 +204,13 @@ struct NativeTable {
 
 std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& directory,
                                              Names masters, std::string credentials,
-                                             double timeout_seconds) {
+                                             double timeout_seconds, bool ignores_sql_rules) {
   ConnectOptions options{.client = {std::move(masters)},
                          .credentials_directory = std::move(credentials)};
   if (directory) options = get_or_raise(read_cluster_directory(*directory));
   options.client.default_timeout =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  options.client.ignores_sql_rules = ignores_sql_rules;
   options.is_interrupted = check_signals;
   return std::make_shared<SharedClient>(
       get_or_raise(BlockingClient::create_client(std::move(options))));
@@ -226,7 +227,8 @@ NativeTable create_table(SharedClient& client, std::string name, const nb::objec
 }
 
 void define_client(nb::module_& module) {
-  module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg());
+  module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
+             nb::arg());
   nb::class_<SharedClient>(module, "Client")
       .def("create_table", &create_table)
       .def("open_table",

@@ -44,5 +44,10 @@ class Client:
     def scan_part(self, part: bytes, /) -> Scanner: ...
 
 def connect_client(
-    directory: str | None, masters: list[str], credentials: str, timeout_seconds: float, /
+    directory: str | None,
+    masters: list[str],
+    credentials: str,
+    timeout_seconds: float,
+    ignore_sql_rules: bool,
+    /,
 ) -> Client: ...

@@ -46,10 +46,19 @@ def connect(
     masters: str | Sequence[str] = (),
     credentials: Path = "",
     timeout_seconds: float = 30,
+    ignore_sql_rules: bool = False,
 ) -> Client:
-    """Connects to the local cluster in `directory`, or to `masters` ("host:port,...")."""
+    """Connects to the local cluster in `directory`, or to `masters` ("host:port,...").
+
+    A write to which a CHECK constraint or a SQL default applies raises Error, since only a gateway
+    can evaluate those. With `ignore_sql_rules` it is sent without them.
+    """
     addresses = masters.split(",") if isinstance(masters, str) else list(masters)
     if (directory is None) == (not addresses):
         raise ValueError("pass either directory or masters")
     path = None if directory is None else os.fspath(directory)
-    return Client(_native.connect_client(path, addresses, os.fspath(credentials), timeout_seconds))
+    return Client(
+        _native.connect_client(
+            path, addresses, os.fspath(credentials), timeout_seconds, ignore_sql_rules
+        )
+    )

@@ -18,6 +18,8 @@
 namespace nyala {
 namespace {
 
+constexpr char kIgnoreRulesFlag[] = "--ignore-sql-rules";
+
 std::atomic<bool> has_pending_signal = false;
 
 /// A signal cancels one operation, so that the cleanup after it can run.
@@ -32,15 +34,16 @@ struct CommandContext {
 /// Returns the text to print on success.
 using Action = std::function<Result<std::string>(const CommandContext&)>;
 
-Result<void> run_action(const ConnectionOptions& connection, const Action& action) {
+Result<void> run_action(const ConnectionOptions& connection, bool ignores_sql_rules,
+                        const Action& action) {
   ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(connection));
   RETURN_IF_ERROR(convert_result(arrow::compute::Initialize()));
   ASSIGN_OR_RETURN(const auto environment, create_real_environment({}));
-  ASSIGN_OR_RETURN(
-      const auto client,
-      BlockingClient::create_client({.client = {.master_addresses = endpoint.master_addresses},
-                                     .credentials_directory = endpoint.credentials_directory,
-                                     .is_interrupted = consume_signal}));
+  ASSIGN_OR_RETURN(const auto client, BlockingClient::create_client(
+                                          {.client = {.master_addresses = endpoint.master_addresses,
+                                                      .ignores_sql_rules = ignores_sql_rules},
+                                           .credentials_directory = endpoint.credentials_directory,
+                                           .is_interrupted = consume_signal}));
   for (const int signal_number : {SIGINT, SIGTERM})
     std::signal(signal_number, [](int) { has_pending_signal = true; });
   ProgressBar bar;
@@ -66,8 +69,9 @@ CLI::App& add_command(CLI::App& app, const std::string& name, Action action) {
   CLI::App& command = *app.add_subcommand(name, kInterchangeCommands.at(name));
   const auto connection = std::make_shared<ConnectionOptions>();
   add_connection_options(command, *connection);
-  set_command_action(command, [connection, action = std::move(action)] {
-    return run_action(*connection, action);
+  set_command_action(command, [&command, connection, action = std::move(action)] {
+    const CLI::Option* flag = command.get_option_no_throw(kIgnoreRulesFlag);
+    return run_action(*connection, flag != nullptr && flag->as<bool>(), action);
   });
   return command;
 }
@@ -140,6 +144,8 @@ void add_import_command(CLI::App& app) {
   key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
                    "Skip the columns that the table lacks");
+  command.add_flag(kIgnoreRulesFlag, options->ignores_sql_rules,
+                   "Import without evaluating the table's CHECK constraints and SQL defaults");
   add_parsing_options(command, *options);
 }
 

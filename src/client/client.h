@@ -40,6 +40,10 @@ struct ClientOptions {
   size_t max_merge_bytes = 1 << 30;
   /// The time after its last renewal at which a snapshot lease expires.
   Duration lease_duration = std::chrono::seconds(60);
+  /// Allows the writes to which a CHECK constraint or a SQL default applies (Table::sql_rules). It
+  /// is off because nothing then evaluates them. Turn it on if the caller does, or if the rows are
+  /// known to be valid. See journal/sql-rules.md.
+  bool ignores_sql_rules = false;
 };
 
 /// Totals since the client was created.

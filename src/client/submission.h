@@ -57,6 +57,8 @@ struct Submission : std::enable_shared_from_this<Submission> {
   OperationId id;
   std::shared_ptr<SessionState> session;
   RoutesHandle routes;
+  /// Those of the batches. Empty with ClientOptions::ignores_sql_rules.
+  std::vector<WriteSpec> checked_specs;
   uint64_t first_sequence = 0;
   /// The greatest number of writes to one tablet.
   uint32_t part_count = 1;

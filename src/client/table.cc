@@ -12,7 +12,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kTableFormatVersion = 1;
+constexpr uint64_t kTableFormatVersion = 2;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -91,6 +91,17 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
   return tablets;
 }
 
+SqlRules convert_sql_rules(const pb::SqlRules& message) {
+  SqlRules rules;
+  for (const pb::SqlRules::Check& check : message.checks()) {
+    rules.checks.push_back({check.name()});
+    for (const uint32_t id : check.column_ids()) rules.checks.back().columns.push_back({id});
+  }
+  for (const pb::SqlRules::Default& rule : message.defaults())
+    rules.default_columns.push_back({rule.column_id()});
+  return rules;
+}
+
 }  // namespace
 
 std::string encode_table(const Table& table) {
@@ -107,6 +118,7 @@ std::string encode_table(const Table& table) {
   writer.write_fixed(table.history_window.count());
   writer.write_fixed(table.earliest_snapshot.value);
   write_tablets(writer, table.tablets);
+  write_sql_rules(writer, table.sql_rules);
   return encoded;
 }
 
@@ -129,6 +141,7 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.history_window = Duration(reader.read_fixed<Duration::rep>());
   table.earliest_snapshot = {reader.read_fixed<uint64_t>()};
   table.tablets = read_tablets(reader);
+  table.sql_rules = read_sql_rules(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
@@ -142,7 +155,8 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
               .name = definition.name(),
               .partition_schema = convert_from_message(definition.partition_schema()),
               .history_window = std::chrono::milliseconds(definition.history_window_ms()),
-              .earliest_snapshot = {definition.earliest_snapshot()}};
+              .earliest_snapshot = {definition.earliest_snapshot()},
+              .sql_rules = convert_sql_rules(definition.sql_rules())};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

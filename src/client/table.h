@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/sql_rules.h"
 #include "common/ids.h"
 #include "common/partition.h"
 #include "common/schema.h"
@@ -34,6 +35,7 @@ struct Table {
   Timestamp earliest_snapshot;
   /// Sorted by bucket, then by range.
   std::vector<TabletRoute> tablets;
+  SqlRules sql_rules;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

@@ -83,6 +83,20 @@ void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, commit.commit_timestamp);
 }
 
+Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
+  return refuse_affected_writes(routes.table->sql_rules, routes.table->schema,
+                                submission.checked_specs);
+}
+
+/// Returns the newest version, unless its SQL rules refuse the write. The tablet then answers the
+/// submission's own version with kSchemaMismatch, which ends the write.
+uint32_t choose_schema_version(const PendingWrite& write) {
+  const TableRoutes& submitted = *write.submission->routes;
+  const TableRoutes& newest = *write.tablet->table->routes;
+  const bool is_refused = &newest != &submitted && !check_sql_rules(*write.submission, newest);
+  return (is_refused ? submitted : newest).table->schema.version;
+}
+
 TabletWrite make_tablet_write(const PendingWrite& write) {
   const Submission& submission = *write.submission;
   const SessionState& session = *submission.session;
@@ -93,7 +107,7 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
                        .predecessor_sequence = write.previous ? get_sequence(*write.previous) : 0,
                        .first_attempt = write.first_attempt,
                        .is_restartable = session.is_restartable},
-          .schema_version = write.tablet->table->get_schema().version,
+          .schema_version = choose_schema_version(write),
           // Without an owner: the request is encoded while the call holds the submission.
           .operations = SharedBytes(nullptr, submission.get_operations(write))};
 }
@@ -152,6 +166,10 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   auto submission = std::make_shared<Submission>(context_.scheduler);
   ASSIGN_OR_RETURN(submission->first_sequence, choose_sequence(*session, options));
   submission->routes = context_.router.resolve_table(table);
+  if (!context_.options.ignores_sql_rules) {
+    submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
+    RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
+  }
   RETURN_IF_ERROR(
       encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
 
@@ -352,6 +370,8 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
     const Result<size_t> row_count =
         validate_operations(tablet.table->get_schema(), write.submission->get_operations(write));
     if (!row_count) return abandon_write(write, {code, row_count.error().message});
+    const Result<void> is_allowed = check_sql_rules(*write.submission, *tablet.table->routes);
+    if (!is_allowed) return abandon_write(write, is_allowed.error());
   }
   const MonotonicTime now = context_.scheduler.get_time();
   if (code == ErrorCode::kTimedOut) tablet.isolation_end_time = now + kIsolationDuration;

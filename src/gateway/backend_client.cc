@@ -24,6 +24,7 @@ BlockingClient* create_backend_client() {
   retain_freed_memory();
   ConnectOptions options;
   options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
+  options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }

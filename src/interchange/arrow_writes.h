@@ -41,6 +41,7 @@ class ArrowWriteConverter {
   /// Converts the cells and checks NOT NULL, but does not call validate_write_batch.
   std::expected<WriteBatch, CellError> convert_cells(const arrow::RecordBatch& batch,
                                                      const ColumnConverter& convert_column) const;
+  const WriteSpec& get_spec() const { return spec_; }
 
  private:
   struct Source {

@@ -135,6 +135,7 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options.table_names));
   pb::BackupManifest manifest;
   manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
+  manifest.set_includes_sql_rules(true);
   RETURN_IF_ERROR(
       add_ddl_log(client, options, source.selection.catalog_version, observer, manifest));
 

@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kManifestVersion = 1;
+constexpr uint32_t kManifestVersion = 2;
 constexpr size_t kHashBlockBytes = 4 << 20;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/MANIFEST"; }

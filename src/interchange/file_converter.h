@@ -31,6 +31,7 @@ class FileConverter {
 
   /// Returns a batch that the table accepts, or an error with the position, column and value.
   Result<WriteBatch> convert_batch(const InputBatch& batch) const;
+  const WriteSpec& get_spec() const { return converter_.get_spec(); }
 
  private:
   Result<arrow::FieldVector> match_fields(const arrow::Schema& fields,

@@ -6,6 +6,7 @@
 #include "interchange/backup.h"
 #include "interchange/backup_manifest.h"
 #include "interchange/table_import.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -96,7 +97,8 @@ class Restoration {
     RETURN_IF_ERROR(publish_tables());
     if (!restores_ddl_log_ && has_sql_statements(manifest_.ddl_log())) {
       observer_.report_notice(fmt::format(
-          "any {} were not restored. They are restored with all tables, into a new cluster",
+          "any {}{} were not restored. They are restored with all tables, into a new cluster",
+          manifest_.includes_sql_rules() ? "" : "CHECK constraints, SQL defaults, ",
           kSqlDefinitions));
     }
     return summary;
@@ -180,6 +182,11 @@ class Restoration {
       pb::TableChange& rename = *request.add_changes();
       rename.set_table_id(table.table_id);
       rename.set_rename_table(table.source.definition().name());
+      if (has_rules(table.source.definition().sql_rules())) {
+        pb::TableChange& rule_change = *request.add_changes();
+        rule_change.set_table_id(table.table_id);
+        *rule_change.mutable_set_sql_rules() = table.source.definition().sql_rules();
+      }
 
       pb::DdlEntry::AppliedChange& removal = *replacement.add_changes();
       removal.mutable_change()->mutable_drop_table();

@@ -75,6 +75,13 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   for (const InputFile& file : plan.files) {
     auto converter = FileConverter::create_converter(file, target, options.conversion);
     if (!converter) return add_context(converter.error(), file.path);
+    const Result<void> is_allowed =
+        refuse_affected_writes(target.sql_rules, target.schema, {&converter->get_spec(), 1});
+    if (!is_allowed && !options.ignores_sql_rules) {
+      return make_error(is_allowed.error().code,
+                        "{}: {}. \\copy in psql evaluates it, and --ignore-sql-rules skips it",
+                        file.path, is_allowed.error().message);
+    }
     RETURN_IF_ERROR(validate_file(file, *converter, observer));
     plan.converters.push_back(*std::move(converter));
   }

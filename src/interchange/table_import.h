@@ -16,6 +16,8 @@ struct ImportOptions {
   std::optional<FileFormat> format;
   /// If not empty, a table that does not exist is created with this primary key.
   std::vector<std::string> key_names;
+  /// Must equal the option of that name of the client.
+  bool ignores_sql_rules = false;
   CsvOptions csv;
   ConversionOptions conversion;
 };

@@ -6,6 +6,7 @@
 #include "common/limits.h"
 #include "common/schema.h"
 #include "protocol/master_conversion.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -196,6 +197,9 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
       return drop_range(table, change.drop_range());
     case pb::TableChange::kSetHistoryWindowMs:
       return set_history_window(definition, change.set_history_window_ms());
+    case pb::TableChange::kSetSqlRules:
+      *definition.mutable_sql_rules() = remove_shared_defaults(change.set_sql_rules(), schema);
+      return {};
     default:
       return make_error(ErrorCode::kUnsupported, "unknown table change");
   }
@@ -241,6 +245,7 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.
   ++schema.version;
   definition.set_schema(encode_schema(schema));
+  if (change.has_set_sql_rules()) definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {
     refuse_snapshots_through(definition, timestamp);
   }

@@ -17,6 +17,8 @@ struct TabletDescriptor {
   PartitionSchema partition_schema;
   Partition partition;
   Duration history_window{};
+  /// A client with an earlier schema version has not seen the table's SQL rules, and cannot write.
+  uint32_t min_write_version = 0;
   /// schema.get_key_types(). Not encoded.
   std::vector<Type> key_types;
 

@@ -22,6 +22,7 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
                           .partition_schema = convert_from_message(table.partition_schema()),
                           .partition = std::move(partition),
                           .history_window = std::chrono::milliseconds(table.history_window_ms()),
+                          .min_write_version = table.min_write_version(),
                           .key_types = std::move(key_types)};
 }
 

@@ -13,8 +13,9 @@ TabletWriteResult make_failed_result(TabletError failure) {
 }
 
 Result<void> validate_write(const TabletDescriptor& descriptor, const TabletWrite& write) {
-  if (write.schema_version > descriptor.schema.version) {
-    return make_error(ErrorCode::kReplicaLagging,
+  const bool is_newer = write.schema_version > descriptor.schema.version;
+  if (is_newer || write.schema_version < descriptor.min_write_version) {
+    return make_error(is_newer ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,
                       "tablet {} has schema version {} and the write has version {}",
                       write.tablet_id, descriptor.schema.version, write.schema_version);
   }

@@ -11,10 +11,11 @@ from compatibility.stored_table import (
     FIXTURE_DIRECTORY,
     NODE_NAMES,
 )
+from interchange.table_helpers import assert_refused
 
 
 @pytest.mark.parametrize("version", ["0.1.0"])
-def test_every_stored_row_matches_a_heap_table(create_cluster, version):
+def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
     cluster = create_cluster(**CLUSTER_OPTIONS)
     cluster.stop_cluster()
     for name in NODE_NAMES:
@@ -22,6 +23,9 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, version):
     with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz") as archive:
         archive.extractall(cluster.directory, filter="data")
     cluster.start_cluster()
+
+    (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
+    assert_refused(cluster, ["import", "stored", tmp_path / "rows.csv"], "stored_total_check")
 
     with cluster.open_connection() as connection:
         actual_rows = connection.execute("SELECT * FROM stored_view ORDER BY id").fetchall()

@@ -104,6 +104,41 @@ def test_full_restore_brings_back_sql_definitions(create_cluster, tmp_path):
         assert len(read_rows(connection, "accounts")) == 3
 
 
+def test_a_chosen_table_keeps_its_checks_and_defaults(cluster, connection, tmp_path):
+    function = make_table_name()
+    connection.execute(f"CREATE FUNCTION {function}(int) RETURNS boolean RETURN $1 <> 13")
+    name = create_table(
+        connection,
+        f"id int PRIMARY KEY DEFAULT 5 CHECK ({function}(id)), old int CHECK (old >= 0), "
+        "day date DEFAULT current_date, code int DEFAULT 1, unset int DEFAULT 1",
+    )
+    connection.execute("SET DateStyle = 'SQL, DMY'")
+    connection.execute(f'ALTER TABLE {name} RENAME old TO "New name"')
+    connection.execute(
+        f"ALTER TABLE {name} ALTER code SET DEFAULT 2, ALTER unset DROP DEFAULT, "
+        "ADD CHECK (day > '02/01/2024') NOT VALID"
+    )
+
+    def read_definitions():
+        query = (
+            "SELECT conname || pg_get_expr(conbin, conrelid) FROM pg_constraint "
+            "WHERE contype = 'c' AND conrelid = %(name)s::regclass UNION ALL "
+            "SELECT adnum || pg_get_expr(adbin, adrelid) FROM pg_attrdef "
+            "WHERE adrelid = %(name)s::regclass ORDER BY 1"
+        )
+        return connection.execute(query, {"name": name}).fetchall()
+
+    expected_definitions = read_definitions()
+    assert len(expected_definitions) == 6
+    cluster.run_command("backup", tmp_path / "backup", name)
+    connection.execute(f"DROP TABLE {name}")
+    cluster.run_command("restore", tmp_path / "backup")
+    wait_until(lambda: list_tables(connection, name))
+    assert read_definitions() == expected_definitions
+    (tmp_path / "rows.csv").write_text("id\n1\n")
+    assert_refused(cluster, ["import", name, tmp_path / "rows.csv"], "CHECK constraint")
+
+
 def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
     columns, options = "id int PRIMARY KEY", "WITH (tablets = 4, history_window = '1s')"
     tables = sorted(create_table(connection, columns, options) for _ in range(3))
@@ -124,7 +159,7 @@ def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
             for index in range(3):
                 minimum_counts.append(len(acknowledged_ids))
                 result = cluster.run_command("backup", tmp_path / str(index), *tables)
-                assert "omits CHECK constraints" in result.stderr
+                assert "omits views" in result.stderr
         finally:
             stop_event.set()
         insertion.result()

@@ -4,7 +4,9 @@
 
 #include <vector>
 
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_rules.h"
 #include "gateway/ddl/table_options.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
@@ -28,13 +30,16 @@ struct TableDescription {
   Oid relation_id = InvalidOid;
   std::string name;
   Schema schema;
+  /// Empty in the catalog worker, whose table changes are discarded.
+  std::string sql_rules;
 };
 
 TableDescription describe_table(Oid relation_id) {
   const OpenRelation table(relation_id, AccessShareLock);
   check_table_definition(table.get_relation());
   return {relation_id, get_table_name(relation_id),
-          get_relation_table(table.get_relation())->schema};
+          get_relation_table(table.get_relation())->schema,
+          is_catalog_worker() ? "" : describe_sql_rules(table.get_relation())};
 }
 
 pb::TableChange make_column_addition(const ColumnSchema& column) {
@@ -80,6 +85,12 @@ void record_differences(const TableDescription& before) {
   for (const ColumnSchema& column : after.schema.columns) {
     if (before.schema.find_column(column.id) == nullptr)
       record_change(make_column_addition(column));
+  }
+  if (after.sql_rules != before.sql_rules) {
+    pb::TableChange change;
+    *change.mutable_set_sql_rules() =
+        read_relation_rules(OpenRelation(before.relation_id, NoLock).get_relation());
+    record_change(std::move(change));
   }
   if (after.name != before.name) {
     pb::TableChange change;

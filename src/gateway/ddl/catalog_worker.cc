@@ -13,6 +13,7 @@
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/sql_rules.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
@@ -58,6 +59,7 @@ UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'pos
 
 bool is_worker_process = false;
 bool is_bootstrap_running = false;
+bool are_sql_rules_reconciled = false;
 ClientAuthentication_hook_type previous_authentication_hook = nullptr;
 
 std::string get_library_path() { return fmt::format("{}/{}", DataDir, gateway_files::kExtension); }
@@ -84,6 +86,7 @@ Result<bool> follow_ddl_log(std::chrono::milliseconds wait_time) {
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
   for (const pb::DdlEntry& entry : response.entries()) {
     replay_entry(entry);
+    if (!entry.restored_entries().empty()) are_sql_rules_reconciled = false;
     shared_state.applied_position = entry.position();
   }
   return shared_state.applied_position >= response.last_position();
@@ -134,6 +137,8 @@ bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const Result<bool> is_current = follow_ddl_log(is_ready ? kPollInterval : 0s);
+    if (is_current.value_or(false) && !are_sql_rules_reconciled)
+      are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
     if (is_current.value_or(false) && refresher.refresh_tables() && !is_ready) {
       std::ofstream marker(gateway_files::kReadyMarker);
     }

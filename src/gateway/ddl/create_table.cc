@@ -5,18 +5,19 @@
 #include <array>
 
 #include "gateway/datum_conversion.h"
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_rules.h"
 #include "gateway/ddl/table_options.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_access_method.h"
+#include "protocol/sql_rules_message.h"
 
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_collation.h>
-#include <optimizer/optimizer.h>
-#include <rewrite/rewriteHandler.h>
 }
 
 namespace nyala {
@@ -68,23 +69,12 @@ uint32_t get_range_key_index(const PartitionSpec* partitioning, const Schema& sc
   return std::ranges::find(schema.key_columns, column->id) - schema.key_columns.begin();
 }
 
-/// Returns a default that native clients can share, or NULL if it is not a constant.
-Value get_constant_default(Relation relation, const ColumnSchema& column) {
-  return copy_value(pg_call([&]() -> ValueView {
-    Node* expression = build_column_default(relation, get_attribute_number(column.id));
-    if (expression == nullptr || !is_builtin_expression(expression)) return {};
-    expression = eval_const_expressions(nullptr, expression);
-    if (!IsA(expression, Const) || castNode(Const, expression)->constisnull) return {};
-    return convert_column_datum(column, castNode(Const, expression)->constvalue);
-  }));
-}
-
 void record_created_table(Relation relation, const TableOptions& options,
                           const PartitionSpec* partitioning) {
   Schema schema = get_relation_table(relation)->schema;
   for (ColumnSchema& column : schema.columns) {
     if (!schema.is_key_column(column.id)) {
-      column.default_value = get_constant_default(relation, column);
+      column.default_value = find_constant_default(relation, column).value_or(Value());
     }
   }
   get_or_throw(validate_schema(schema));
@@ -106,6 +96,12 @@ void record_created_table(Relation relation, const TableOptions& options,
   }
   const Oid relation_id = RelationGetRelid(relation);
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  if (is_catalog_worker()) return;
+  pb::TableChange rule_change;
+  *rule_change.mutable_set_sql_rules() =
+      remove_shared_defaults(read_relation_rules(relation), schema);
+  if (has_rules(rule_change.set_sql_rules()))
+    record_table_change(relation_id, get_table_name(relation_id), std::move(rule_change));
 }
 
 bool has_user_function(Node* node, void*) {

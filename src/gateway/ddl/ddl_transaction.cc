@@ -82,11 +82,7 @@ void wait_for_replay(uint64_t position) {
 
 pb::DdlEntry append_entry() {
   pb::ChangeCatalogRequest request;
-  uint64_t request_id = 0;
-  if (!pg_strong_random(&request_id, sizeof request_id)) {
-    throw SqlError{.message = "could not generate a request ID"};
-  }
-  request.set_request_id(request_id | 1);
+  request.set_request_id(generate_request_id());
   request.set_reader_id(get_shared_state().reader_id);
   request.set_expected_position(read_applied_position());
   request.set_sql_payload(encode_statements(pending_statements.elements));
@@ -113,6 +109,14 @@ pb::DdlEntry append_entry() {
 }
 
 }  // namespace
+
+uint64_t generate_request_id() {
+  uint64_t request_id = 0;
+  if (!pg_strong_random(&request_id, sizeof request_id)) {
+    throw SqlError{.message = "could not generate a request ID"};
+  }
+  return request_id | 1;
+}
 
 bool has_pending_ddl() {
   return !pending_statements.elements.empty() || !pending_changes.elements.empty();

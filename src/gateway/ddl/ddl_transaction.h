@@ -44,6 +44,9 @@ struct PendingDefinition {
 /// Returns what this transaction has done to a table. Raises no error.
 PendingDefinition get_pending_definition(Oid relation_id);
 
+/// Returns a value for ChangeCatalogRequest.request_id.
+uint64_t generate_request_id();
+
 /// Appends the recorded DDL to the log, and returns false if there is none. Throws SQLSTATE 40001
 /// if another gateway has appended since begin_ddl.
 bool commit_ddl();

@@ -11,6 +11,7 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 
@@ -104,6 +105,11 @@ void create_relation(const pb::TableDefinition& table) {
                           name.get_sql(), fmt::join(definitions, ", "), fmt::join(key_names, ", "),
                           table.partition_schema().bucket_count(), gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
+  // Only a restored table has rules here. One fails if it uses a function that this cluster lacks.
+  for (const std::string& action : make_rule_actions(table.sql_rules(), schema)) {
+    try_definition(fmt::format("a rule of table \"{}\" was not restored", table.name()),
+                   [&] { execute_sql(fmt::format("ALTER TABLE {} {}", name.get_sql(), action)); });
+  }
 }
 
 /// Passes through a unique name, because either intermediate name could be taken.

@@ -1,0 +1,26 @@
+# CHECK constraints and defaults in native writes
+
+**Problem.** Only PostgreSQL knew a table's `CHECK` constraints and computed defaults. `nyala import`, Python and C++
+stored rows that violated a constraint, and NULL or an outdated constant in a column with `DEFAULT now()` or an altered
+default, without an error. The manual said so, but the wrong rows were the default behavior. A restore of one table
+lost the same definitions.
+
+| Option | Result |
+|---|---|
+| Send native writes through a gateway | Needs a gateway and a SQL password, which native credentials do not include. Not tried |
+| Translate constraints to scan expressions, and evaluate them in the client | Covers common constraints only, so refusal is still needed, and it turns the wire format of expressions into a stored format. Not tried |
+| **The masters keep the rules' text and columns; the client refuses the writes that need one** | No cost per row. The same text recreates the rules in a restore |
+
+A producer that validates its own rows turns on `ignores_sql_rules`, as the gateway does.
+
+**Wrong guess.** I expected the new schema version to stop a client that had opened the table before `ADD CHECK`. The
+test for that stored 98 invalid rows: tablets accept writes of any older version, so that adding a column interrupts
+nobody. The tablet descriptor gained `min_write_version`, which only a change of the rules raises.
+
+A client resends a refused write under the newest version that it knows. If that version's rules refuse the write, it
+keeps the old version instead, so the tablet's refusal ends the write on the existing path.
+
+**Old tables.** Version 0.1.0 recorded no rules. A gateway compares every table's rules with the masters' copy when it
+starts and after a restore, and corrects it. Doing so after every DDL statement would also catch `DROP FUNCTION ...
+CASCADE`, but two gateways that disagreed would then correct each other forever. An outdated copy of that kind only
+refuses too much.

@@ -1,0 +1,78 @@
+#include "client/sql_rules.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+Result<void> refuse_affected_write(const SqlRules& rules, const Schema& schema,
+                                   const WriteSpec& spec) {
+  const bool may_insert =
+      spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
+  const auto is_changed = [&](ColumnId id) {
+    return std::ranges::any_of(spec.assignments, [&](const Assignment& assignment) {
+      return assignment.column == id && assignment.update_action != UpdateAction::kKeep;
+    });
+  };
+  const auto is_set_on_insert = [&](ColumnId id) {
+    return schema.is_key_column(id) ||
+           std::ranges::any_of(spec.assignments, [&](const Assignment& assignment) {
+             return assignment.column == id && assignment.sets_on_insert;
+           });
+  };
+  for (const SqlRules::Check& check : rules.checks) {
+    if (!may_insert && std::ranges::none_of(check.columns, is_changed)) continue;
+    return make_error(
+        ErrorCode::kUnsupported,
+        "the write is subject to CHECK constraint \"{}\", which only a SQL gateway can evaluate",
+        check.name);
+  }
+  for (const ColumnId id : rules.default_columns) {
+    const ColumnSchema* column = schema.find_column(id);
+    if (!may_insert || column == nullptr || is_set_on_insert(id)) continue;
+    return make_error(
+        ErrorCode::kUnsupported,
+        "the write omits column \"{}\", whose default only a SQL gateway can evaluate",
+        column->name);
+  }
+  return {};
+}
+
+void write_column_ids(ByteWriter& writer, std::span<const ColumnId> ids) {
+  writer.write_varint(ids.size());
+  writer.write_array(ids);
+}
+
+std::vector<ColumnId> read_column_ids(ByteReader& reader) {
+  std::vector<ColumnId> ids(reader.read_count());
+  for (ColumnId& id : ids) id = reader.read_fixed<ColumnId>();
+  return ids;
+}
+
+}  // namespace
+
+Result<void> refuse_affected_writes(const SqlRules& rules, const Schema& schema,
+                                    std::span<const WriteSpec> specs) {
+  for (const WriteSpec& spec : specs) RETURN_IF_ERROR(refuse_affected_write(rules, schema, spec));
+  return {};
+}
+
+void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
+  writer.write_varint(rules.checks.size());
+  for (const SqlRules::Check& check : rules.checks) {
+    writer.write_string(check.name);
+    write_column_ids(writer, check.columns);
+  }
+  write_column_ids(writer, rules.default_columns);
+}
+
+SqlRules read_sql_rules(ByteReader& reader) {
+  SqlRules rules;
+  for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
+    rules.checks.push_back({std::string(reader.read_string()), read_column_ids(reader)});
+  }
+  rules.default_columns = read_column_ids(reader);
+  return rules;
+}
+
+}  // namespace nyala

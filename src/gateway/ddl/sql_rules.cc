@@ -1,0 +1,191 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/sql_rules.h"
+
+#include <algorithm>
+#include <map>
+
+#include "gateway/backend_client.h"
+#include "gateway/datum_conversion.h"
+#include "gateway/ddl/ddl_replay.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/table_statements.h"
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/shared_state.h"
+#include "protocol/sql_rules_message.h"
+
+extern "C" {
+#include <access/relation.h>
+#include <optimizer/optimizer.h>
+#include <rewrite/rewriteHandler.h>
+#include <storage/lmgr.h>
+#include <utils/ruleutils.h>
+}
+
+namespace nyala {
+namespace {
+
+/// These make the text of an expression the same in every session.
+constexpr std::pair<const char*, const char*> kDeparseSettings[] = {
+    {"search_path", "pg_catalog"},    {"DateStyle", "ISO"},
+    {"IntervalStyle", "postgres"},    {"TimeZone", "UTC"},
+    {"bytea_output", "hex"},          {"extra_float_digits", "1"},
+    {"quote_all_identifiers", "off"}, {"standard_conforming_strings", "on"}};
+
+std::string format_expression(Relation relation, const char* node_text) {
+  return pg_call([&] {
+    const int setting_level = NewGUCNestLevel();
+    for (const auto& [name, value] : kDeparseSettings) {
+      set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR,
+                        false);
+    }
+    const char* text = deparse_expression(
+        static_cast<Node*>(stringToNode(node_text)),
+        deparse_context_for(RelationGetRelationName(relation), RelationGetRelid(relation)), false,
+        false);
+    AtEOXact_GUC(false, setting_level);
+    return text;
+  });
+}
+
+void add_check(Relation relation, const Schema& schema, const ConstrCheck& check,
+               pb::SqlRules& rules) {
+  pb::SqlRules::Check& rule = *rules.add_checks();
+  rule.set_name(check.ccname);
+  rule.set_expression(format_expression(relation, check.ccbin));
+  const Bitmapset* attributes = pg_call([&] {
+    Bitmapset* members = nullptr;
+    pull_varattnos(static_cast<Node*>(stringToNode(check.ccbin)), 1, &members);
+    return members;
+  });
+  const auto is_used = [&](AttrNumber attribute) {
+    return bms_is_member(attribute - FirstLowInvalidHeapAttributeNumber, attributes);
+  };
+  for (const ColumnSchema& column : schema.columns) {
+    // A reference to the whole row has InvalidAttrNumber.
+    if (is_used(InvalidAttrNumber) || is_used(get_attribute_number(column.id)))
+      rule.add_column_ids(column.id.value);
+  }
+}
+
+/// Returns the checks, and the defaults that exist, without their constants.
+pb::SqlRules read_rule_expressions(Relation relation) {
+  pb::SqlRules rules;
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  if (constraints == nullptr) return rules;
+  // An invalidation can replace the relation's descriptor while an expression is formatted.
+  constraints =
+      pg_call([&] { return CreateTupleDescCopyConstr(RelationGetDescr(relation)); })->constr;
+  const auto table = get_relation_table(relation);
+  for (const ConstrCheck& check : std::span(constraints->check, constraints->num_check)) {
+    if (check.ccenforced) add_check(relation, table->schema, check, rules);
+  }
+  for (const AttrDefault& column_default :
+       std::span(constraints->defval, constraints->num_defval)) {
+    pb::SqlRules::Default& rule = *rules.add_defaults();
+    rule.set_column_id(get_column_id(column_default.adnum).value);
+    rule.set_expression(format_expression(relation, column_default.adbin));
+  }
+  return rules;
+}
+
+/// Returns false if a transaction is changing the relation.
+bool add_rule_correction(Oid relation_id, const pb::TableDefinition& table,
+                         pb::ChangeCatalogRequest& request) {
+  if (!pg_call([&] { return ConditionalLockRelationOid(relation_id, AccessShareLock); }))
+    return false;
+  try_definition(fmt::format("could not read the rules of table \"{}\"", table.name()), [&] {
+    const OpenRelation relation(relation_id, NoLock);
+    pb::SqlRules rules = remove_shared_defaults(read_relation_rules(relation.get_relation()),
+                                                get_or_throw(decode_schema(table.schema())));
+    if (rules.SerializeAsString() == table.sql_rules().SerializeAsString()) return;
+    pb::TableChange& change = *request.add_changes();
+    change.set_table_id(table.table_id());
+    *change.mutable_set_sql_rules() = std::move(rules);
+  });
+  pg_call([&] { UnlockRelationOid(relation_id, AccessShareLock); });
+  return true;
+}
+
+}  // namespace
+
+std::optional<Value> find_constant_default(Relation relation, const ColumnSchema& column) {
+  bool is_constant = true;
+  const ValueView value = pg_call([&]() -> ValueView {
+    Node* expression = build_column_default(relation, get_attribute_number(column.id));
+    if (expression == nullptr) return {};
+    if (is_builtin_expression(expression)) expression = eval_const_expressions(nullptr, expression);
+    is_constant = IsA(expression, Const);
+    if (!is_constant || castNode(Const, expression)->constisnull) return {};
+    return convert_column_datum(column, castNode(Const, expression)->constvalue);
+  });
+  return is_constant ? std::optional(copy_value(value)) : std::nullopt;
+}
+
+std::string describe_sql_rules(Relation relation) {
+  return read_rule_expressions(relation).SerializeAsString();
+}
+
+pb::SqlRules read_relation_rules(Relation relation) {
+  pb::SqlRules rules = read_rule_expressions(relation);
+  const auto existing_defaults = std::exchange(*rules.mutable_defaults(), {});
+  const auto table = get_relation_table(relation);
+  for (const ColumnSchema& column : table->schema.columns) {
+    pb::SqlRules::Default& rule = *rules.add_defaults();
+    const auto existing =
+        std::ranges::find(existing_defaults, column.id.value, &pb::SqlRules::Default::column_id);
+    if (existing != existing_defaults.end()) rule = *existing;
+    rule.set_column_id(column.id.value);
+    if (const std::optional<Value> constant = find_constant_default(relation, column)) {
+      ByteWriter writer(*rule.mutable_constant());
+      write_value(writer, view_value(*constant));
+    }
+  }
+  return rules;
+}
+
+std::vector<std::string> make_rule_actions(const pb::SqlRules& rules, const Schema& schema) {
+  std::vector<std::string> actions;
+  for (const pb::SqlRules::Check& check : rules.checks()) {
+    actions.push_back(fmt::format("ADD CONSTRAINT {} CHECK ({}) NOT VALID",
+                                  quote_sql_identifier(check.name()), check.expression()));
+  }
+  for (const pb::SqlRules::Default& rule : rules.defaults()) {
+    const ColumnSchema* column = schema.find_column(ColumnId{rule.column_id()});
+    if (column == nullptr) continue;
+    actions.push_back(fmt::format(
+        "ALTER {} {}", quote_sql_identifier(column->name),
+        rule.expression().empty() ? "DROP DEFAULT" : "SET DEFAULT " + rule.expression()));
+  }
+  return actions;
+}
+
+Result<void> reconcile_sql_rules(Duration timeout) {
+  ASSIGN_OR_RETURN(
+      const pb::ListTablesResponse response,
+      call_master(get_backend_client(), kListTablesMethod, pb::ListTablesRequest(), timeout));
+  std::map<TableId, const pb::TableDefinition*> tables;
+  for (const auto& entry : response.tables()) tables[{entry.table().table_id()}] = &entry.table();
+
+  pb::ChangeCatalogRequest request;
+  bool is_current = true;
+  run_transaction([&] {
+    foreach_oid(relation_id, pg_call([] { return list_nyala_relations(InvalidOid); })) {
+      const auto table = tables.find(get_table_id(relation_id));
+      if (table != tables.end())
+        is_current &= add_rule_correction(relation_id, *table->second, request);
+    }
+    is_current &= read_applied_position() == response.catalog_version();
+  });
+  if (!is_current) return make_error(ErrorCode::kConflict, "the catalog is being changed");
+  if (request.changes().empty()) return {};
+  request.set_request_id(generate_request_id());
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_expected_position(response.catalog_version());
+  return call_master(get_backend_client(), kChangeCatalogMethod, request, timeout)
+      .transform([](const auto&) {});
+}
+
+}  // namespace nyala

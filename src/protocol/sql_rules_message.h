@@ -1,0 +1,16 @@
+// The canonical form of pb::SqlRules, on which masters and gateways agree.
+#pragma once
+
+#include "common/schema.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+/// Returns `rules` without the defaults that equal those of `schema` or belong to no column of it.
+pb::SqlRules remove_shared_defaults(pb::SqlRules rules, const Schema& schema);
+
+inline bool has_rules(const pb::SqlRules& rules) {
+  return !rules.checks().empty() || !rules.defaults().empty();
+}
+
+}  // namespace nyala
