@@ -32,6 +32,7 @@ void print_json(const LocalClusterStatus& status) {
   }
   const Json json = {{"dsn", status.dsn.empty() ? Json() : Json(status.dsn)},
                      {"console_url", status.console_url},
+                     {"http_password", status.http_password},
                      {"masters", status.endpoint.master_addresses},
                      {"credentials_directory", status.endpoint.credentials_directory},
                      {"nodes", std::move(nodes)}};
@@ -44,8 +45,7 @@ void print_table(const LocalClusterStatus& status) {
     fmt::println("{:<12}{:<10}{:<18}{}", node.name,
                  node.pid ? std::to_string(*node.pid) : "stopped", node.address, node.log_path);
   }
-  fmt::println("\nConsole: {}", status.console_url);
-  if (!status.dsn.empty()) fmt::println("SQL:     psql '{}'", status.dsn);
+  fmt::print("\n{}", describe_connections(status));
 }
 
 Result<void> print_status(const ClusterArguments& arguments) {

@@ -51,9 +51,9 @@ fs::path make_absolute_path(const std::string& directory) {
 /// Appends a flag unless `overrides` has it: the servers refuse a repeated flag.
 void add_default_flag(std::vector<std::string>& arguments,
                       const std::vector<std::string>& overrides, const std::string& flag,
-                      uint64_t value) {
+                      const auto& value) {
   if (std::ranges::none_of(overrides, [&](const auto& given) { return given.starts_with(flag); })) {
-    arguments.insert(arguments.end(), {flag, std::to_string(value)});
+    arguments.insert(arguments.end(), {flag, fmt::to_string(value)});
   }
 }
 
@@ -233,7 +233,8 @@ Result<void> ClusterLayout::create_files() const {
     RETURN_IF_ERROR(
         issue_credentials(authority, role, output_directory, {"localhost", "127.0.0.1"}));
   }
-  return {};
+  if (fs::file_size(get_http_password_path(), error) > 0 && !error) return {};
+  return write_password_file(get_http_password_path());
 }
 
 std::vector<NodeLayout> ClusterLayout::list_nodes(NodeRole role) const {
@@ -254,6 +255,10 @@ ClusterEndpoint ClusterLayout::get_endpoint() const {
     endpoint.master_addresses.push_back(node.get_address());
   }
   return endpoint;
+}
+
+fs::path ClusterLayout::get_http_password_path() const {
+  return directory_ / "credentials" / "http_password";
 }
 
 fs::path ClusterLayout::get_log_path(const NodeLayout& node) const {
@@ -278,6 +283,7 @@ std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node
   const bool is_master = node.role == NodeRole::kMaster;
   const std::vector<std::string>& flags = is_master ? master_flags_ : tablet_server_flags_;
   const size_t server_count = list_nodes(NodeRole::kTabletServer).size();
+  add_default_flag(arguments, flags, "--http-password-file", get_http_password_path().string());
   if (is_master) {
     add_default_flag(arguments, flags, "--threads", 2);
     add_default_flag(arguments, flags, "--replication-factor",

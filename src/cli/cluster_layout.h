@@ -32,6 +32,8 @@ class ClusterLayout {
   /// Creates the cluster's files, or applies `options` to those of an existing cluster. Requires
   /// that the directory exists and is locked.
   static Result<ClusterLayout> prepare_layout(const LocalClusterOptions& options);
+  /// Creates the directories and secrets that are absent. Requires that the directory is locked.
+  Result<void> create_files() const;
 
   const std::filesystem::path& get_directory() const { return directory_; }
   /// Ordered by role, then by number.
@@ -39,6 +41,7 @@ class ClusterLayout {
   std::vector<NodeLayout> list_nodes(NodeRole role) const;
   Result<NodeLayout> find_node(const std::string& name) const;
   ClusterEndpoint get_endpoint() const;
+  std::filesystem::path get_http_password_path() const;
 
   std::filesystem::path get_log_path(const NodeLayout& node) const;
   /// These two are for masters and tablet servers.
@@ -49,7 +52,6 @@ class ClusterLayout {
  private:
   Result<void> apply_options(const LocalClusterOptions& options);
   Result<void> assign_ports();
-  Result<void> create_files() const;
   Result<void> save_layout() const;
 
   std::filesystem::path directory_;

@@ -1,9 +1,8 @@
-// nyala credentials create|issue
+// nyala credentials create|issue|revoke
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
-#include <fstream>
 
 #include "cli/commands.h"
 #include "io/credentials.h"
@@ -19,6 +18,7 @@ constexpr PeerRole kRoles[] = {PeerRole::kServer, PeerRole::kAdmin, PeerRole::kR
 struct CredentialsArguments {
   std::string directory;
   std::string output_directory;
+  std::string certificate_path;
   std::string role_name;
   std::vector<std::string> host_names;
 };
@@ -31,10 +31,7 @@ Result<void> create_all_credentials(const CredentialsArguments& arguments) {
     RETURN_IF_ERROR(issue_credentials(directory / "authority", role, directory / format_as(role),
                                       arguments.host_names));
   }
-  const fs::path password_path = directory / "http_password";
-  if (!(std::ofstream(password_path) << generate_secret() << std::endl)) {
-    return make_error(ErrorCode::kIoError, "cannot write {}", password_path.string());
-  }
+  RETURN_IF_ERROR(write_password_file(directory / "http_password"));
   fmt::println(
       "Created in {}:\n"
       "  authority/     issues credentials; keep it off the servers\n"
@@ -59,10 +56,24 @@ Result<void> issue_more_credentials(const CredentialsArguments& arguments) {
                            arguments.output_directory, arguments.host_names);
 }
 
+Result<void> revoke_credentials(const CredentialsArguments& arguments) {
+  const fs::path directory = arguments.directory;
+  RETURN_IF_ERROR(revoke_certificate(directory / "authority", arguments.certificate_path));
+  for (const PeerRole role : kRoles) {
+    if (std::error_code error; fs::exists(directory / format_as(role), error))
+      RETURN_IF_ERROR(copy_revocation_file(directory / "authority", directory / format_as(role)));
+  }
+  fmt::println(
+      "Updated {}.\nIt takes effect once every server has a copy in its --credentials directory "
+      "and has restarted.",
+      (directory / "authority" / kRevocationFileName).string());
+  return {};
+}
+
 }  // namespace
 
 void add_credentials_command(CLI::App& app) {
-  CLI::App& credentials = *app.add_subcommand("credentials", "Create TLS credentials");
+  CLI::App& credentials = *app.add_subcommand("credentials", "Create and revoke TLS credentials");
   credentials.require_subcommand(1);
   const auto arguments = std::make_shared<CredentialsArguments>();
 
@@ -72,9 +83,19 @@ void add_credentials_command(CLI::App& app) {
   set_command_action(create, [=] { return create_all_credentials(*arguments); });
 
   CLI::App& issue = *credentials.add_subcommand("issue", "Issue further credentials");
-  issue.add_option("directory", arguments->directory, "A result of 'nyala credentials create'")
-      ->check(CLI::ExistingDirectory)
+  CLI::App& revoke = *credentials.add_subcommand("revoke", "Make servers refuse a certificate");
+  for (CLI::App* command : {&issue, &revoke}) {
+    command->add_option("directory", arguments->directory, "A result of 'nyala credentials create'")
+        ->check(CLI::ExistingDirectory)
+        ->required();
+  }
+  revoke
+      .add_option("certificate", arguments->certificate_path,
+                  "Its certificate.pem, or the copy in DIRECTORY/authority/issued")
+      ->check(CLI::ExistingFile)
       ->required();
+  set_command_action(revoke, [=] { return revoke_credentials(*arguments); });
+
   std::vector<std::string> role_names;
   for (const PeerRole role : kRoles) role_names.emplace_back(format_as(role));
   issue.add_option("--role", arguments->role_name)->check(CLI::IsMember(role_names))->required();

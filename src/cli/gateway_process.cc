@@ -24,6 +24,7 @@
 #include "cli/postgres_runtime.h"
 #include "common/bytes.h"
 #include "gateway/data_directory.h"
+#include "io/credentials.h"
 
 namespace nyala {
 namespace {
@@ -176,14 +177,6 @@ void change_owner(const fs::path& directory, std::optional<uid_t> user_id) {
   for (const auto& entry : fs::recursive_directory_iterator(directory)) change_entry(entry.path());
 }
 
-Result<std::string> read_password(const fs::path& password_file) {
-  std::string password = read_whole_file(password_file);
-  password.erase(password.find_last_not_of("\r\n") + 1);
-  if (!password.empty()) return password;
-  return make_error(ErrorCode::kNotFound, "password_file={} is absent, empty or unreadable",
-                    password_file.string());
-}
-
 void generate_password_if_absent(const fs::path& password_file) {
   if (fs::exists(password_file)) return;
   std::string bytes(16, '\0');
@@ -258,7 +251,7 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
   // Secrets are written only after initdb's account has lost access.
   change_owner(data_directory, accounts.server_user_id);
 
-  ASSIGN_OR_RETURN(const std::string password, read_password(options.password_file));
+  ASSIGN_OR_RETURN(const std::string password, read_password_file(options.password_file));
   write_private_file(data_directory / gateway_files::kPassword, password);
   write_private_file(data_directory / "postgresql.conf", make_settings(options));
   write_private_file(data_directory / "pg_hba.conf", make_host_rules(options));
@@ -269,6 +262,9 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
     for (const char* name : kCredentialFileNames) {
       copy_private_file(options.credentials_directory / name, target / name);
     }
+    if (const fs::path source = options.credentials_directory / kRevocationFileName;
+        fs::exists(source))
+      copy_private_file(source, target / kRevocationFileName);
   }
   if (const fs::path source = find_certificate_directory(options); !source.empty()) {
     copy_private_file(source / "certificate.pem", data_directory / "server.crt");
@@ -327,13 +323,20 @@ auto catch_file_errors(Function function) -> decltype(function()) {
   }
 }
 
-std::string encode_uri_component(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char character : text) {
-    encoded += std::isalnum(character) ? std::string(1, static_cast<char>(character))
-                                       : fmt::format("%{:02X}", character);
+/// `user_information` is the user name, with or without a password.
+std::string make_uri(std::string_view user_information, std::span<const GatewayOptions> gateways) {
+  std::vector<std::string> addresses;
+  for (const GatewayOptions& gateway : gateways) {
+    const std::string& host = gateway.listen_host;
+    const bool is_wildcard = host == "0.0.0.0" || host == "::" || host == "*";
+    addresses.push_back(fmt::format("{}:{}",
+                                    is_wildcard          ? "127.0.0.1"
+                                    : host.contains(':') ? '[' + host + ']'
+                                                         : host,
+                                    gateway.port));
   }
-  return encoded;
+  return fmt::format("postgresql://{}@{}/{}", user_information, fmt::join(addresses, ","),
+                     kGatewayDatabaseName);
 }
 
 }  // namespace
@@ -379,21 +382,26 @@ Result<void> stop_gateway(const fs::path& directory) {
   });
 }
 
-Result<std::string> get_gateway_dsn(std::span<const GatewayOptions> gateways) {
-  ASSIGN_OR_RETURN(const std::string password, read_password(gateways.front().password_file));
-  std::vector<std::string> addresses;
-  for (const GatewayOptions& gateway : gateways) {
-    const std::string& host = gateway.listen_host;
-    const bool is_wildcard = host == "0.0.0.0" || host == "::" || host == "*";
-    addresses.push_back(fmt::format("{}:{}",
-                                    is_wildcard          ? "127.0.0.1"
-                                    : host.contains(':') ? '[' + host + ']'
-                                                         : host,
-                                    gateway.port));
+std::string encode_uri_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char character : text) {
+    encoded += std::isalnum(character) ? std::string(1, static_cast<char>(character))
+                                       : fmt::format("%{:02X}", character);
   }
-  return fmt::format("postgresql://{}:{}@{}/{}", kGatewaySuperuserName,
-                     encode_uri_component(password), fmt::join(addresses, ","),
-                     kGatewayDatabaseName);
+  return encoded;
+}
+
+Result<std::string> get_gateway_dsn(std::span<const GatewayOptions> gateways) {
+  ASSIGN_OR_RETURN(const std::string password, read_password_file(gateways.front().password_file));
+  return make_uri(fmt::format("{}:{}", kGatewaySuperuserName, encode_uri_component(password)),
+                  gateways);
+}
+
+std::string make_psql_command(std::span<const GatewayOptions> gateways) {
+  return fmt::format("PGPASSWORD=$(cat {}) {} {}",
+                     quote_shell_argument(gateways.front().password_file),
+                     quote_shell_argument(find_postgres_prefix() / "bin" / "psql"),
+                     quote_shell_argument(make_uri(kGatewaySuperuserName, gateways)));
 }
 
 }  // namespace nyala

@@ -44,5 +44,10 @@ Result<void> stop_gateway(const std::filesystem::path& directory);
 
 /// Returns the superuser's connection URI, which lists every gateway. Requires at least one.
 Result<std::string> get_gateway_dsn(std::span<const GatewayOptions> gateways);
+/// Returns a shell command that runs psql as the superuser. Requires at least one gateway.
+std::string make_psql_command(std::span<const GatewayOptions> gateways);
+
+/// Percent-encodes every byte but letters and digits.
+std::string encode_uri_component(std::string_view text);
 
 }  // namespace nyala

@@ -10,6 +10,7 @@
 #include "cli/polling.h"
 #include "cli/postgres_runtime.h"
 #include "cli/server_process.h"
+#include "io/credentials.h"
 #include "server/http_endpoint.h"
 
 namespace nyala {
@@ -169,8 +170,10 @@ LocalClusterStatus describe_nodes(const ClusterLayout& layout) {
   const auto running_master = std::ranges::find_if(status.nodes, [](const NodeStatus& node) {
     return node.role == NodeRole::kMaster && node.pid;
   });
+  // Version 0.1.0 wrote no password file.
+  status.http_password = read_password_file(layout.get_http_password_path()).value_or("");
   status.console_url = fmt::format(
-      "http://{}/",
+      "http://nyala:{}@{}/", encode_uri_component(status.http_password),
       (running_master == status.nodes.end() ? status.nodes.front() : *running_master).http_address);
   return status;
 }
@@ -220,7 +223,14 @@ Result<LocalClusterStatus> get_local_cluster_status(const std::string& directory
   }
   // There is no password before a gateway's first start.
   if (!gateways.empty()) status.dsn = get_gateway_dsn(gateways).value_or("");
+  if (!status.dsn.empty()) status.psql_command = make_psql_command(gateways);
   return status;
+}
+
+std::string describe_connections(const LocalClusterStatus& status) {
+  const std::string console = fmt::format("Console: {}\n", status.console_url);
+  if (status.dsn.empty()) return console;
+  return fmt::format("{}DSN:     {}\nSQL:     {}\n", console, status.dsn, status.psql_command);
 }
 
 Result<void> stop_local_cluster(const std::string& directory) {
@@ -244,6 +254,7 @@ Result<void> start_local_node(const std::string& directory, const std::string& n
   {
     // Released before the wait, because the node may be waiting for others to be started.
     ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(directory));
+    RETURN_IF_ERROR(layout.create_files());
     if (node.role == NodeRole::kGateway) return start_gateway_node(layout, node);
     ASSIGN_OR_RETURN(servers, spawn_servers(layout, {node}));
   }

@@ -48,10 +48,19 @@ struct NodeStatus {
 struct LocalClusterStatus {
   /// A libpq connection string for all gateways. Empty if there is none.
   std::string dsn;
+  /// A shell command that connects without a password in its arguments, which other users of the
+  /// machine can read. Empty if `dsn` is.
+  std::string psql_command;
+  /// For every HTTP page but /health, with any user name.
+  std::string http_password;
+  /// Includes the password.
   std::string console_url;
   ClusterEndpoint endpoint;
   std::vector<NodeStatus> nodes;
 };
+
+/// Returns the lines that tell a user how to reach the console and SQL.
+std::string describe_connections(const LocalClusterStatus& status);
 
 /// Creates the cluster if necessary, starts its stopped nodes, and returns when all are ready.
 Result<LocalClusterStatus> start_local_cluster(const LocalClusterOptions& options);

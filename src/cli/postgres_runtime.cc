@@ -83,9 +83,7 @@ Result<void> replace_embedded_prefix(std::string& program, const std::string& ne
 std::set<fs::path> find_shared_libraries(const fs::path& prefix,
                                          const std::vector<fs::path>& binaries) {
   std::string command = "ldd";
-  for (const fs::path& binary : binaries) {
-    command += fmt::format(" '{}'", absl::StrReplaceAll(binary.string(), {{"'", "'\\''"}}));
-  }
+  for (const fs::path& binary : binaries) command += ' ' + quote_shell_argument(binary);
   std::set<fs::path> libraries;
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "re"), pclose);
   for (std::array<char, 8192> line; output && fgets(line.data(), line.size(), output.get());) {
@@ -246,7 +244,20 @@ std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
   return pointers;
 }
 
+fs::path find_installation() {
+  return fs::read_symlink("/proc/self/exe").parent_path().parent_path();
+}
+
 }  // namespace
+
+std::string quote_shell_argument(const std::string& text) {
+  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "'\\''"}}));
+}
+
+fs::path find_postgres_prefix() {
+  const fs::path installation = find_installation();
+  return fs::exists(installation / kPrograms[0]) ? installation : NYALA_TOOLCHAIN_PREFIX;
+}
 
 std::string read_whole_file(const fs::path& path) {
   std::ostringstream contents;
@@ -255,10 +266,8 @@ std::string read_whole_file(const fs::path& path) {
 }
 
 Result<PostgresRuntime> prepare_postgres_runtime() {
-  const fs::path installation = fs::read_symlink("/proc/self/exe").parent_path().parent_path();
-  PostgresRuntime runtime{
-      .prefix = fs::exists(installation / kPrograms[0]) ? installation : NYALA_TOOLCHAIN_PREFIX,
-      .extension = installation / "lib" / gateway_files::kExtension};
+  PostgresRuntime runtime{.prefix = find_postgres_prefix(),
+                          .extension = find_installation() / "lib" / gateway_files::kExtension};
   for (const fs::path& file : {runtime.prefix / kPrograms[0], runtime.extension}) {
     if (!fs::exists(file)) {
       return make_error(ErrorCode::kNotFound,

@@ -26,6 +26,9 @@ struct PostgresRuntime {
   std::filesystem::path extension;
 };
 
+/// Returns the directory that holds PostgreSQL's bin: the installation, or else the toolchain.
+std::filesystem::path find_postgres_prefix();
+
 /// Locates the files relative to the running executable, and stages PostgreSQL if the caller is
 /// root or the installation has moved. Throws std::filesystem::filesystem_error.
 Result<PostgresRuntime> prepare_postgres_runtime();
@@ -44,6 +47,8 @@ struct PostgresCommand {
 
 /// Runs the program in a clean environment. Fails if it exits with a status other than 0.
 Result<void> run_postgres_command(const PostgresRuntime& runtime, const PostgresCommand& command);
+
+std::string quote_shell_argument(const std::string& text);
 
 /// Returns the contents, or an empty string if `path` cannot be read.
 std::string read_whole_file(const std::filesystem::path& path);

@@ -10,7 +10,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "common/check.h"
 
@@ -33,6 +35,13 @@ std::unexpected<Error> make_openssl_error(std::string_view operation) {
   ERR_clear_error();
   return make_error(ErrorCode::kIoError, "{}: {}", operation,
                     reason != nullptr ? reason : std::strerror(errno));
+}
+
+/// Returns 256 random bits in hexadecimal.
+std::string generate_secret() {
+  std::string bytes(32, '\0');
+  NYALA_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+  return absl::BytesToHexString(bytes);
 }
 
 /// Self-signs if `issuer` is null.
@@ -71,7 +80,8 @@ Result<Identity> create_identity(const std::string& unit, const Extensions& exte
   return identity;
 }
 
-Result<void> write_pem_file(const std::string& path, const std::function<int(BIO*)>& write_pem) {
+Result<void> write_private_file(const std::string& path,
+                                const std::function<int(BIO*)>& write_contents) {
   std::error_code error;
   const auto directory = std::filesystem::path(path).parent_path();
   if (std::filesystem::create_directories(directory, error)) chmod(directory.c_str(), S_IRWXU);
@@ -80,18 +90,18 @@ Result<void> write_pem_file(const std::string& path, const std::function<int(BIO
   if (descriptor < 0) return make_openssl_error("create " + path);
   const std::unique_ptr<BIO, decltype(&BIO_free)> output(BIO_new_fd(descriptor, BIO_CLOSE),
                                                          BIO_free);
-  if (write_pem(output.get()) == 0 || fsync(descriptor) != 0)
+  if (write_contents(output.get()) <= 0 || fsync(descriptor) != 0)
     return make_openssl_error("write " + path);
   return {};
 }
 
 Result<void> write_certificate(const std::string& path, const Identity& identity) {
-  return write_pem_file(
+  return write_private_file(
       path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
 }
 
 Result<void> write_key(const std::string& path, const Identity& identity) {
-  return write_pem_file(path, [&](BIO* output) {
+  return write_private_file(path, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr,
                                     nullptr);
   });
@@ -114,6 +124,40 @@ Result<Identity> read_authority(const std::string& directory) {
     return make_openssl_error("read ca.pem and ca-key.pem in " + directory);
   }
   return authority;
+}
+
+/// Fails unless the file holds at least one certificate, and every one is well formed.
+Result<std::vector<Certificate>> read_certificates(const std::string& path) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(path.c_str(), "r"), BIO_free);
+  if (!input) return make_openssl_error("open " + path);
+  std::vector<Certificate> certificates;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr))
+    certificates.emplace_back(certificate, X509_free);
+  if (certificates.empty() || ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE)
+    return make_openssl_error("read the certificates in " + path);
+  ERR_clear_error();
+  return certificates;
+}
+
+Result<std::vector<Certificate>> read_revocation_file(const std::string& directory) {
+  const std::string path = directory + '/' + kRevocationFileName;
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  return read_certificates(path);
+}
+
+/// Replaces the file atomically, since a truncated one would readmit certificates.
+Result<void> write_revocation_file(const std::string& directory,
+                                   const std::vector<Certificate>& certificates) {
+  const std::string path = directory + '/' + kRevocationFileName;
+  const std::string temporary_path = path + ".new";
+  RETURN_IF_ERROR(write_private_file(temporary_path, [&](BIO* output) {
+    return std::ranges::all_of(certificates, [&](const Certificate& certificate) {
+      return PEM_write_bio_X509(output, certificate.get()) == 1;
+    });
+  }));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0)
+    return make_openssl_error("replace " + path);
+  return {};
 }
 
 }  // namespace
@@ -150,15 +194,66 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
     extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
   ASSIGN_OR_RETURN(const Identity identity,
                    create_identity(std::string(format_as(role)), extensions, &authority));
+  const std::string copy_path =
+      fmt::format("{}/issued/{}-{}.pem", authority_directory,
+                  (std::filesystem::path(output_directory) / "").parent_path().filename().string(),
+                  absl::BytesToHexString(get_serial_number(identity.certificate.get())));
+  RETURN_IF_ERROR(write_certificate(copy_path, identity));
+  RETURN_IF_ERROR(copy_revocation_file(authority_directory, output_directory));
   RETURN_IF_ERROR(write_key(output_directory + "/key.pem", identity));
   RETURN_IF_ERROR(write_certificate(output_directory + "/certificate.pem", identity));
   return write_certificate(output_directory + "/ca.pem", authority);
 }
 
-std::string generate_secret() {
-  std::string bytes(32, '\0');
-  NYALA_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
-  return absl::BytesToHexString(bytes);
+Result<void> revoke_certificate(const std::string& authority_directory,
+                                const std::string& certificate_path) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(authority_directory));
+  ASSIGN_OR_RETURN(std::vector<Certificate> given, read_certificates(certificate_path));
+  if (given.size() != 1 || X509_check_ca(given[0].get()) != 0 ||
+      X509_verify(given[0].get(), authority.key.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not a certificate that {} has issued: pass a certificate.pem, or a "
+                      "file from {}/issued",
+                      certificate_path, authority_directory, authority_directory);
+  }
+  ASSIGN_OR_RETURN(std::vector<Certificate> revoked, read_revocation_file(authority_directory));
+  revoked.push_back(std::move(given[0]));
+  return write_revocation_file(authority_directory, revoked);
+}
+
+Result<void> copy_revocation_file(const std::string& authority_directory,
+                                  const std::string& credentials_directory) {
+  ASSIGN_OR_RETURN(const auto revoked, read_revocation_file(authority_directory));
+  return revoked.empty() ? Result<void>{} : write_revocation_file(credentials_directory, revoked);
+}
+
+Result<std::set<std::string>> read_revoked_serial_numbers(const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto revoked, read_revocation_file(directory));
+  std::set<std::string> serial_numbers;
+  for (const Certificate& certificate : revoked)
+    serial_numbers.insert(get_serial_number(certificate.get()));
+  return serial_numbers;
+}
+
+std::string get_serial_number(const X509* certificate) {
+  const ASN1_INTEGER* number = X509_get0_serialNumber(certificate);
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(number)),
+          static_cast<size_t>(ASN1_STRING_length(number))};
+}
+
+Result<void> write_password_file(const std::string& path) {
+  return write_private_file(
+      path, [](BIO* output) { return BIO_printf(output, "%s\n", generate_secret().c_str()); });
+}
+
+Result<std::string> read_password_file(const std::string& path) {
+  std::string password;
+  std::ifstream file(path);
+  std::getline(file, password);
+  if (password.ends_with('\r')) password.pop_back();
+  if (!password.empty()) return password;
+  return make_error(ErrorCode::kNotFound, "the password file {} is absent, empty or unreadable",
+                    path);
 }
 
 }  // namespace nyala

@@ -1,17 +1,24 @@
 // The cluster's certificate authority and the credentials that it issues.
 //
-// An authority directory holds ca.pem and ca-key.pem. A credentials directory holds ca.pem,
-// certificate.pem and key.pem; the certificate's organizational unit is the holder's role.
+// An authority directory holds ca.pem, ca-key.pem and a copy of each certificate in issued/. A
+// credentials directory holds ca.pem, certificate.pem and key.pem; the certificate's organizational
+// unit is the holder's role. Either may hold kRevocationFileName.
 // Directories and files are readable only by their owner.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/result.h"
 #include "io/network.h"
 
+struct x509_st;
+
 namespace nyala {
+
+/// The certificates that the holder refuses, concatenated.
+inline constexpr char kRevocationFileName[] = "revoked.pem";
 
 /// Returns kAlreadyExists rather than replace an authority.
 Result<void> create_certificate_authority(const std::string& authority_directory);
@@ -22,7 +29,21 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
                                const std::string& output_directory,
                                const std::vector<std::string>& host_names = {});
 
-/// Returns 256 random bits in hexadecimal.
-std::string generate_secret();
+/// Adds a certificate of this authority to its revocation file.
+Result<void> revoke_certificate(const std::string& authority_directory,
+                                const std::string& certificate_path);
+/// Copies the authority's revocation file, if there is one.
+Result<void> copy_revocation_file(const std::string& authority_directory,
+                                  const std::string& credentials_directory);
+
+/// Returns the serial numbers in the revocation file of `directory`; none if the file is absent.
+Result<std::set<std::string>> read_revoked_serial_numbers(const std::string& directory);
+/// Returns the big-endian bytes.
+std::string get_serial_number(const x509_st* certificate);
+
+/// Writes 256 random bits in hexadecimal. Durable on return.
+Result<void> write_password_file(const std::string& path);
+/// Returns the first line, which must not be empty.
+Result<std::string> read_password_file(const std::string& path);
 
 }  // namespace nyala

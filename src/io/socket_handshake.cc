@@ -5,6 +5,8 @@
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
 
+#include "io/credentials.h"
+
 namespace nyala {
 namespace {
 
@@ -76,6 +78,12 @@ Result<std::unique_ptr<asio::ssl::context>> load_tls_context(
                       credentials_directory, error.what());
   }
   context->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  ASSIGN_OR_RETURN(auto revoked, read_revoked_serial_numbers(credentials_directory));
+  context->set_verify_callback(
+      [revoked = std::move(revoked)](bool is_verified, asio::ssl::verify_context& chain) {
+        return is_verified && !revoked.contains(get_serial_number(
+                                  X509_STORE_CTX_get_current_cert(chain.native_handle())));
+      });
   SSL_CTX* const native = context->native_handle();
   // A session ticket would follow the handshake, where the client expects kAcceptedByte.
   SSL_CTX_set_num_tickets(native, 0);

@@ -7,9 +7,10 @@
 #include <openssl/crypto.h>
 #include <prometheus/text_serializer.h>
 
-#include <fstream>
 #include <future>
 #include <thread>
+
+#include "io/credentials.h"
 
 namespace nyala {
 namespace {
@@ -38,14 +39,6 @@ bool is_loopback_host(const std::string& host) {
   in_addr ipv4{};
   return host == "localhost" || host == "::1" ||
          (inet_pton(AF_INET, host.c_str(), &ipv4) == 1 && ntohl(ipv4.s_addr) >> 24 == 127);
-}
-
-Result<std::string> read_password(const std::string& path) {
-  std::string password;
-  if (path.empty()) return password;
-  if (std::ifstream file(path); std::getline(file, password) && !password.empty()) return password;
-  return make_error(ErrorCode::kInvalidArgument, "password file is unreadable or empty: path={}",
-                    path);
 }
 
 bool has_password(const httplib::Request& request, std::string_view expected) {
@@ -141,7 +134,10 @@ class HttpEndpointImpl final : public HttpEndpoint {
 Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
     const HttpEndpointOptions& options, Environment& environment, Server& server) {
   ASSIGN_OR_RETURN(const int port, parse_port(options.address));
-  ASSIGN_OR_RETURN(std::string password, read_password(options.password_file));
+  std::string password;
+  if (!options.password_file.empty()) {
+    ASSIGN_OR_RETURN(password, read_password_file(options.password_file));
+  }
   const std::string host = get_host(options.address);
   const bool is_loopback = is_loopback_host(host);
   const std::string& credentials = options.credentials_directory;
@@ -169,10 +165,12 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
                                             is_loopback, environment, server);
 }
 
-HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout) {
+HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout,
+                        const std::string& password) {
   httplib::Client client(get_host(address), parse_port(address).value_or(0));
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
+  if (!password.empty()) client.set_basic_auth("nyala", password);
   const httplib::Result response = client.Get(path);
   return response ? HttpResponse{.status = response->status, .body = response->body}
                   : HttpResponse{.status = 0};

@@ -32,6 +32,7 @@ class HttpEndpoint {
 
 /// Sends a GET request to a server on a loopback address. The status is 0 if there is no
 /// response within `timeout`. For /health, 200 means that the server is ready.
-HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout);
+HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout,
+                        const std::string& password = {});
 
 }  // namespace nyala

@@ -26,12 +26,6 @@ struct DemoOptions {
   double duration_seconds = 20;
 };
 
-/// The toolchain's psql is not on the user's PATH.
-std::string find_psql_program() {
-  const char* toolchain = std::getenv("NYALA_TOOLCHAIN");
-  return toolchain != nullptr ? fmt::format("{}/bin/psql", toolchain) : "psql";
-}
-
 /// Prints one frame. On a terminal it overwrites the previous one, of `line_count` lines.
 Result<void> print_dashboard(const RunContext& context, SqlConnection& connection,
                              size_t& line_count) {
@@ -80,8 +74,7 @@ Result<void> run_demo(const DemoOptions& options) {
   ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(cluster.dsn));
   RETURN_IF_ERROR(prepare_tables(context, connection));
 
-  const std::string usage = fmt::format("SQL:      {} '{}'\nConsole:  {}\n", find_psql_program(),
-                                        cluster.dsn, cluster.console_url);
+  const std::string usage = describe_connections(cluster);
   fmt::println("\n{}\n{};\n", usage, kDashboardSql);
   const TimeRange time_range{Clock::now(), Clock::now() + make_duration(options.duration_seconds)};
   auto writers = std::async(std::launch::async,
@@ -92,7 +85,7 @@ Result<void> run_demo(const DemoOptions& options) {
       context.stop_run(printed.error());
   } while (writers.wait_for(std::chrono::seconds(1)) == std::future_status::timeout);
 
-  fmt::println("The cluster is still running.\n{}Stop it:  {} cluster stop --dir {}", usage,
+  fmt::println("The cluster is still running.\n{}Stop it: {} cluster stop --dir {}", usage,
                std::filesystem::read_symlink("/proc/self/exe").string(), directory);
   const Result<void> status = context.get_status();
   return status || status.error().code == ErrorCode::kCancelled ? Result<void>{} : status;

@@ -27,9 +27,10 @@ double read_cpu_seconds(int pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
-void add_metrics(const std::string& http_address, std::map<std::string, double>& metrics) {
+void add_metrics(const std::string& http_address, const std::string& password,
+                 std::map<std::string, double>& metrics) {
   constexpr auto kTimeout = std::chrono::milliseconds(500);
-  const HttpResponse response = fetch_page(http_address, "/metrics", kTimeout);
+  const HttpResponse response = fetch_page(http_address, "/metrics", kTimeout, password);
   for (const std::string_view line : absl::StrSplit(response.body, '\n')) {
     const std::pair<std::string, std::string_view> fields = absl::StrSplit(line, ' ');
     double value = 0;
@@ -51,7 +52,7 @@ ResourceUsage measure_resource_usage(const LocalClusterStatus& cluster) {
     usage.max_server_resident_bytes = std::max(usage.max_server_resident_bytes, resident_bytes);
     usage.written_bytes +=
         read_labelled_number(fmt::format("/proc/{}/io", *node.pid), "write_bytes:");
-    add_metrics(node.http_address, usage.metrics);
+    add_metrics(node.http_address, cluster.http_password, usage.metrics);
   }
   return usage;
 }

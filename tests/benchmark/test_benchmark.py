@@ -70,6 +70,7 @@ def test_demo_shows_a_dashboard_and_leaves_a_usable_cluster(tmp_path):
         result = run_nyala("demo", "--dir", directory, "--duration", "2")
         assert result.stdout.count("in_transit") >= 2
         command = next(line for line in result.stdout.splitlines() if line.startswith("SQL:"))
+        assert "postgres:" not in command, "other users can read a password in the arguments"
         output = subprocess.check_output(
             command.removeprefix("SQL:") + " -Atc 'SELECT count(*) FROM depots'", shell=True
         )

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import urllib.error
@@ -13,8 +14,10 @@ import pytest
 from cluster_control import BUILD_DIRECTORY, run_nyala, wait_until
 
 
-def fetch_page(address, path, **headers):
+def fetch_page(address, path, password=None, **headers):
     """Returns the status code and the body. The code is None if nothing listens."""
+    if password is not None:
+        headers["Authorization"] = "Basic " + base64.b64encode(f"user:{password}".encode()).decode()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         with opener.open(
@@ -46,22 +49,42 @@ def free_addresses(create_cluster):
 
 
 def test_every_server_has_health_and_metrics(cluster):
+    password = cluster.get_status()["http_password"]
     for node in cluster.get_status()["nodes"]:
         if node["role"] == "gateway":
             continue
         assert fetch_page(node["http_address"], "/health") == (200, "ready\n")
-        status, metrics = fetch_page(node["http_address"], "/metrics")
+        status, metrics = fetch_page(node["http_address"], "/metrics", password)
         assert status == 200
         assert "# TYPE nyala_wal_write_seconds histogram" in metrics
-        assert fetch_page(node["http_address"], "/absent")[0] == 404
-        assert fetch_page(node["http_address"], "/metrics", Host="example.com")[0] == 403
+        assert fetch_page(node["http_address"], "/absent", password)[0] == 404
+        for path in ("/", "/metrics", "/api/tables"):
+            assert fetch_page(node["http_address"], path)[0] == 401
+
+
+def test_a_server_without_a_password_answers_only_loopback_names(free_addresses, tmp_path):
+    address, http_address = free_addresses
+    flags = ("--listen", address, "--masters", address, "--http", http_address)
+    with run_server("nyala-master", "--data-directory", tmp_path, *flags):
+        wait_until(lambda: fetch_page(http_address, "/metrics")[0] == 200)
+        assert fetch_page(http_address, "/metrics", Host="example.com")[0] == 403
 
 
 def test_every_master_serves_the_console_data(cluster):
+    password = cluster.get_status()["http_password"]
     for name in cluster.list_node_names("master"):
-        status, body = fetch_page(cluster.get_node(name)["http_address"], "/api/status")
+        status, body = fetch_page(cluster.get_node(name)["http_address"], "/api/status", password)
         assert status == 200
         assert len(json.loads(body)["servers"]) == 3
+
+
+def test_the_servers_export_every_metric_of_the_console(cluster):
+    password = cluster.get_status()["http_password"]
+    _, script = fetch_page(cluster.get_node("master-0")["http_address"], "/console.js", password)
+    _, metrics = fetch_page(cluster.get_node("tserver-0")["http_address"], "/metrics", password)
+    names = set(re.findall(r'"(nyala_\w+)', script))
+    assert len(names) > 10
+    assert names <= set(re.findall(r"# TYPE (\w+)", metrics))
 
 
 @pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")
@@ -112,8 +135,7 @@ def test_a_configured_master_enforces_credentials_and_the_http_password(free_add
             ((secrets / "http_password").read_text().strip(), 200),
             ("", 401),
         ):
-            header = "Basic " + base64.b64encode(f"user:{password}".encode()).decode()
-            assert fetch_page(http_address, "/api/tables", Authorization=header)[0] == expected
+            assert fetch_page(http_address, "/api/tables", password)[0] == expected
         assert fetch_page(http_address, "/metrics")[0] == 401
         master.terminate()
         assert master.wait(60) == 0
