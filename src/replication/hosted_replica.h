@@ -21,6 +21,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   TabletId get_tablet_id() const override { return tablet_id_; }
   StateMachine& get_state_machine() override { return *state_machine_; }
   Term get_term() const override { return group_.get_term(); }
+  LogIndex get_commit_index() const override { return group_.get_commit_index(); }
   bool is_leader() const override { return group_.is_leader(); }
   LeaderHint get_leader_hint() const override;
   ReplicaStatus get_status() const override;

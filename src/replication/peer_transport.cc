@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 1;
+constexpr uint8_t kFrameFormatVersion = 2;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
@@ -36,6 +36,7 @@ enum FrameFlag : uint8_t {
 struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint8_t format_version;
   uint8_t flags;
+  uint8_t write_pressure_percent;
   uint32_t session;
   uint64_t boot_id;
   uint64_t sender;
@@ -134,6 +135,7 @@ void PeerTransport::send_frame(Peer& peer) {
           static_cast<uint8_t>(peer.is_heard * kHearsTarget | peer.shares_group * kWantsPings |
                                health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
                                health_.is_congested * kCongested | is_ping * kPing),
+      .write_pressure_percent = health_.write_pressure_percent,
       .session = peer.outgoing_session,
       .boot_id = boot_id_,
       .sender = options_.server_id.value,
@@ -195,7 +197,8 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.wants_pings = (header.flags & kWantsPings) != 0;
   peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
                  .is_disk_full = (header.flags & kDiskFull) != 0,
-                 .is_congested = (header.flags & kCongested) != 0};
+                 .is_congested = (header.flags & kCongested) != 0,
+                 .write_pressure_percent = header.write_pressure_percent};
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
@@ -309,6 +312,16 @@ bool PeerTransport::has_send_capacity(ServerId server_id) {
 bool PeerTransport::is_peer_disk_full(ServerId server_id) const {
   const Peer* peer = find_peer(server_id);
   return peer != nullptr && peer->health.is_disk_full;
+}
+
+uint8_t PeerTransport::get_peer_write_pressure() const {
+  uint8_t percent = 0;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.is_up && peer.shares_group) {
+      percent = std::max(percent, peer.health.write_pressure_percent);
+    }
+  }
+  return percent;
 }
 
 size_t PeerTransport::get_down_tick_count(ServerId server_id) const {

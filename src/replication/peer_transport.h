@@ -23,6 +23,8 @@ struct ServerHealth {
   bool is_disk_full = false;
   /// Its WAL queue is long, so peers send no more entries.
   bool is_congested = false;
+  /// The argument of ReplicaHost::set_write_pressure.
+  uint8_t write_pressure_percent = 0;
 
   bool operator==(const ServerHealth&) const = default;
 };
@@ -68,6 +70,8 @@ class PeerTransport {
   /// False while the peer is congested or has not received enough of what was sent.
   bool has_send_capacity(ServerId server_id);
   bool is_peer_disk_full(ServerId server_id) const;
+  /// Implements ReplicaHost::get_peer_write_pressure.
+  uint8_t get_peer_write_pressure() const;
   /// Returns the ticks since the peer was last up, which is zero if it is up.
   size_t get_down_tick_count(ServerId server_id) const;
   /// Returns the empty string for an unknown server.

@@ -170,6 +170,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   std::vector<PeerStatus> get_peers() const override { return context_->transport->get_peers(); }
 
+  void set_write_pressure(uint8_t percent) override { write_pressure_percent_ = percent; }
+  uint8_t get_peer_write_pressure() const override {
+    return context_->transport->get_peer_write_pressure();
+  }
+
   size_t get_log_memory_bytes() const override {
     return context_->cached_bytes + context_->applying_bytes + context_->wal->get_queued_bytes() +
            context_->stored_entry_count * sizeof(WalPosition);
@@ -254,7 +259,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
     return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
             .is_disk_full = wal.is_disk_full(),
-            .is_congested = wal.get_queued_bytes() > kCongestedWalBytes};
+            .is_congested = wal.get_queued_bytes() > kCongestedWalBytes,
+            .write_pressure_percent = write_pressure_percent_};
   }
 
   void prepare_frames() {
@@ -313,6 +319,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   ReadCoordinator read_coordinator_;
   std::set<std::string> unused_directories_;
   WalPosition first_record_position_;
+  uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
   prometheus::Gauge& copy_rate_;
 };

@@ -70,6 +70,7 @@ class Replica {
   virtual TabletId get_tablet_id() const = 0;
   virtual StateMachine& get_state_machine() = 0;
   virtual Term get_term() const = 0;
+  virtual LogIndex get_commit_index() const = 0;
   /// True if this replica believes that it leads. Reads need ReplicaHost's confirmation.
   virtual bool is_leader() const = 0;
   /// Names the target while leadership is being transferred.
@@ -251,6 +252,11 @@ class ReplicaHost {
   virtual std::vector<PeerStatus> get_peers() const = 0;
   /// Returns the memory that log entries use, for the server's memory limit.
   virtual size_t get_log_memory_bytes() const = 0;
+
+  /// Sets the write pressure that this server's frames report, so that leaders can slow down.
+  virtual void set_write_pressure(uint8_t percent) = 0;
+  /// Returns the highest that a live peer in one of this server's groups has reported.
+  virtual uint8_t get_peer_write_pressure() const = 0;
 };
 
 }  // namespace nyala

@@ -53,6 +53,7 @@ RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset) {
 
 struct MergePlan {
   double score = 0;
+  size_t backlog = 0;
   RowsetList inputs;
 };
 
@@ -83,7 +84,7 @@ MergePlan plan_merge(StoreState& state) {
     summaries[index].max_rank = get_rank(key_bounds[index].second);
   }
   const MergeChoice choice = choose_merge(summaries);
-  MergePlan plan{choice.score};
+  MergePlan plan{choice.score, choice.score >= 1 ? count_merge_backlog(summaries) : 0};
   for (const size_t index : choice.rowset_indexes) plan.inputs.push_back(rowsets[index]);
   return plan;
 }
@@ -305,9 +306,10 @@ void update_merge_score(StoreState& state) {
     const Rowset* tail = state.live->get_tail();
     state.has_unordered_tail = tail != nullptr && is_unordered(*tail);
   }
-  const double score = plan_merge(state).score;
+  const MergePlan plan = plan_merge(state);
   const StoreLock lock(state.mutex);
-  state.merge_score = score;
+  state.merge_score = plan.score;
+  state.merge_backlog = plan.backlog;
 }
 
 Result<void> run_merge(const std::shared_ptr<StoreState>& state) {

@@ -85,4 +85,17 @@ MergeChoice choose_merge(std::span<const RowsetSummary> rowsets) {
   return best;
 }
 
+size_t count_merge_backlog(std::span<const RowsetSummary> rowsets) {
+  size_t max_depth = 0;
+  size_t deleted_count = 0;
+  for (const RowsetSummary& rowset : rowsets) {
+    const size_t depth = std::ranges::count_if(rowsets, [&](const RowsetSummary& other) {
+      return other.min_rank <= rowset.min_rank && rowset.min_rank <= other.max_rank;
+    });
+    max_depth = std::max(max_depth, depth);
+    if (rowset.deleted_share >= kMinDeletedShare) ++deleted_count;
+  }
+  return max_depth + deleted_count;
+}
+
 }  // namespace nyala::storage

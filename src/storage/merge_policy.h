@@ -33,4 +33,8 @@ inline constexpr size_t kMaxMergeInputCount = 8;
 /// a number of overlapping rowsets that is logarithmic in the number of rowsets.
 MergeChoice choose_merge(std::span<const RowsetSummary> rowsets);
 
+/// Returns the most rowsets that overlap at one key, each of which a key lookup may probe, plus
+/// those whose deleted rows make a merge worthwhile.
+size_t count_merge_backlog(std::span<const RowsetSummary> rowsets);
+
 }  // namespace nyala::storage

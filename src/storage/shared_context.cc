@@ -45,6 +45,10 @@ void SharedContext::set_block_cache_limit(size_t limit_bytes) {
   evict_excess();
 }
 
+uint64_t SharedContext::get_written_bytes() const {
+  return static_cast<uint64_t>(metrics.flush_bytes.Value() + metrics.merge_bytes.Value());
+}
+
 SharedContext::MemberHandle SharedContext::add_cache_member(CacheMember& member) {
   const std::scoped_lock lock(members_mutex_);
   return members_.insert(members_.end(), &member);

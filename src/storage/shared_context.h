@@ -45,6 +45,7 @@ class SharedContext final : public StorageContext {
 
   StorageMemoryUsage get_memory_usage() const override;
   void set_block_cache_limit(size_t limit_bytes) override;
+  uint64_t get_written_bytes() const override;
 
   MemberHandle add_cache_member(CacheMember& member);
   void remove_cache_member(MemberHandle handle);

@@ -76,6 +76,7 @@ struct StoreState final : CacheMember {
 
   /// Of the best merge at the end of the last maintenance operation.
   double merge_score = 0;
+  size_t merge_backlog = 0;
   bool has_unordered_tail = false;
   bool has_unsaved_merge = false;
   /// Files that the manifest does not reference. A flush removes those that nothing else does.

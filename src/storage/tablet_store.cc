@@ -141,6 +141,7 @@ class Store final : public TabletStore {
             .rowset_count = state.live->get_rowsets().size(),
             .file_count = usage.get_file_count(),
             .compaction_score = get_merge_score(state),
+            .merge_backlog = state.merge_backlog,
             .cleanup_score = get_cleanup_score(state)};
   }
 

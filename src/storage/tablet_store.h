@@ -55,6 +55,8 @@ class StorageContext {
   virtual StorageMemoryUsage get_memory_usage() const = 0;
   /// Evicts down to the new limit.
   virtual void set_block_cache_limit(size_t limit_bytes) = 0;
+  /// Returns the total size of the files that flushes and merges have written.
+  virtual uint64_t get_written_bytes() const = 0;
 };
 
 /// The rows to read: all of them by default. At most one of key_ranges and keys may be set.
@@ -117,6 +119,9 @@ struct StoreStatus {
   size_t file_count = 0;
   /// From 1 up, run_compaction has work to do; a higher score is more urgent.
   double compaction_score = 0;
+  /// While compaction is due: the most rowsets that overlap at one key, plus the rowsets that are
+  /// due because of their deleted rows. Otherwise 0.
+  size_t merge_backlog = 0;
   /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
   /// or free expired history or unreferenced file space.
   double cleanup_score = 0;

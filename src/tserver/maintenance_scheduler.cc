@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinCleanupInterval = std::chrono::seconds(1);
 constexpr Duration kFlushRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCompactionRetryDelay = std::chrono::seconds(10);
+/// The rate limit saves up at most this much unused time, which covers the time between polls.
+constexpr Duration kMaxRateLimitCredit = std::chrono::seconds(1);
 
 bool is_disk_full_error(const Result<void>& result) {
   return !result && result.error().code == ErrorCode::kDiskFull;
@@ -18,10 +20,11 @@ bool is_disk_full_error(const Result<void>& result) {
 
 }  // namespace
 
-MaintenanceScheduler::MaintenanceScheduler(Environment& environment, TabletRegistry& registry,
-                                           TabletServerMetrics& metrics,
+MaintenanceScheduler::MaintenanceScheduler(Environment& environment, const StorageContext& storage,
+                                           TabletRegistry& registry, TabletServerMetrics& metrics,
                                            const MaintenanceOptions& options)
     : environment_(environment),
+      storage_(storage),
       registry_(registry),
       metrics_(metrics),
       options_(options),
@@ -61,10 +64,38 @@ void MaintenanceScheduler::poll_tablets(Timestamp now) {
     absl::erase_if(schedules_,
                    [&](const auto& entry) { return !registry_.find_tablet(entry.first); });
   }
+  Backlog backlog;
   for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
-    if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, now);
+    const StoreStatus status = tablet->get_store()->get_status();
+    add_to_backlog(*tablet, status, backlog);
+    if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, status, now);
   }
+  backlog_monitor_.observe_backlog(backlog);
+  metrics_.merge_backlog.Set(static_cast<double>(backlog.merge_backlog));
+  metrics_.unflushed_bytes.Set(static_cast<double>(backlog.unflushed_bytes));
   start_operations();
+}
+
+void MaintenanceScheduler::add_to_backlog(const Tablet& tablet, const StoreStatus& status,
+                                          Backlog& backlog) {
+  backlog.unflushed_bytes += tablet.get_unflushed_bytes();
+  backlog.merge_backlog = std::max(backlog.merge_backlog, status.merge_backlog);
+  auto& commit_indexes = get_schedule(tablet.get_tablet_id()).commit_indexes;
+  const LogIndex applied_index = tablet.get_summary().applied_index;
+  backlog.overdue_entry_count += std::max(commit_indexes.front(), applied_index) - applied_index;
+  std::shift_left(commit_indexes.begin(), commit_indexes.end(), 1);
+  commit_indexes.back() = tablet.get_replica().get_commit_index();
+}
+
+bool MaintenanceScheduler::is_rate_limited(MonotonicTime now) {
+  if (options_.max_bytes_per_second == 0) return false;
+  const uint64_t written_bytes = storage_.get_written_bytes();
+  const std::chrono::duration<double> write_time(
+      static_cast<double>(written_bytes - std::exchange(charged_bytes_, written_bytes)) /
+      static_cast<double>(options_.max_bytes_per_second));
+  rate_limit_time_ = std::max(rate_limit_time_, now - kMaxRateLimitCredit) +
+                     std::chrono::duration_cast<Duration>(write_time);
+  return now < rate_limit_time_;
 }
 
 void MaintenanceScheduler::handle_write_pressure() {
@@ -81,7 +112,7 @@ void MaintenanceScheduler::handle_write_pressure() {
 void MaintenanceScheduler::start_operations() {
   registry_.refresh_memory_usage();
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  if (flush_retry_time_ && now < *flush_retry_time_) return;
+  if ((flush_retry_time_ && now < *flush_retry_time_) || is_rate_limited(now)) return;
 
   std::vector<Tablet*> tablets;
   std::vector<MaintenanceCandidate> candidates;
@@ -151,10 +182,10 @@ void MaintenanceScheduler::start_compaction(Tablet& tablet) {
   });
 }
 
-void MaintenanceScheduler::advance_idle_time(Tablet& tablet, Timestamp now) {
-  const Timestamp deadline = get_time_advance_deadline(
-      tablet.get_summary(), tablet.get_store()->get_status().history_bytes,
-      tablet.get_descriptor()->history_window);
+void MaintenanceScheduler::advance_idle_time(Tablet& tablet, const StoreStatus& status,
+                                             Timestamp now) {
+  const Timestamp deadline = get_time_advance_deadline(tablet.get_summary(), status.history_bytes,
+                                                       tablet.get_descriptor()->history_window);
   if (now < deadline) return;
   const TabletId tablet_id = tablet.get_tablet_id();
   TabletSchedule& schedule = get_schedule(tablet_id);

@@ -3,8 +3,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <vector>
 
+#include "tserver/backlog_monitor.h"
 #include "tserver/maintenance_policy.h"
 #include "tserver/tablet_registry.h"
 
@@ -15,8 +17,9 @@ namespace nyala {
 /// another tablet. Thread ownership: the event loop.
 class MaintenanceScheduler {
  public:
-  MaintenanceScheduler(Environment& environment, TabletRegistry& registry,
-                       TabletServerMetrics& metrics, const MaintenanceOptions& options);
+  MaintenanceScheduler(Environment& environment, const StorageContext& storage,
+                       TabletRegistry& registry, TabletServerMetrics& metrics,
+                       const MaintenanceOptions& options);
 
   /// Starts the operations that are due, and advances the log time of idle tablets. Call it every
   /// MaintenanceOptions::poll_interval, with the hybrid clock.
@@ -25,6 +28,8 @@ class MaintenanceScheduler {
   void handle_write_pressure();
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
   bool is_disk_full() const;
+  /// Returns the write pressure of the backlog at the last poll.
+  double get_backlog_pressure() const { return backlog_monitor_.get_pressure(); }
 
  private:
   struct TabletSchedule {
@@ -32,17 +37,23 @@ class MaintenanceScheduler {
     std::optional<MonotonicTime> first_unflushed_time;
     MonotonicTime next_cleanup_time;
     bool is_advancing_time = false;
+    /// The commit index at the last polls, oldest first.
+    std::array<LogIndex, 4> commit_indexes;
   };
 
   TabletSchedule& get_schedule(TabletId tablet_id);
   double draw_jitter_factor();
   MaintenanceCandidate make_candidate(const Tablet& tablet, MonotonicTime now);
+  /// Returns true while the bytes written so far exceed MaintenanceOptions::max_bytes_per_second.
+  bool is_rate_limited(MonotonicTime now);
   void start_operations();
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);
-  void advance_idle_time(Tablet& tablet, Timestamp now);
+  void add_to_backlog(const Tablet& tablet, const StoreStatus& status, Backlog& backlog);
+  void advance_idle_time(Tablet& tablet, const StoreStatus& status, Timestamp now);
 
   Environment& environment_;
+  const StorageContext& storage_;
   TabletRegistry& registry_;
   TabletServerMetrics& metrics_;
   const MaintenanceOptions options_;
@@ -56,6 +67,10 @@ class MaintenanceScheduler {
   /// After kDiskFull, the operation is not tried again before this time.
   std::optional<MonotonicTime> flush_retry_time_;
   MonotonicTime compaction_retry_time_;
+  BacklogMonitor backlog_monitor_;
+  /// At the rate limit, the first charged_bytes_ would be written by rate_limit_time_.
+  uint64_t charged_bytes_ = 0;
+  MonotonicTime rate_limit_time_;
 };
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "tserver/backlog_monitor.h"
 #include "tserver/maintenance_policy.h"
 #include "tserver/memory_budget.h"
 #include "tserver/write_throttle.h"
@@ -92,6 +93,45 @@ TEST(WriteThrottle, settles_at_the_flush_rate_without_rejecting) {
     }
     EXPECT_NEAR(kRequestBytes / (interval / 1.0s) / flush_bytes_per_second, 1, 0.05);
   }
+}
+
+TEST(BacklogMonitor, rejects_for_unflushed_writes_but_only_delays_for_merges) {
+  BacklogMonitor monitor;
+  monitor.observe_backlog(
+      {.unflushed_bytes = 2 * MaintenanceOptions().max_unflushed_bytes, .merge_backlog = 20});
+  EXPECT_LT(monitor.get_pressure(), kThrottlePressure);
+  monitor.observe_backlog({.unflushed_bytes = BacklogMonitor::kMaxUnflushedBytes});
+  EXPECT_GE(monitor.get_pressure(), kRejectPressure);
+  monitor.observe_backlog({.merge_backlog = 1000});
+  EXPECT_GT(monitor.get_pressure(), kThrottlePressure);
+  EXPECT_LT(monitor.get_pressure(), kRejectPressure);
+}
+
+TEST(BacklogMonitor, does_not_slow_writers_while_a_server_catches_up) {
+  BacklogMonitor monitor;
+  for (uint64_t entry_count = 10'000'000; entry_count > 0; entry_count -= 100'000) {
+    monitor.observe_backlog({.overdue_entry_count = entry_count});
+    EXPECT_LE(monitor.get_pressure(), kThrottlePressure);
+  }
+  EXPECT_EQ(monitor.get_pressure(), 0);
+}
+
+// A writer without a rate limit sends 1 kB entries, which a follower applies at a constant rate.
+TEST(BacklogMonitor, holds_writers_to_the_rate_at_which_a_follower_applies) {
+  constexpr Duration kPollInterval = 250ms;
+  constexpr uint64_t kAppliedCountPerPoll = 2500;
+  BacklogMonitor monitor;
+  WriteThrottle throttle;
+  MonotonicTime now;
+  uint64_t entry_count = 0;
+  for (int poll = 0; poll < 2000; ++poll) {
+    for (const MonotonicTime end = now + kPollInterval; now < end; entry_count += 100) {
+      now = std::max(*throttle.admit_request(100'000, monitor.get_pressure(), now), now + 3ms);
+    }
+    entry_count -= std::min(entry_count, kAppliedCountPerPoll);
+    monitor.observe_backlog({.overdue_entry_count = entry_count});
+  }
+  EXPECT_LT(entry_count, 8 * kAppliedCountPerPoll);
 }
 
 TEST(MaintenancePolicy, orders_flushes_by_pressure_then_log_trimming_then_thresholds) {

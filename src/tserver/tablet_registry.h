@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "tablet/tablet.h"
@@ -41,6 +42,11 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
   double get_write_pressure() const;
+  /// Returns the pressure by which leaders admit writes: that of the write buffers or of a backlog.
+  double get_admission_pressure() const {
+    return std::max(get_write_pressure(), backlog_pressure_);
+  }
+  void set_backlog_pressure(double pressure) { backlog_pressure_ = pressure; }
   /// Recounts the retry records, and resumes suspended applies if the pressure allows it.
   void refresh_memory_usage();
   size_t get_retry_record_bytes() const { return retry_record_bytes_; }
@@ -55,6 +61,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
+  double backlog_pressure_ = 0;
   /// The least size of the write buffers since on_buffer_growth last ran.
   size_t min_buffer_bytes_ = 0;
   uint64_t apply_count_ = 0;

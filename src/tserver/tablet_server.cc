@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
@@ -40,7 +41,7 @@ class TabletServer final : public Server, public TabletService {
                   {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
                    .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
                    .on_buffer_growth = [this] { balance_memory(); }}),
-        scheduler_(environment, registry_, metrics_, options.maintenance) {
+        scheduler_(environment, *storage_, registry_, metrics_, options.maintenance) {
     storage_->set_block_cache_limit(budget_.get_block_cache_bytes({}));
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
   }
@@ -98,6 +99,7 @@ class TabletServer final : public Server, public TabletService {
  private:
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
+    exchange_backlog_pressure();
     balance_memory();
     if (release_free_memory_ && budget_.is_reduced()) {
       environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
@@ -105,9 +107,23 @@ class TabletServer final : public Server, public TabletService {
     update_tablet_metrics();
     const uint64_t activity_count =
         registry_.get_apply_count() + read_service_->get_started_count();
-    const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count;
+    const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count &&
+                         registry_.get_admission_pressure() < kFlushPressure;
     environment_.get_loop().start_timer(is_idle ? kIdlePollFactor * poll_interval_ : poll_interval_,
                                         [this] { poll_tablets(); });
+  }
+
+  /// Lets a follower's backlog slow its leaders, which are the only servers that can refuse a
+  /// write.
+  void exchange_backlog_pressure() {
+    constexpr double kMaxPeerPressure = BacklogMonitor::kMaxIndirectPressure;
+    const double pressure = scheduler_.get_backlog_pressure();
+    // Fewer writes do not help a server whose disk is full.
+    const bool is_reported = pressure >= kThrottlePressure && !scheduler_.is_disk_full();
+    host_->set_write_pressure(
+        is_reported ? static_cast<uint8_t>(std::lround(100 * std::min(pressure, 1.0))) : 0);
+    registry_.set_backlog_pressure(
+        std::max(pressure, std::min(host_->get_peer_write_pressure() / 100.0, kMaxPeerPressure)));
   }
 
   void balance_memory() {
@@ -128,7 +144,7 @@ class TabletServer final : public Server, public TabletService {
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
     metrics_.retry_record_bytes.Set(static_cast<double>(usage.retry_record_bytes));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
-    metrics_.write_pressure.Set(registry_.get_write_pressure());
+    metrics_.write_pressure.Set(registry_.get_admission_pressure());
   }
 
   void update_tablet_metrics() {

@@ -70,6 +70,10 @@ int main(int argc, char** argv) {
     app.add_option("--max-copy-rate", replication.max_copy_bytes_per_second,
                    "Bytes per second that replica copies never exceed (default: 1GiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+    app.add_option("--maintenance-rate-limit", options.maintenance.max_bytes_per_second,
+                   "Bytes per second that flushes and merges may write, such as 50MiB (default: "
+                   "no limit)")
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
   };
   const auto prepare_process = [&](nyala::RealEnvironmentOptions& environment) {
     fit_process_to_limit(environment, options.memory_limit_bytes);

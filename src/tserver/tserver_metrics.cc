@@ -6,7 +6,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
     : written_rows(get_counter(registry, "nyala_written_rows_total",
                                "Rows of the writes that this server acknowledged as leader")),
       throttled_writes(get_counter(registry, "nyala_throttled_writes_total",
-                                   "Write requests delayed by memory pressure")),
+                                   "Write requests delayed by write pressure")),
       rejected_writes(get_counter(registry, "nyala_rejected_writes_total",
                                   "Write requests rejected for lack of memory or disk space")),
       apply_suspensions(get_counter(registry, "nyala_apply_suspensions_total",
@@ -41,12 +41,17 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                               "Size of old row versions, in memory and on disk")),
       files(get_gauge(registry, "nyala_data_files", "Number of the tablets' files")),
       max_rowsets(get_gauge(registry, "nyala_max_rowsets", "Most rowsets in one replica")),
+      merge_backlog(get_gauge(registry, "nyala_merge_backlog",
+                              "Most rowsets that wait for a merge in one replica")),
+      unflushed_bytes(get_gauge(registry, "nyala_unflushed_bytes",
+                                "Size of the applied writes that no flush has saved")),
       memory_limit_bytes(get_gauge(registry, "nyala_memory_limit_bytes", "The memory limit")),
       memory_bytes(get_gauge(registry, "nyala_memory_bytes", "Memory counted toward the limit")),
       retry_record_bytes(
           get_gauge(registry, "nyala_retry_record_bytes", "Memory of exactly-once retry records")),
       scan_memory_bytes(get_gauge(registry, "nyala_scan_memory_bytes", "Memory of running reads")),
-      write_pressure(get_gauge(registry, "nyala_write_pressure",
-                               "Write buffer use: writes slow from 0.7 and are rejected at 1")) {}
+      write_pressure(
+          get_gauge(registry, "nyala_write_pressure",
+                    "Write buffer use or backlog: writes slow from 0.7 and are rejected at 1")) {}
 
 }  // namespace nyala

@@ -36,6 +36,8 @@ struct TabletServerMetrics {
   prometheus::Gauge& history_bytes;
   prometheus::Gauge& files;
   prometheus::Gauge& max_rowsets;
+  prometheus::Gauge& merge_backlog;
+  prometheus::Gauge& unflushed_bytes;
 
   prometheus::Gauge& memory_limit_bytes;
   prometheus::Gauge& memory_bytes;

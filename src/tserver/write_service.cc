@@ -154,15 +154,16 @@ Result<void> WriteService::admit_write(ReceivedWrite& write) {
   }
   const double pressure = environment_.should_inject_fault("tserver.write_pressure")
                               ? 0.8 + environment_.get_random().draw_fraction() / 4
-                              : registry_.get_write_pressure();
+                              : registry_.get_admission_pressure();
   const std::optional<MonotonicTime> admission_time =
       throttled_bytes_ < budget_.get_throttled_write_bytes()
           ? throttle_.admit_request(write.size_bytes, pressure, write.arrival_time)
           : std::nullopt;
   if (!admission_time) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "writes exceed the flush rate: write_pressure={:.2f} memory_limit_bytes={}",
-                      pressure, budget_.get_limit_bytes());
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "writes exceed the maintenance rate: write_pressure={:.2f} memory_limit_bytes={}", pressure,
+        budget_.get_limit_bytes());
   }
   write.admission_time = *admission_time;
   return {};

@@ -59,6 +59,8 @@ class SimulatedCluster {
 
   /// Applies to masters that start later.
   MasterOptions& get_master_options() { return options_.master; }
+  /// Applies to tablet servers that start later.
+  TabletServerOptions& get_tserver_options() { return options_.tserver; }
 
   /// Starts one more tablet server.
   SimulatedNode& add_tserver();

@@ -90,6 +90,29 @@ TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
   }
 }
 
+TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_rate_limited) {
+  constexpr uint64_t kBytesPerSecond = 2 << 20;
+  start_cluster();
+  SimulatedNode& follower = find_follower();
+  follower.get_machine().kill_process();
+  cluster_->get_tserver_options().maintenance.max_bytes_per_second = kBytesPerSecond;
+  check_ok(follower.start_server());
+  int64_t row_count = 0;
+  for (; find_leader().get_metric("nyala_write_pressure") < 0.9; row_count += 400) {
+    ASSERT_LT(row_count, 200'000);
+    write_keys(row_count, 400, 1000);
+    run_for(50ms);
+  }
+  EXPECT_NE(&find_leader(), &follower);
+  EXPECT_GT(follower.get_metric("nyala_apply_suspensions_total"), 0);
+  EXPECT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+  EXPECT_EQ(find_leader().get_metric("nyala_rejected_writes_total"), 0);
+
+  ASSERT_TRUE(
+      wait_until([&] { return sum_metric("nyala_write_pressure") < kThrottlePressure; }, 5min));
+  EXPECT_EQ(wait_for_totals(follower, write_keys(0, 1)), (Totals{row_count, row_count + 1}));
+}
+
 TEST_F(OverloadTest, bounds_the_history_of_a_hot_row) {
   start_cluster(1, 2s);
   std::vector<double> history_bytes;
