@@ -125,27 +125,43 @@ void load_random_keys(benchmark::State& state) {
   }
 }
 
-/// Updates rows all over a table that is far larger than the cache and the write buffers.
-void write_uncached(benchmark::State& state) {
-  constexpr size_t kLimitBytes = 16 << 20;
-  constexpr size_t kBatchCount = 200;
+/// Updates rows all over a table that is far larger than the cache and the write buffers. As a
+/// tablet server does, it flushes the largest buffer whenever all of them reach their limit.
+void write_uncached(benchmark::State& state, double active_share, bool is_scattered) {
+  constexpr size_t kCacheBytes = 16 << 20;
+  constexpr size_t kBufferBytes = 16 << 20;
+  constexpr size_t kBatchCount = 8000;
   for (auto iteration : state) {
-    ShipmentStores server(kDenseShape, kLimitBytes);
+    ShipmentStores server(kDenseShape, kCacheBytes);
     server.prepare_rows();
-    workload::EventGenerator generator = server.create_generator(1.0 / 15, true);
-    double apply_time = 0, maintenance_time = 0;
+    server.context->set_dirty_page_limit(kBufferBytes / 2);
+    const double loaded_bytes = server.get_counter_value("flush_bytes");
+    workload::EventGenerator generator = server.create_generator(active_share, is_scattered);
+    double apply_time = 0, flush_time = 0, written_bytes = 0;
     for (size_t batch = 0; batch < kBatchCount; ++batch) {
-      apply_time += server.apply_entries(server.encode_events(generator.generate_batch(batch)));
-      if (server.context->get_memory_usage().buffer_bytes < kLimitBytes) continue;
-      maintenance_time += server.run_maintenance();
+      const TabletEntries entries = server.encode_events(generator.generate_batch(batch));
+      for (const std::string& entry : entries) written_bytes += static_cast<double>(entry.size());
+      apply_time += server.apply_entries(entries);
+      while (server.context->get_memory_usage().buffer_bytes >= kBufferBytes) {
+        const auto& largest = *std::ranges::max_element(
+            server.stores, {}, [](const auto& store) { return store->get_status().buffer_bytes; });
+        flush_time += measure_nanoseconds([&] { check_ok(largest->begin_flush({})->run_flush()); });
+      }
     }
     const auto operation_count = static_cast<double>(kBatchCount * kDenseShape.batch_row_count);
-    state.counters = {{"apply_ns", apply_time / operation_count},
-                      {"flush_ns", maintenance_time / operation_count}};
+    state.counters = {
+        {"apply_ns", apply_time / operation_count},
+        {"flush_ns", flush_time / operation_count},
+        {"loads_per_write", server.get_counter_value("page_loads") / operation_count},
+        {"deferred_share", server.get_counter_value("deferred_writes") / operation_count},
+        {"write_amplification",
+         (server.get_counter_value("flush_bytes") - loaded_bytes) / written_bytes}};
   }
 }
 
-BENCHMARK(write_uncached)->Iterations(1);
+BENCHMARK_CAPTURE(write_uncached, scattered, 1.0 / 15, true)->Iterations(1);
+BENCHMARK_CAPTURE(write_uncached, most, 0.6, false)->Iterations(1);
+BENCHMARK_CAPTURE(write_uncached, newest, 1.0 / 15, false)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, dense, kDenseShape)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, wide, kWideShape)->Iterations(1);
 BENCHMARK(load_random_keys)->Iterations(1);

@@ -10,12 +10,45 @@ void KeyCache::clear_cache() {
 }
 
 void KeyCache::age_cache() {
+  excess_probe_count /= 2;
   if (charge.get_bytes() != 0 && pin_count == 0 && usage.advance_age()) clear_cache();
+}
+
+const OldVersion* OldVersionCache::find_version(Timestamp timestamp) {
+  const auto version = std::ranges::find(versions_, timestamp, &OldVersion::timestamp);
+  if (version == versions_.end()) return nullptr;
+  usage_.record_use();
+  return &*version;
+}
+
+void OldVersionCache::add_page(Timestamp timestamp, size_t row_count, size_t slot_index,
+                               const Page& page) {
+  auto version = std::ranges::find(versions_, timestamp, &OldVersion::timestamp);
+  if (version == versions_.end()) {
+    if (versions_.size() == kMaxVersionCount) versions_.erase(versions_.begin());
+    version = versions_.insert(versions_.end(), {timestamp, row_count});
+  }
+  if (page) {
+    version->pages.resize(std::max(version->pages.size(), slot_index + 1));
+    version->pages[slot_index] = page;
+  }
+  size_t size_bytes = 0;
+  for (const OldVersion& cached : versions_) {
+    size_bytes += sizeof cached + cached.pages.size() * sizeof(Page);
+    for (const Page& other : cached.pages) size_bytes += other ? other.get_size_bytes() : 0;
+  }
+  charge_.set_bytes(size_bytes);
+}
+
+void OldVersionCache::clear_versions() {
+  std::vector<OldVersion>().swap(versions_);
+  charge_.set_bytes(0);
 }
 
 Block::Block(MemoryAccounts& accounts, const ColumnLayout& layout, uint64_t id)
     : undo(accounts.undo),
       keys(accounts.cache),
+      old_versions(accounts.cache),
       id(id),
       accounts_(accounts),
       metadata_charge_(accounts.metadata) {
@@ -54,21 +87,40 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
                            const ColumnLayout& layout, Timestamp flush_timestamp) {
   stored = std::move(stored_block);
   undo.discard_through(flush_timestamp);
+  old_versions.clear_versions();
+  if (has_deferred_write(flush_timestamp)) discard_deferred_writes(flush_timestamp);
   has_dirty_page = has_only_dirty_pages = false;
   for (size_t index = 0; index < slots.size(); ++index) {
     Slot& slot = slots[index];
-    const bool is_in_layout = layout.find_column_in_slot(index) != nullptr;
-    if (!is_in_layout && index < layout.get_slot_count()) {
-      release_page(slot);
-    } else if (slot.is_dirty && is_in_layout &&
-               std::max(slot.updated_at, summary.appended_at) <= flush_timestamp) {
-      slot.bounds = stored->pages[index].bounds;
-      slot.usage.record_use();
-      update_charge(slot, false);
+    const bool is_unchanged = std::max(slot.updated_at, summary.appended_at) <= flush_timestamp;
+    if (layout.find_column_in_slot(index) == nullptr) {
+      if (index < layout.get_slot_count()) release_page(slot);
+    } else if (const StoredPage* page = stored->find_page(index)) {
+      if (is_unchanged) slot.bounds = page->bounds;
+      // Without undo, every later change is deferred and has not reached the page.
+      if (slot.is_dirty && (is_unchanged || undo.is_empty())) {
+        slot.usage.record_use();
+        update_charge(slot, false);
+      }
     }
+    slot.has_deferred_cells &= slot.updated_at > flush_timestamp;
     has_dirty_page |= slot.is_dirty;
   }
   update_metadata_charge();
+}
+
+void Block::discard_deferred_writes(Timestamp flush_timestamp) {
+  const std::vector<UndoChunk> chunks = deferred->collect_chunks();
+  for (const UndoRecord& record : split_chunks(chunks, {}, flush_timestamp)) {
+    visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
+      Slot& slot = slots[deferred->get_layout()->find_column(id)->slot];
+      if (slot.page && slot.page.set_value(record.row, value)) update_charge(slot, slot.is_dirty);
+    });
+  }
+  summary.deleted_row_count = stored->summary.deleted_row_count;
+  summary.string_bytes = stored->summary.string_bytes;
+  deferred->discard_through(flush_timestamp);
+  if (deferred->get_record_count() == 0) deferred.reset();
 }
 
 void Block::cache_page(size_t slot_index, Page page) {
@@ -85,6 +137,7 @@ void Block::add_dirty_page(size_t slot_index, Page page) {
 
 void Block::age_pages() {
   keys.age_cache();
+  old_versions.age_versions();
   if (pin_count != 0 || cached_units_ == 0) return;
   for (Slot& slot : slots) {
     if (slot.page && !slot.is_dirty && slot.usage.advance_age()) release_page(slot);

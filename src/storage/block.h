@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/column_layout.h"
+#include "storage/deferred_writes.h"
 #include "storage/key_index.h"
 #include "storage/memory_account.h"
 #include "storage/page.h"
@@ -64,7 +65,8 @@ struct KeyCache {
   KeyIndex index;
   std::string bloom_filter;
   UsageCounter usage;
-  /// For a rowset: the probes of blocks that its index would have saved since it was evicted.
+  /// What the absent index would have saved recently: probes of blocks for a rowset, and searches
+  /// of the key page for a block.
   size_t excess_probe_count = 0;
   /// Nothing is evicted while this is positive.
   uint32_t pin_count = 0;
@@ -73,13 +75,15 @@ struct KeyCache {
 
 /// One column of a block, in one cache line.
 struct alignas(64) Slot {
-  /// The latest values, or absent if they must be loaded.
+  /// The latest values apart from deferred writes, or absent if they must be loaded.
   Page page;
   /// Covers every value that the page has had since the last flush.
   [[no_unique_address]] ValueBounds bounds;
   UsageCounter usage;
   /// The page differs from the stored one, so it cannot be evicted.
   bool is_dirty = false;
+  /// False if the block's deferred writes have no cell of this column.
+  bool has_deferred_cells = false;
   /// The page's charge in its memory account, in units of kChargeUnitBytes.
   uint32_t charged_units = 0;
   /// No cell was overwritten after this.
@@ -87,6 +91,37 @@ struct alignas(64) Slot {
 };
 
 static_assert(sizeof(Slot) == 64);
+
+/// The part of a block at an old snapshot that a reader has rebuilt from many undo records.
+struct OldVersion {
+  Timestamp timestamp;
+  size_t row_count = 0;
+  /// By slot. Any page may be absent.
+  std::vector<Page> pages;
+};
+
+/// Lets the chunks of a long scan, and repeated scans of one snapshot, revert a block only once.
+class OldVersionCache {
+ public:
+  explicit OldVersionCache(MemoryAccount& account) : charge_(account) {}
+
+  const OldVersion* find_version(Timestamp timestamp);
+  /// Adds the version if it is absent, and `page` to it if that is present.
+  void add_page(Timestamp timestamp, size_t row_count, size_t slot_index, const Page& page);
+  void clear_versions();
+  /// One step of the eviction policy.
+  void age_versions() {
+    if (!versions_.empty() && usage_.advance_age()) clear_versions();
+  }
+
+ private:
+  static constexpr size_t kMaxVersionCount = 4;
+
+  /// In the order of their addition.
+  std::vector<OldVersion> versions_;
+  UsageCounter usage_;
+  MemoryCharge charge_;
+};
 
 /// A row never moves within its block. Guarded by the mutex of the store that the block is in.
 class Block {
@@ -100,8 +135,8 @@ class Block {
   void add_slots(const ColumnLayout& layout);
   /// Takes the summary and the bounds of a new block from `stored_block`.
   void restore_from(std::shared_ptr<const StoredBlock> stored_block);
-  /// Records that `stored_block` has the contents at `flush_timestamp`, which releases the pages
-  /// and undo that it covers, and the columns that `layout` has dropped.
+  /// Records that `stored_block` has the contents at `flush_timestamp`, which releases the pages,
+  /// undo and deferred writes that it covers, and the columns that `layout` has dropped.
   void complete_flush(std::shared_ptr<const StoredBlock> stored_block, const ColumnLayout& layout,
                       Timestamp flush_timestamp);
 
@@ -113,6 +148,8 @@ class Block {
   void age_pages();
   /// Evicts them all, unless the block is pinned.
   void evict_clean_pages();
+  /// Makes the page absent, even if it is dirty.
+  void release_page(Slot& slot);
 
   // These require that the page is present, and write no undo.
   [[gnu::always_inline]] void set_cell(const ColumnInfo& column, size_t row, const ValueView& value,
@@ -131,6 +168,23 @@ class Block {
     summary.string_bytes += get_string_size(value);
     record_write(slot, value, slot.page.append_value(value));
   }
+  /// Accounts for a cell that is being added to `deferred`.
+  void record_deferred_cell(const ColumnInfo& column, const ValueView& value, Timestamp timestamp) {
+    Slot& slot = slots[column.slot];
+    slot.bounds.add_value(value);
+    slot.updated_at = timestamp;
+    slot.has_deferred_cells = true;
+  }
+  /// Returns the value that a deferred write gives the cell, if one does.
+  std::optional<ValueView> find_deferred_value(const ColumnInfo& column, size_t row) const {
+    if (!slots[column.slot].has_deferred_cells) return std::nullopt;
+    return deferred->find_value(column.id, row);
+  }
+  /// Returns true if a write at or before `timestamp` is deferred.
+  bool has_deferred_write(Timestamp timestamp) const {
+    return deferred != nullptr && deferred->get_first_timestamp() <= timestamp;
+  }
+  /// Ignores deferred writes.
   bool is_deleted(size_t row) const {
     return summary.deleted_row_count != 0 && !slots[ColumnLayout::kDeletedSlot].page.is_null(row);
   }
@@ -143,9 +197,13 @@ class Block {
   bool has_dirty_page = false;
   /// Every page is dirty, and so present.
   bool has_only_dirty_pages = false;
+  /// Ignores deferred writes.
   BlockSummary summary;
+  /// Null unless there is a deferred write.
+  std::unique_ptr<DeferredWrites> deferred;
   UndoLog undo;
   KeyCache keys;
+  OldVersionCache old_versions;
   /// Null until the first flush. Only the maintenance operation replaces it.
   std::shared_ptr<const StoredBlock> stored;
   /// Unique in the store.
@@ -160,7 +218,8 @@ class Block {
   }
   /// Sets slot.is_dirty, and charges the page's present size to the matching account.
   void update_charge(Slot& slot, bool is_dirty);
-  void release_page(Slot& slot);
+  /// Applies the deferred writes that `stored` has to the pages that are present, and drops them.
+  void discard_deferred_writes(Timestamp flush_timestamp);
   void update_metadata_charge();
 
   MemoryAccounts& accounts_;

@@ -39,14 +39,13 @@ bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const 
 Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& block, bool may_grow) {
   const bool is_stale = block.stored == nullptr || must_rewrite(*block.stored, may_grow);
   StoreLock lock(state_.mutex);
-  if (!is_stale && !block.has_dirty_page && block.undo.is_empty()) return block.stored;
+  if (!is_stale && !block.has_dirty_page && block.undo.is_empty() &&
+      !block.has_deferred_write(target_.timestamp)) {
+    return block.stored;
+  }
   ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, block));
   BlockSummary summary = block.summary;
-  std::vector<DirtyColumn> dirty_columns;
-  for (const ColumnInfo& column : target_.layout.get_columns()) {
-    const Slot& slot = block.slots[column.slot];
-    if (slot.is_dirty) dirty_columns.push_back({&column, slot.updated_at, slot.bounds});
-  }
+  const std::vector<UndoChunk> deferred_chunks = capture_slots(block);
   std::vector<UndoChunk> undo_chunks;
   block.undo.collect_chunks({}, undo_chunks);
   lock.unlock();
@@ -58,7 +57,14 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
   stored->summary = std::move(summary);
   stored->pages.resize(target_.layout.get_slot_count());
   written_rows_ = {};
-  for (const DirtyColumn& dirty : dirty_columns) RETURN_IF_ERROR(write_column(dirty, *stored));
+  ASSIGN_OR_RETURN(std::string deferred_undo, apply_deferred_writes(deferred_chunks, *stored));
+  if (!deferred_undo.empty()) {
+    undo_chunks.push_back(
+        {SharedBytes(std::move(deferred_undo)), deferred_chunks.front().first_timestamp});
+  }
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, *stored));
+  }
   for (size_t slot = 0; slot < stored->pages.size(); ++slot) {
     StoredPage& page = stored->pages[slot];
     if (target_.layout.find_column_in_slot(slot) == nullptr) page = {};
@@ -74,10 +80,55 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
   return stored;
 }
 
-Result<void> BlockFlusher::write_column(const DirtyColumn& dirty, StoredBlock& stored_block) {
-  const ColumnInfo& column = *dirty.column;
+std::vector<UndoChunk> BlockFlusher::capture_slots(const Block& block) {
+  const bool has_deferred_write = block.has_deferred_write(target_.timestamp);
+  slots_.assign(target_.layout.get_slot_count(), {});
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    const Slot& slot = block.slots[column.slot];
+    slots_[column.slot] = {slot.is_dirty, slot.updated_at, slot.bounds,
+                           has_deferred_write && slot.has_deferred_cells ? slot.page : Page()};
+  }
+  return has_deferred_write ? block.deferred->collect_chunks() : std::vector<UndoChunk>();
+}
+
+Result<std::string> BlockFlusher::apply_deferred_writes(std::span<const UndoChunk> chunks,
+                                                        StoredBlock& stored) {
+  std::string undo_records;
+  UndoRecordBuilder undo;
+  Result<void> loaded;
+  for (const UndoRecord& record : split_chunks(chunks, {}, target_.timestamp)) {
+    visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
+      const ColumnInfo* column = target_.layout.find_column(id);
+      if (column == nullptr || !loaded) return;
+      CapturedSlot& slot = slots_[column->slot];
+      if (!slot.page) {
+        loaded = read_stored_page(state_.context, reader_.get_block().stored.get(), *column,
+                                  stored.summary.row_count)
+                     .transform([&](Page page) { slot.page = std::move(page); });
+        if (!loaded) return;
+      }
+      const ValueView previous = slot.page.get_value(record.row);
+      if (is_same_value(previous, value)) return;
+      undo.add_cell(id, previous);
+      stored.summary.string_bytes += get_string_size(value) - get_string_size(previous);
+      slot.page.set_value(record.row, value);
+      slot.is_changed = true;
+    });
+    if (undo.has_cells()) undo_records += undo.finish_record(record.timestamp, record.row);
+  }
+  RETURN_IF_ERROR(std::move(loaded));
+  return undo_records;
+}
+
+Result<Page> BlockFlusher::read_page(const ColumnInfo& column) {
+  const Page& page = slots_[column.slot].page;
+  return page ? page : reader_.read_page(column);
+}
+
+Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredBlock& stored_block) {
+  const CapturedSlot& dirty = slots_[column.slot];
   const size_t row_count = stored_block.summary.row_count;
-  ASSIGN_OR_RETURN(const Page page, reader_.read_page(column));
+  ASSIGN_OR_RETURN(const Page page, read_page(column));
   StoredPage& stored = stored_block.pages[column.slot];
   stored.bounds = dirty.bounds;
   stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
@@ -108,7 +159,7 @@ Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const 
   std::vector<int64_t> rows;
   if (stored.updated_at > stored.base_timestamp) {
     if (written_rows_.base_timestamp != stored.base_timestamp) {
-      ASSIGN_OR_RETURN(const Page page, reader_.read_page(target_.layout.get_last_write_column()));
+      ASSIGN_OR_RETURN(const Page page, read_page(target_.layout.get_last_write_column()));
       written_rows_ = {stored.base_timestamp};
       const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
       for (int64_t row = 0; row < static_cast<int64_t>(row_count); ++row) {

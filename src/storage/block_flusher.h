@@ -30,10 +30,14 @@ class BlockFlusher {
   uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
 
  private:
-  struct DirtyColumn {
-    const ColumnInfo* column = nullptr;
+  /// What the flush has captured of one slot.
+  struct CapturedSlot {
+    /// The page must be written.
+    bool is_changed = false;
     Timestamp updated_at;
     ValueBounds bounds;
+    /// Only for a block with deferred writes: a private copy to apply them to.
+    Page page;
   };
 
   /// The rows that were written after a timestamp.
@@ -43,7 +47,14 @@ class BlockFlusher {
   };
 
   bool must_rewrite(const StoredBlock& stored, bool may_grow) const;
-  Result<void> write_column(const DirtyColumn& dirty, StoredBlock& stored);
+  /// Fills slots_, and returns the deferred writes if the flush covers any. Requires the mutex.
+  std::vector<UndoChunk> capture_slots(const Block& block);
+  /// Applies the deferred writes up to the flush's timestamp to the pages in slots_, and returns
+  /// their undo records. The block is unchanged, so it pins no page until the flush completes.
+  Result<std::string> apply_deferred_writes(std::span<const UndoChunk> chunks, StoredBlock& stored);
+  /// Returns the values at the flush's timestamp.
+  Result<Page> read_page(const ColumnInfo& column);
+  Result<void> write_column(const ColumnInfo& column, StoredBlock& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
   /// for a delta.
   Result<std::optional<std::vector<int64_t>>> find_delta_rows(const StoredPage& stored,
@@ -55,6 +66,8 @@ class BlockFlusher {
   const FlushTarget& target_;
   BlockReader reader_;
   UndoFlusher undo_flusher_;
+  /// Of the current block, by slot.
+  std::vector<CapturedSlot> slots_;
   /// Of the current block. Its pages usually share their base timestamp.
   WrittenRows written_rows_;
 };

@@ -12,6 +12,8 @@ constexpr size_t kTailIndexGrowthFactor = 2;
 constexpr size_t kMinTailIndexKeyCount = 1024;
 /// This many keys are indexed without releasing the lock, so that a build overtakes the writer.
 constexpr size_t kMaxLockedKeyCount = 256;
+/// Building a block's index costs about as much as this many searches of its key page.
+constexpr size_t kSearchesPerIndexBuild = 32;
 
 /// The key encoding of one kInt64 column, as get_string_prefix reads it.
 uint64_t get_key_prefix(int64_t value) {
@@ -81,12 +83,10 @@ Result<void> try_build_index(StoreState& state, StoreLock& lock, const ColumnLay
   return {};
 }
 
-/// Makes the index present and returns true, or returns false if the Bloom filter excludes `hash`.
-Result<bool> load_index_unless_excluded(StoreState& state, StoreLock& lock,
-                                        const ColumnLayout& layout, const KeySegment& segment,
-                                        uint64_t hash, LoadMode mode) {
+/// Returns true if the segment's Bloom filter excludes `hash`.
+Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegment& segment,
+                             uint64_t hash, LoadMode mode) {
   KeyCache& cache = segment.get_cache();
-  const ScopedPin pin(cache.pin_count);
   const Block* block = segment.block;
   if (cache.bloom_filter.empty() && block && block->stored && block->stored->bloom_filter) {
     if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
@@ -97,10 +97,32 @@ Result<bool> load_index_unless_excluded(StoreState& state, StoreLock& lock,
                      }));
     cache.update_charge();
   }
-  if (!may_contain_hash(cache.bloom_filter, hash)) return false;
+  return !may_contain_hash(cache.bloom_filter, hash);
+}
+
+/// For a segment without an index. Returns the result of find_row, or nullopt after building the
+/// index.
+Result<std::optional<RowLocation>> find_row_or_build_index(StoreState& state, StoreLock& lock,
+                                                           const ColumnLayout& layout,
+                                                           const KeySegment& segment,
+                                                           const HashedKey& key, LoadMode mode) {
+  KeyCache& cache = segment.get_cache();
+  const ScopedPin pin(cache.pin_count);
+  ASSIGN_OR_RETURN(const bool is_excluded, is_key_excluded(state, lock, segment, key.hash, mode));
+  if (is_excluded) return RowLocation();
+  // In a full cache, most indexes would be evicted before they have repaid their cost.
+  if (Block* block = segment.block; block != nullptr && !state.context.has_spare_cache() &&
+                                    cache.excess_probe_count < kSearchesPerIndexBuild) {
+    RETURN_IF_ERROR(load_pages(state, lock, *block, layout.get_key_columns(), mode));
+    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, *block));
+    if (const std::optional<size_t> row = keys.search_key(key.key)) {
+      ++cache.excess_probe_count;
+      return *row < keys.get_row_count() ? RowLocation{block, *row} : RowLocation();
+    }
+  }
   if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
   while (!cache.index) RETURN_IF_ERROR(try_build_index(state, lock, layout, segment));
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -128,16 +150,33 @@ std::string_view KeyReader::read_key(size_t row) {
   return key_;
 }
 
+size_t KeyReader::find_lower_bound(std::string_view key, size_t row_count) {
+  const auto rows = std::views::iota(size_t{0}, row_count);
+  return std::ranges::partition_point(rows, [&](size_t row) { return read_key(row) < key; }) -
+         rows.begin();
+}
+
+std::optional<size_t> KeyReader::search_key(std::string_view key) {
+  const size_t row_count = get_row_count();
+  size_t row = 0;
+  if (is_sorted_) {
+    row = find_lower_bound(key, row_count);
+  } else if (pages_.size() == 1 && pages_.front().get_kind() == PageKind::kInteger) {
+    row = pages_.front().find_integer(
+        static_cast<int64_t>(get_string_prefix(key) ^ get_key_prefix(0)));
+  } else {
+    return std::nullopt;
+  }
+  return row < row_count && read_key(row) == key ? row : row_count;
+}
+
 void KeyReader::select_rows(std::span<const KeyRange> ranges, size_t row_count, uint64_t* bitmap) {
   if (is_sorted_) {
-    const auto find_first_row = [&](std::string_view key) -> size_t {
-      const auto rows = std::views::iota(size_t{0}, row_count);
-      return std::ranges::partition_point(rows, [&](size_t row) { return read_key(row) < key; }) -
-             rows.begin();
-    };
     for (const KeyRange& range : ranges) {
-      const size_t end = range.upper.empty() ? row_count : find_first_row(range.upper);
-      for (size_t row = find_first_row(range.lower); row < end; ++row) set_bit(bitmap, row);
+      const size_t end = range.upper.empty() ? row_count : find_lower_bound(range.upper, row_count);
+      for (size_t row = find_lower_bound(range.lower, row_count); row < end; ++row) {
+        set_bit(bitmap, row);
+      }
     }
     return;
   }
@@ -176,9 +215,9 @@ Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLay
   KeyCache& cache = segment.get_cache();
   cache.usage.record_use();
   if (!cache.index) [[unlikely]] {
-    ASSIGN_OR_RETURN(const bool is_loaded,
-                     load_index_unless_excluded(state, lock, layout, segment, key.hash, mode));
-    if (!is_loaded) return RowLocation();
+    ASSIGN_OR_RETURN(const std::optional<RowLocation> location,
+                     find_row_or_build_index(state, lock, layout, segment, key, mode));
+    if (location) return *location;
   }
   // Loading a page releases the lock, so candidates are verified there only after the probe.
   absl::InlinedVector<RowLocation, 2> uncached_candidates;

@@ -1,6 +1,8 @@
 // Reads the keys of rows, and finds the row of a key.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <string>
 #include <string_view>
@@ -34,12 +36,18 @@ class KeyReader {
   size_t get_row_count() const { return pages_.front().get_row_count(); }
   /// The result is valid until the next call.
   std::string_view read_key(size_t row);
+  /// Returns the row with `key`, or the row count if there is none. Returns nullopt unless that is
+  /// fast, which takes sorted rows or a key of one integer.
+  std::optional<size_t> search_key(std::string_view key);
   /// Sets the bits of the rows below `row_count` whose keys are in `ranges`, which are sorted,
   /// disjoint and not empty. Requires a clear `bitmap`.
   void select_rows(std::span<const KeyRange> ranges, size_t row_count, uint64_t* bitmap);
 
  private:
-  std::vector<Page> pages_;
+  /// Returns the first of the sorted rows below `row_count` whose key is not below `key`.
+  size_t find_lower_bound(std::string_view key, size_t row_count);
+
+  absl::InlinedVector<Page, 2> pages_;
   bool is_sorted_ = false;
   std::string key_;
 };

@@ -118,6 +118,27 @@ Page Page::create_strings(std::span<const std::string_view> values, const uint64
   return page;
 }
 
+size_t Page::find_integer(int64_t value) const {
+  constexpr size_t kGroupSize = 64;
+  const size_t row_count = fields_.row_count;
+  uint64_t wide_element = 0;
+  if (!try_encode_integer(value, wide_element)) return row_count;
+  size_t row = 0;
+  visit_unsigned_elements([&]<class Element>(const Element* elements) {
+    const auto element = static_cast<Element>(wide_element);
+    // The compiler vectorizes the inner loop, which has no early exit.
+    for (; row + kGroupSize <= row_count; row += kGroupSize) {
+      Element match_count = 0;
+      for (size_t index = 0; index < kGroupSize; ++index) {
+        match_count += elements[row + index] == element ? 1 : 0;
+      }
+      if (match_count != 0) break;
+    }
+    row = std::find(elements + row, elements + row_count, element) - elements;
+  });
+  return row;
+}
+
 size_t Page::get_size_bytes() const {
   const size_t arena_bytes =
       fields_.kind == PageKind::kString ? buffer_->arena.get_size_bytes() : 0;

@@ -108,6 +108,8 @@ class Page {
     return fields_.kind == PageKind::kCode ? fields_.dictionary->get_string(get_code(row))
                                            : get_elements<std::string_view>()[row];
   }
+  /// Returns the first row of a kInteger page without NULLs that has `value`, or the row count.
+  size_t find_integer(int64_t value) const;
   /// A string is valid until the page is modified or destroyed.
   ValueView get_value(size_t row) const;
   /// Returns the rows from `first_row`, a multiple of 64, to `end_row`. A page with a multiplier or

@@ -43,6 +43,11 @@ auto run_unlocked(StoreLock& lock, Function function) {
   return function();
 }
 
+/// Reads a page without caching it. If `block` is null or lacks the page, returns `row_count`
+/// default values. Blocks. Errors: kCorruption, kIoError.
+Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
+                              const ColumnInfo& column, size_t row_count);
+
 /// The slow path of load_pages.
 Result<void> load_absent_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
                                LoadMode mode);

@@ -7,26 +7,102 @@ namespace {
 
 /// Pages start small and double, because many tablets stay small.
 constexpr size_t kInitialPageCapacity = 8;
+/// A block defers at most one write for this many rows of a full block, which bounds what a scan
+/// must apply. A block that gets more between two flushes is worth its pages.
+constexpr size_t kRowsPerDeferredWrite = 8;
 
 }  // namespace
+
+[[gnu::always_inline]] inline bool RowMutator::should_defer(const Block& block,
+                                                            const WritePlan& plan) const {
+  if (block.deferred != nullptr) [[unlikely]] {
+    return block.deferred->get_layout().get() == &layout_ &&
+           block.deferred->get_record_count() * kRowsPerDeferredWrite <
+               state_.context.options.rows_per_block;
+  }
+  return block.undo.get_last_timestamp() <= state_.flush_time &&
+         should_start_deferring(block, plan);
+}
+
+bool RowMutator::should_start_deferring(const Block& block, const WritePlan& plan) const {
+  SharedContext& context = state_.context;
+  if (&block == find_append_block()) return false;
+  const auto is_absent = [&](const ColumnInfo* column) { return !block.slots[column->slot].page; };
+  return context.has_excess_dirty_pages() ||
+         (!context.has_spare_cache() && std::ranges::any_of(plan.live_row_columns, is_absent)) ||
+         context.environment.should_inject_fault("storage.defer_write");
+}
 
 Result<void> RowMutator::load_operation_pages(const RowOperation& operation, LoadMode mode) {
   const WritePlan& plan = *operation.plan;
   Block* block = operation.location.block;
+  is_deferred_ = block != nullptr && should_defer(*block, plan);
+  if (is_deferred_) return load_input_pages(operation, mode);
   if (block != nullptr) {
+    if (block->deferred != nullptr) RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
     RETURN_IF_ERROR(load_pages(state_, lock_, *block, plan.live_row_columns, mode));
     if (!block->is_deleted(operation.location.row)) return {};
   }
   if (!plan.may_insert()) return {};
   if (block == nullptr) block = find_append_block();
-  if (block == nullptr || block->has_only_dirty_pages) return {};
+  if (block == nullptr) return {};
+  if (block->deferred != nullptr) {
+    RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
+    // Longer strings may have filled the block.
+    return load_operation_pages(operation, mode);
+  }
+  if (block->has_only_dirty_pages) return {};
   return load_pages(state_, lock_, *block, layout_.get_column_pointers(), mode);
+}
+
+Result<void> RowMutator::load_input_pages(const RowOperation& operation, LoadMode mode) {
+  const auto [block, row] = operation.location;
+  const auto is_absent = [&](const ColumnInfo* column) { return !block->slots[column->slot].page; };
+  // A flush may take the deferred writes while a page loads, which changes the pages to load.
+  while (true) {
+    absl::InlinedVector<const ColumnInfo*, 4> columns(operation.plan->input_columns.begin(),
+                                                      operation.plan->input_columns.end());
+    if (block->summary.deleted_row_count != 0) columns.push_back(&layout_.get_deleted_column());
+    const auto removed = std::ranges::remove_if(columns, [&](const ColumnInfo* column) {
+      return is_absent(column) && block->find_deferred_value(*column, row);
+    });
+    columns.erase(removed.begin(), removed.end());
+    const bool must_load = std::ranges::any_of(columns, is_absent);
+    RETURN_IF_ERROR(load_pages(state_, lock_, *block, columns, mode));
+    if (!must_load) return {};
+  }
+}
+
+Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
+  if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
+  // Its layout, because an open snapshot or a running flush may still read a dropped column.
+  const std::shared_ptr<const ColumnLayout> layout = block.deferred->get_layout();
+  std::vector<const ColumnInfo*> columns;
+  for (const ColumnInfo& column : layout->get_columns()) {
+    if (block.slots[column.slot].has_deferred_cells && !state_.is_column_released(column)) {
+      columns.push_back(&column);
+    }
+  }
+  RETURN_IF_ERROR(load_pages(state_, lock_, block, columns));
+  if (block.deferred == nullptr) return {};
+  const std::vector<UndoChunk> chunks = std::exchange(block.deferred, nullptr)->collect_chunks();
+  for (const UndoRecord& record : split_chunks(chunks, {}, kMaxTimestamp)) {
+    const RowLocation location{&block, record.row};
+    visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
+      const ColumnInfo& column = *layout->find_column(id);
+      if (state_.is_column_released(column)) return block.release_page(block.slots[column.slot]);
+      overwrite_cell(location, column, value, record.timestamp);
+    });
+    finish_undo_record(location, record.timestamp);
+  }
+  for (Slot& slot : block.slots) slot.has_deferred_cells = false;
+  return {};
 }
 
 Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
-  if (location && !location.block->is_deleted(location.row)) return apply_to_live_row(operation);
+  if (location && is_live(location)) return apply_to_live_row(operation);
   if (!operation.plan->may_insert()) return RowOutcome::kNotFound;
   if (!prepare_insert(operation)) return RowOutcome::kNullViolation;
   if (location) {
@@ -37,38 +113,76 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   return RowOutcome::kInserted;
 }
 
-[[gnu::always_inline]] inline void RowMutator::set_cell(RowLocation location,
-                                                        const ColumnInfo& column,
-                                                        const ValueView& value) {
+[[gnu::always_inline]] inline ValueView RowMutator::read_cell(RowLocation location,
+                                                              const ColumnInfo& column) const {
+  if (is_deferred_) [[unlikely]] {
+    if (const auto value = location.block->find_deferred_value(column, location.row)) return *value;
+  }
+  return location.block->slots[column.slot].page.get_value(location.row);
+}
+
+[[gnu::always_inline]] inline bool RowMutator::is_live(RowLocation location) const {
+  if (is_deferred_) [[unlikely]] {
+    const auto flag =
+        location.block->find_deferred_value(layout_.get_deleted_column(), location.row);
+    if (flag) return is_null(*flag);
+  }
+  return !location.block->is_deleted(location.row);
+}
+
+[[gnu::always_inline]] inline void RowMutator::overwrite_cell(RowLocation location,
+                                                              const ColumnInfo& column,
+                                                              const ValueView& value,
+                                                              Timestamp timestamp) {
   const ValueView previous = location.block->slots[column.slot].page.get_value(location.row);
   if (is_same_value(previous, value)) return;
   scratch_.undo.add_cell(column.id, previous);
-  location.block->set_cell(column, location.row, value, timestamp_);
+  location.block->set_cell(column, location.row, value, timestamp);
 }
 
-void RowMutator::finish_undo_record(RowLocation location) {
+[[gnu::always_inline]] inline void RowMutator::set_cell(RowLocation location,
+                                                        const ColumnInfo& column,
+                                                        const ValueView& value) {
+  if (!is_deferred_) [[likely]] {
+    return overwrite_cell(location, column, value, timestamp_);
+  }
+  scratch_.undo.add_cell(column.id, value);
+  location.block->record_deferred_cell(column, value, timestamp_);
+}
+
+void RowMutator::finish_undo_record(RowLocation location, Timestamp timestamp) {
   if (!scratch_.undo.has_cells()) return;
-  location.block->undo.append_record(scratch_.undo.finish_record(timestamp_, location.row),
-                                     timestamp_);
+  location.block->undo.append_record(scratch_.undo.finish_record(timestamp, location.row),
+                                     timestamp);
+}
+
+void RowMutator::finish_row(RowLocation location) {
+  if (!is_deferred_) return finish_undo_record(location, timestamp_);
+  std::unique_ptr<DeferredWrites>& deferred = location.block->deferred;
+  if (deferred == nullptr) {
+    deferred = std::make_unique<DeferredWrites>(state_.accounts.undo, state_.layout);
+  }
+  deferred->append_record(scratch_.undo, timestamp_, location.row);
+  state_.context.metrics.deferred_writes.Increment();
 }
 
 RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
   const WritePlan& plan = *operation.plan;
-  const auto [block, row] = operation.location;
   if (plan.spec.kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
   if (const Timestamp since = plan.spec.unchanged_since) {
-    const int64_t last_write = block->slots[ColumnLayout::kLastWriteSlot].page.get_int64(row);
+    const auto last_write =
+        std::get<int64_t>(read_cell(operation.location, layout_.get_last_write_column()));
     if (static_cast<uint64_t>(last_write) > since.value) return RowOutcome::kConflict;
   }
   for (const WritePlan::Action& guard : plan.guards) {
     if (!is_guard_satisfied(guard.guard, operation.values[guard.value_index],
-                            block->slots[guard.column->slot].page.get_value(row))) {
+                            read_cell(operation.location, *guard.column))) {
       return RowOutcome::kSkipped;
     }
   }
   if (plan.spec.kind == OperationKind::kDelete) {
     set_cell(operation.location, layout_.get_deleted_column(), int64_t{0});
-    finish_undo_record(operation.location);
+    finish_row(operation.location);
     return RowOutcome::kDeleted;
   }
   if (plan.updates.empty()) return RowOutcome::kSkipped;
@@ -87,9 +201,8 @@ RowOutcome RowMutator::update_row(const RowOperation& operation) {
   for (size_t index = 0; index < updates.size(); ++index) {
     const ColumnInfo& column = *updates[index].column;
     if (updates[index].update_action == UpdateAction::kIncrement) {
-      const std::optional<ValueView> sum =
-          add_values(column.type, location.block->slots[column.slot].page.get_value(location.row),
-                     operation.values[updates[index].value_index]);
+      const std::optional<ValueView> sum = add_values(column.type, read_cell(location, column),
+                                                      operation.values[updates[index].value_index]);
       if (!sum) return RowOutcome::kOverflow;
       scratch_.sums[index] = *sum;
     }
@@ -99,7 +212,7 @@ RowOutcome RowMutator::update_row(const RowOperation& operation) {
     set_cell(location, *updates[index].column, get_new_value(index));
   }
   set_cell(location, layout_.get_last_write_column(), last_write_);
-  finish_undo_record(location);
+  finish_row(location);
   return RowOutcome::kUpdated;
 }
 
@@ -127,9 +240,10 @@ bool RowMutator::prepare_insert(const RowOperation& operation) {
 
 void RowMutator::reinsert_row(RowLocation location) {
   for (const ColumnInfo& column : layout_.get_columns()) {
+    if (std::ranges::contains(layout_.get_key_columns(), &column)) continue;
     set_cell(location, column, *scratch_.inserted_values[layout_.get_index(column)]);
   }
-  finish_undo_record(location);
+  finish_row(location);
 }
 
 Block* RowMutator::find_append_block() const {
@@ -170,7 +284,7 @@ RowLocation RowMutator::append_row(const HashedKey& key) {
   if (summary.appended_at != timestamp_) {
     summary.appended_at = timestamp_;
     scratch_.undo.add_cell(kAppendColumnId, {});
-    finish_undo_record(location);
+    finish_undo_record(location, timestamp_);
   }
   const ValueView* const* value = scratch_.inserted_values.data();
   for (const ColumnInfo& column : layout_.get_columns()) block.append_cell(column, **value++);

@@ -14,6 +14,10 @@ StorageMetrics::StorageMetrics(MetricRegistry& registry)
                              "Pages read and decoded after a block cache miss")),
       key_index_builds(get_counter(registry, "nyala_storage_key_index_builds_total",
                                    "Key indexes built from key columns")),
+      deferred_writes(get_counter(registry, "nyala_storage_deferred_writes_total",
+                                  "Row changes that were buffered without reading their pages")),
+      undo_reads(get_counter(registry, "nyala_storage_undo_reads_total",
+                             "Undo segments read from files for old snapshots")),
       flushes(get_counter(registry, "nyala_storage_flushes_total", "Completed flushes")),
       flush_bytes(get_counter(registry, "nyala_storage_flush_bytes_total",
                               "Bytes written by flushes, undo included")),
@@ -29,7 +33,8 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
       metrics(environment.get_metrics()),
       open_files(environment.get_file_system(), options.max_open_file_count),
       layouts(accounts.metadata),
-      cache_limit_bytes_(options.block_cache_bytes) {
+      cache_limit_bytes_(options.block_cache_bytes),
+      dirty_page_limit_bytes_(options.dirty_page_limit_bytes) {
   NYALA_CHECK(options.rows_per_block > 0 && options.rows_per_block <= kMaxBlockRows,
               "rows_per_block={}", options.rows_per_block);
 }

@@ -17,6 +17,8 @@ struct StorageMetrics {
 
   prometheus::Counter& page_loads;
   prometheus::Counter& key_index_builds;
+  prometheus::Counter& deferred_writes;
+  prometheus::Counter& undo_reads;
   prometheus::Counter& flushes;
   prometheus::Counter& flush_bytes;
   prometheus::Counter& flush_undo_bytes;
@@ -45,6 +47,7 @@ class SharedContext final : public StorageContext {
 
   StorageMemoryUsage get_memory_usage() const override;
   void set_block_cache_limit(size_t limit_bytes) override;
+  void set_dirty_page_limit(size_t limit_bytes) override { dirty_page_limit_bytes_ = limit_bytes; }
   uint64_t get_written_bytes() const override;
 
   MemberHandle add_cache_member(CacheMember& member);
@@ -53,6 +56,9 @@ class SharedContext final : public StorageContext {
   void evict_excess();
   /// Returns true if the cache can take pages that nobody has asked for.
   bool has_spare_cache() const { return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3; }
+  bool has_excess_dirty_pages() const {
+    return accounts.dirty_pages.get_bytes() >= dirty_page_limit_bytes_;
+  }
 
   Environment& environment;
   const StorageOptions options;
@@ -63,6 +69,7 @@ class SharedContext final : public StorageContext {
 
  private:
   std::atomic<size_t> cache_limit_bytes_;
+  std::atomic<size_t> dirty_page_limit_bytes_;
   std::mutex members_mutex_;
   /// The first member is the next to be swept.
   std::list<CacheMember*> members_;

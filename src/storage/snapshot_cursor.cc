@@ -257,7 +257,7 @@ Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
     const StoreLock lock(state_.mutex);
     const Block& block = reader_.get_block();
     if (block.summary.deleted_row_count == 0 &&
-        block.slots[ColumnLayout::kDeletedSlot].updated_at <= snapshot_->timestamp) {
+        !reader_.needs_reverts(block.slots[ColumnLayout::kDeletedSlot])) {
       return selected;
     }
   }

@@ -34,6 +34,7 @@ struct OpenSnapshot {
 StorageOptions draw_options(Random& random) {
   const size_t rows_per_block = size_t{8} << random.draw_below(6);
   return {.block_cache_bytes = random.draw_bool(0.5) ? random.draw_below(100000) : size_t{1} << 30,
+          .dirty_page_limit_bytes = random.draw_bool(0.5) ? random.draw_below(20000) : SIZE_MAX,
           .max_open_file_count = 1 + random.draw_below(8),
           .rows_per_block = rows_per_block,
           .max_rowset_row_count = rows_per_block * (1 + random.draw_below(8))};

@@ -40,6 +40,11 @@ struct StoreState final : CacheMember {
   std::unique_ptr<Block> create_block(const ColumnLayout& block_layout);
   /// Stops the tail from growing, so that the next insert starts a rowset. Requires both mutexes.
   void seal_tail();
+  /// Returns true if the last flush that began discards the pages of `column`. Requires `mutex`.
+  bool is_column_released(const ColumnInfo& column) const {
+    return column.slot < flush_layout->get_slot_count() &&
+           flush_layout->find_column_in_slot(column.slot) == nullptr;
+  }
   /// Returns the live rowsets and then the retired ones. Requires `mutex`.
   RowsetList get_all_rowsets() const;
 

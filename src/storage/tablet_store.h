@@ -26,6 +26,9 @@ inline constexpr size_t kPreferredBlockRows = kMaxBlockRows / 64 * 59;
 
 struct StorageOptions {
   size_t block_cache_bytes = size_t{1} << 30;
+  /// While the changed pages of all stores exceed this, a write defers its changes instead of
+  /// pinning the pages of another block.
+  size_t dirty_page_limit_bytes = SIZE_MAX;
   /// Data files that stay open, for all stores together.
   size_t max_open_file_count = 512;
   /// At most kMaxBlockRows. Existing blocks keep their size.
@@ -35,7 +38,8 @@ struct StorageOptions {
 };
 
 struct StorageMemoryUsage {
-  /// Changed pages and undo in memory. A flush releases what has not changed again since it began.
+  /// Changed pages, deferred writes and undo in memory. A flush releases what has not changed again
+  /// since it began.
   size_t buffer_bytes = 0;
   /// Page directories and dictionaries.
   size_t metadata_bytes = 0;
@@ -55,6 +59,8 @@ class StorageContext {
   virtual StorageMemoryUsage get_memory_usage() const = 0;
   /// Evicts down to the new limit.
   virtual void set_block_cache_limit(size_t limit_bytes) = 0;
+  /// Replaces StorageOptions::dirty_page_limit_bytes.
+  virtual void set_dirty_page_limit(size_t limit_bytes) = 0;
   /// Returns the total size of the files that flushes and merges have written.
   virtual uint64_t get_written_bytes() const = 0;
 };

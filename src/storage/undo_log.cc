@@ -1,6 +1,7 @@
 #include "storage/undo_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace nyala::storage {
 namespace {
@@ -62,6 +63,7 @@ void UndoLog::collect_chunks(Timestamp timestamp, std::vector<UndoChunk>& chunks
 
 void UndoLog::discard_through(Timestamp timestamp) {
   update_last_buffer();
+  ++version_;
   size_t size_bytes = 0;
   std::erase_if(buffers_, [=](const Buffer& buffer) { return buffer.last_timestamp <= timestamp; });
   for (const Buffer& buffer : buffers_) size_bytes += buffer.capacity;
@@ -75,6 +77,17 @@ void UndoLog::discard_through(Timestamp timestamp) {
   std::vector<UndoRecord> later_records;
   first.begin += check_ok(split_records({first.begin, first.end}, timestamp, later_records));
   first.first_timestamp = later_records.front().timestamp;
+}
+
+void UndoLog::visit_row_backward(size_t row,
+                                 absl::FunctionRef<bool(std::string_view)> visit) const {
+  for (const Buffer& buffer : std::views::reverse(buffers_)) {
+    for (const char* end = &buffer == &buffers_.back() ? end_ : buffer.end; end != buffer.begin;) {
+      const auto trailer = load_unaligned<RecordTrailer>(end - sizeof(RecordTrailer));
+      end -= sizeof(RecordTrailer) + trailer.cells_size;
+      if (trailer.row == row && visit({end, trailer.cells_size})) return;
+    }
+  }
 }
 
 Timestamp get_last_timestamp(std::string_view records) {
@@ -104,26 +117,42 @@ Result<size_t> split_records(std::string_view records, Timestamp timestamp,
   return records.size();
 }
 
+void RevertSet::select_columns(std::span<const ColumnInfo* const> columns) {
+  selection_.emplace(columns.begin(), columns.end());
+}
+
+const ColumnInfo* RevertSet::find_column(ColumnId id) const {
+  if (!selection_) return layout_.find_column(id);
+  const auto column = std::ranges::find(*selection_, id, &ColumnInfo::id);
+  return column != selection_->end() ? *column : nullptr;
+}
+
+bool RevertSet::is_row_complete(size_t row) const {
+  return selection_ && std::ranges::all_of(*selection_, [&](const ColumnInfo* column) {
+           const ColumnCells* cells = columns_.empty() ? nullptr : columns_[column->slot].get();
+           return cells != nullptr && is_bit_set(cells->has_row.data(), row);
+         });
+}
+
 Result<void> RevertSet::add_record(const UndoRecord& record, UndoRecordBuilder* first_changes) {
-  ByteReader reader(record.cells);
-  ValueView value;
-  while (!reader.is_at_end()) {
-    const ColumnId id = kAppendColumnId + static_cast<uint32_t>(reader.read_varint());
-    value_codec::decode_value(reader, value);
+  // An append is a record of its own, and its column code is 0.
+  if (!record.cells.starts_with('\0') && is_row_complete(record.row)) return {};
+  bool is_well_typed = true;
+  const bool is_well_formed = visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
     bool is_first_change = false;
     if (id == kAppendColumnId) {
       is_first_change = record.row < row_limit_;
       row_limit_ = std::min<size_t>(row_limit_, record.row);
-    } else if (const ColumnInfo* column = layout_.find_column(id)) {
+    } else if (const ColumnInfo* column = find_column(id)) {
       if (!is_null(value) && value.index() != 1 + static_cast<size_t>(column->physical_type)) {
-        reader.mark_failed();
+        is_well_typed = false;
       } else if (record.row < row_limit_) {
         is_first_change = add_cell(*column, record.row, value);
       }
     }
     if (is_first_change && first_changes != nullptr) first_changes->add_cell(id, value);
-  }
-  if (reader.has_failed()) {
+  });
+  if (!is_well_formed || !is_well_typed) {
     return make_error(ErrorCode::kCorruption, "add_record: malformed undo cells: timestamp={}",
                       record.timestamp);
   }
@@ -144,6 +173,7 @@ bool RevertSet::add_cell(const ColumnInfo& column, uint16_t row, ValueView value
 
 void RevertSet::clear_cells() {
   row_limit_ = kMaxBlockRows;
+  selection_.reset();
   if (used_columns_.empty()) return;
   for (ColumnCells* column : used_columns_) {
     for (const Cell& cell : column->cells) clear_bit(column->has_row.data(), cell.row);

@@ -4,7 +4,11 @@
 // The trailer lets a reader walk back from the newest record, which is all that a fresh scan needs.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -50,6 +54,20 @@ class UndoRecordBuilder {
   size_t size_ = 0;
 };
 
+/// Calls `visit(ColumnId, const ValueView&)` for each of a record's `cells`. Returns false if they
+/// are malformed.
+template <class Visit>
+[[gnu::always_inline]] inline bool visit_cells(std::string_view cells, Visit visit) {
+  ByteReader reader(cells);
+  ValueView value;
+  while (!reader.is_at_end()) {
+    const ColumnId id = kAppendColumnId + static_cast<uint32_t>(reader.read_varint());
+    value_codec::decode_value(reader, value);
+    visit(id, value);
+  }
+  return !reader.has_failed();
+}
+
 /// Whole records. The bytes never change.
 struct UndoChunk {
   SharedBytes records;
@@ -68,8 +86,13 @@ class UndoLog {
   /// Discards the records at or before `timestamp`.
   void discard_through(Timestamp timestamp);
 
+  /// Calls `visit(cells)` for the records of `row`, newest first, until it returns true.
+  void visit_row_backward(size_t row, absl::FunctionRef<bool(std::string_view)> visit) const;
+
   bool is_empty() const { return buffers_.empty(); }
-  /// Changes whenever a record is appended.
+  /// That of the last record that was appended, even if it has been discarded.
+  Timestamp get_last_timestamp() const { return last_timestamp_; }
+  /// Changes with each call of append_record or discard_through.
   uint64_t get_version() const { return version_; }
 
  private:
@@ -122,7 +145,11 @@ class RevertSet {
   /// Requires timestamp order, but records may be repeated. If `first_changes` is not null, the
   /// cells that the set did not have yet are added to it too. Errors: kCorruption.
   Result<void> add_record(const UndoRecord& record, UndoRecordBuilder* first_changes = nullptr);
+  /// Also selects every column.
   void clear_cells();
+  /// Makes add_record ignore the other columns, which is several times faster.
+  void select_columns(std::span<const ColumnInfo* const> columns);
+  bool is_selected(const ColumnInfo& column) const { return find_column(column.id) != nullptr; }
 
   std::span<const Cell> get_cells(const ColumnInfo& column) const;
   /// Returns the rows that have a cell, ascending.
@@ -137,8 +164,13 @@ class RevertSet {
   };
 
   bool add_cell(const ColumnInfo& column, uint16_t row, ValueView value);
+  /// Returns nullptr unless the column is selected.
+  const ColumnInfo* find_column(ColumnId id) const;
+  /// Returns true if there is a selection, and `row` has a cell in each of its columns.
+  bool is_row_complete(size_t row) const;
 
   const ColumnLayout& layout_;
+  std::optional<absl::InlinedVector<const ColumnInfo*, 8>> selection_;
   size_t row_limit_ = kMaxBlockRows;
   /// By slot. Allocated on first use.
   std::vector<std::unique_ptr<ColumnCells>> columns_;

@@ -15,6 +15,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec)
   if (may_update || spec.unchanged_since) {
     live_row_columns.push_back(&layout.get_last_write_column());
   }
+  if (spec.unchanged_since) input_columns.push_back(&layout.get_last_write_column());
   for (const ColumnInfo& column : may_insert() ? layout.get_columns() : std::span<ColumnInfo>()) {
     if (!column.is_nullable)
       required_columns.push_back(static_cast<uint32_t>(insert_sources.size()));
@@ -31,6 +32,9 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec)
     const bool is_update = may_update && action.update_action != UpdateAction::kKeep;
     if (is_guard) guards.push_back(action);
     if (is_update) updates.push_back(action);
+    if (is_guard || (is_update && action.update_action == UpdateAction::kIncrement)) {
+      input_columns.push_back(action.column);
+    }
     if (may_insert() && assignment.sets_on_insert) {
       insert_sources[layout.get_index(*action.column)].value_index = static_cast<int32_t>(index);
     }

@@ -41,7 +41,9 @@ struct WritePlan {
   std::vector<uint32_t> required_columns;
   /// The pages that the operation uses on a live row.
   std::vector<const ColumnInfo*> live_row_columns;
-  /// The slots of those and of the key columns.
+  /// Those of them whose values decide the result, apart from the deletion flag.
+  std::vector<const ColumnInfo*> input_columns;
+  /// The slots of live_row_columns and of the key columns.
   std::vector<uint32_t> prefetched_slots;
 };
 

@@ -39,12 +39,23 @@ size_t MemoryBudget::get_unapplied_log_bytes() const {
   return std::min(limit_bytes_ / 12, size_t{256} << 20);
 }
 
-double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
-                                        size_t retry_record_bytes) const {
-  const size_t share_bytes = std::max(
+size_t MemoryBudget::get_buffer_share_bytes(const StorageMemoryUsage& storage,
+                                            size_t retry_record_bytes) const {
+  return std::max(
       limit_bytes_ / 8,
       subtract_saturating(usable_bytes_ / 5 * 3, storage.metadata_bytes + retry_record_bytes));
-  return static_cast<double>(storage.buffer_bytes) / static_cast<double>(share_bytes);
+}
+
+double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
+                                        size_t retry_record_bytes) const {
+  return static_cast<double>(storage.buffer_bytes) /
+         static_cast<double>(get_buffer_share_bytes(storage, retry_record_bytes));
+}
+
+size_t MemoryBudget::get_dirty_page_bytes(const MemoryUsage& usage) const {
+  const auto share_bytes =
+      static_cast<double>(get_buffer_share_bytes(usage.storage, usage.retry_record_bytes));
+  return static_cast<size_t>(share_bytes * kFlushPressure / 2);
 }
 
 size_t MemoryBudget::get_block_cache_bytes(const MemoryUsage& usage) const {

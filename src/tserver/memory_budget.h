@@ -51,9 +51,14 @@ class MemoryBudget {
   /// Returns the fraction of the write buffers' share that is in use. Metadata and retry records,
   /// which no flush releases, reduce that share.
   double get_write_pressure(const StorageMemoryUsage& storage, size_t retry_record_bytes) const;
+  /// Returns the size of the dirty pages from which writes are deferred, which leaves half of what
+  /// the buffers hold before a flush to deferred writes and undo.
+  size_t get_dirty_page_bytes(const MemoryUsage& usage) const;
   size_t get_block_cache_bytes(const MemoryUsage& usage) const;
 
  private:
+  size_t get_buffer_share_bytes(const StorageMemoryUsage& storage, size_t retry_record_bytes) const;
+
   size_t limit_bytes_;
   /// The target for MemoryUsage::get_total_bytes: from a quarter to three quarters of the limit.
   size_t usable_bytes_;

@@ -133,6 +133,7 @@ class TabletServer final : public Server, public TabletService {
                             .log_bytes = host_->get_log_memory_bytes(),
                             .scan_bytes = read_service_->get_memory_bytes(),
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
+    storage_->set_dirty_page_limit(budget_.get_dirty_page_bytes(usage));
     const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
     Task resize_cache = [this, cache_bytes] { storage_->set_block_cache_limit(cache_bytes); };
     // Evicting can take milliseconds.

@@ -13,7 +13,7 @@ namespace nyala {
 struct TabletServerOptions {
   /// Covers write buffers, retry records, log entries, the block cache, scans and queues.
   size_t memory_limit_bytes = size_t{1} << 30;
-  /// block_cache_bytes is ignored: the cache gets the memory that nothing else uses.
+  /// block_cache_bytes and dirty_page_limit_bytes are ignored: both follow from the memory limit.
   StorageOptions storage;
   MaintenanceOptions maintenance;
   /// Returns the resident size of the process. Null where that says nothing about this server, as
