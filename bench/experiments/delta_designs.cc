@@ -134,7 +134,6 @@ class ModelStore : public BlockCursor {
 
   Result<size_t> advance_block() override {
     scanned_pages_ = {};
-    read_pages_.clear();
     while (next_block_ < blocks_.size() && blocks_[next_block_].live_row_count == 0) ++next_block_;
     return next_block_ == blocks_.size() ? 0 : blocks_[next_block_++].row_count;
   }
@@ -147,8 +146,7 @@ class ModelStore : public BlockCursor {
   }
   Result<Vector> read_column(ColumnId column, std::span<const uint16_t>) override {
     if (scanned_pages_.empty()) scanned_pages_ = get_scanned_pages(blocks_[next_block_ - 1]);
-    Page& page = read_pages_.emplace_back(scanned_pages_[column.value - 1]);
-    return page.convert_to_vector(0, page.get_row_count());
+    return scanned_pages_[column.value - 1].get_vector(0);
   }
 
   storage::MemoryAccount account_;
@@ -156,7 +154,6 @@ class ModelStore : public BlockCursor {
   OperationReader reader_;
   size_t next_block_ = 0;
   std::span<const Page> scanned_pages_;
-  std::vector<Page> read_pages_;
   std::array<storage::ValueBounds::StringScratch, 40> string_bounds_;
 };
 

@@ -61,6 +61,20 @@ void combine_integers(ExpressionKind kind, const Operand& left, const Operand& r
                                                                           row_count, output);
 }
 
+void expand_integers(const Operand& elements, uint32_t multiplier, int64_t base, size_t row_count,
+                     int64_t* output) {
+  visit_lanes<uint64_t>(elements, 0, [&]<class D>(D tag, auto load) HWY_ATTR {
+    // Both factors have 32 bits, which even SSE2 multiplies with one instruction.
+    const hn::Repartition<uint32_t, D> halves;
+    const auto multipliers = hn::Set(halves, multiplier);
+    const auto bases = broadcast_integer(tag, base);
+    for_each_vector(tag, row_count, [&](size_t row) HWY_ATTR {
+      const auto products = hn::MulEven(hn::BitCast(halves, load(row)), multipliers);
+      hn::StoreU(hn::Add(products, bases), tag, reinterpret_cast<uint64_t*>(output) + row);
+    });
+  });
+}
+
 template <class Lane>
 void divide_lanes(const Operand& values, Division division, size_t row_count, Lane* output) {
   visit_lanes<uint64_t>(values, 0, [&]<class D>(D tag, auto load) HWY_ATTR {
@@ -217,6 +231,11 @@ void blend_integers(const Operand& values, const RowSet& rows, PackedOutput outp
 void combine_integers(ExpressionKind kind, const Operand& left, const Operand& right,
                       size_t row_count, PackedOutput output) {
   NYALA_DISPATCH(combine_integers, kind, left, right, row_count, output);
+}
+
+void expand_integers(const Operand& elements, uint32_t multiplier, int64_t base, size_t row_count,
+                     int64_t* output) {
+  NYALA_DISPATCH(expand_integers, elements, multiplier, base, row_count, output);
 }
 
 void divide_integers(const Operand& values, Division division, size_t row_count,

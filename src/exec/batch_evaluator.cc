@@ -98,12 +98,12 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
   const Expression& column = *plan_.nodes[node].expression;
   NodeState& state = states_[node];
   if (state.block_number != block_number_) {
-    ASSIGN_OR_RETURN(const Vector vector, cursor_->read_column(column.column, block_row_list_));
-    state.block_values = import_vector(vector, column.type, block_rows_.get_batch_size(), arena_);
+    ASSIGN_OR_RETURN(state.block_vector, cursor_->read_column(column.column, block_row_list_));
     state.block_number = block_number_;
     if (block_row_list_.empty()) dense_columns_.push_back(column.column);
   }
-  Operand values = state.block_values;
+  const Vector& vector = state.block_vector;
+  Operand values = import_vector(vector, column.type, block_rows_.get_batch_size(), arena_);
   if (!block_row_list_.empty()) {
     values = gather_rows(values, block_row_list_, arena_);
   } else if (is_compacted_) {
@@ -111,6 +111,9 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
   }
   if (values.null_bitmap != nullptr && !selected_rows_.has_any_row(values.null_bitmap)) {
     values.null_bitmap = nullptr;
+  }
+  if (vector.encoding == VectorEncoding::kScaled) {
+    return expand_elements(values, vector, column.type, selected_rows_.get_batch_size(), arena_);
   }
   if (values.layout != Layout::kWideIntegers) return values;
   return narrow_wide_integers(values, find_valid_rows(values, selected_rows_), arena_);

@@ -54,7 +54,7 @@ class BatchEvaluator {
   struct NodeState {
     Operand values;
     uint64_t batch_number = 0;  ///< In which `values` is valid.
-    Operand block_values;       ///< Of a column, before compaction.
+    Vector block_vector;        ///< Of a column, before compaction.
     uint64_t block_number = 0;
     DictionaryCache<uint8_t> flag_cache;
     DictionaryCache<uint32_t> code_cache;

@@ -32,6 +32,9 @@ enum class VectorEncoding : uint8_t {
   kPlain,
   /// kBytes: dictionary.entries[data[i]], with unsigned codes of `width` 1, 2 or 4 bytes.
   kDictionary,
+  /// kInt64: base + multiplier * data[i] (wrapping). kDouble: (base + data[i]) / divisor, where the
+  /// sum is an int64_t. The elements are unsigned, of `width` 0, 1, 2 or 4 bytes.
+  kScaled,
 };
 
 /// One column of one block, with deltas and undo already applied. It owns nothing.
@@ -45,6 +48,8 @@ struct Vector {
   /// Bit i (of word i / 64) is set if row i is NULL. A null pointer means that no row is.
   const uint64_t* null_bitmap = nullptr;
   Dictionary dictionary;
+  uint32_t multiplier = 1;
+  double divisor = 1;
 };
 
 /// Conservative facts about the visible values of a column in a block.

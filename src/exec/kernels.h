@@ -57,6 +57,10 @@ void blend_integers(const Operand& values, const RowSet& rows, PackedOutput outp
 void combine_integers(ExpressionKind kind, const Operand& left, const Operand& right,
                       size_t row_count, PackedOutput output);
 
+/// output[i] = base + multiplier * elements[i], wrapping. Requires a width of at most 4 and base 0.
+void expand_integers(const Operand& elements, uint32_t multiplier, int64_t base, size_t row_count,
+                     int64_t* output);
+
 /// The quotient of divide_integers is exact for dividends and divisors below this bound.
 inline constexpr int64_t kDividendLimit = int64_t{1} << 50;
 

@@ -50,6 +50,7 @@ Operand make_constant_operand(Type type, const ValueView& value, ScratchArena& a
 
 Operand import_vector(const Vector& vector, Type type, size_t row_count, ScratchArena& arena) {
   Operand values{.width = vector.width, .data = vector.data, .null_bitmap = vector.null_bitmap};
+  if (vector.encoding == VectorEncoding::kScaled) return values;
   switch (get_physical_type(type)) {
     case PhysicalType::kInt64:
       values.base = vector.base;
@@ -75,6 +76,23 @@ Operand import_vector(const Vector& vector, Type type, size_t row_count, Scratch
       return values;
   }
   std::unreachable();
+}
+
+Operand expand_elements(Operand elements, const Vector& vector, Type type, size_t row_count,
+                        ScratchArena& arena) {
+  auto* output = arena.allocate_array<int64_t>(row_count);
+  Operand values = make_array_operand(output);
+  values.null_bitmap = elements.null_bitmap;
+  if (get_physical_type(type) == PhysicalType::kDouble) {
+    elements.base = vector.base;
+    convert_to_doubles(elements, vector.divisor, row_count, reinterpret_cast<double*>(output));
+    values.layout = Layout::kDoubles;
+    return values;
+  }
+  expand_integers(elements, vector.multiplier, vector.base, row_count, output);
+  const Int128 max = vector.base + Int128{vector.multiplier} * get_max_element(elements.width);
+  if (max <= kMaxInt64) values.known_bounds = {vector.base, static_cast<int64_t>(max)};
+  return values;
 }
 
 Operand narrow_wide_integers(const Operand& wide, const RowSet& valid_rows, ScratchArena& arena) {

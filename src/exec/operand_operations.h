@@ -14,8 +14,12 @@ namespace nyala::exec {
 Operand make_constant_operand(Type type, const ValueView& value, ScratchArena& arena);
 inline Operand make_integer_constant(int64_t value) { return {.base = value}; }
 
-/// Establishes the invariants of Layout for a column of storage.
+/// Establishes the invariants of Layout for a column of storage. Of a kScaled vector it returns the
+/// bare elements, so that only the rows that are kept need expand_elements.
 Operand import_vector(const Vector& vector, Type type, size_t row_count, ScratchArena& arena);
+/// Returns the values of `elements`, which are some rows of the kScaled `vector`.
+Operand expand_elements(Operand elements, const Vector& vector, Type type, size_t row_count,
+                        ScratchArena& arena);
 
 /// Returns kIntegers if the values of `valid_rows` fit, or else `wide`.
 Operand narrow_wide_integers(const Operand& wide, const RowSet& valid_rows, ScratchArena& arena);

@@ -5,7 +5,6 @@
 #include <new>
 #include <numeric>
 
-#include "storage/expansion_kernels.h"
 #include "storage/tablet_store.h"
 
 namespace nyala::storage {
@@ -146,30 +145,20 @@ size_t Page::get_size_bytes() const {
          arena_bytes;
 }
 
-Vector Page::convert_to_vector(size_t first_row, size_t end_row) {
-  const uint64_t* null_bitmap = fields_.has_nulls ? get_nulls() + first_row / 64 : nullptr;
-  if (fields_.kind == PageKind::kScaledDouble || fields_.multiplier != 1) {
-    const IntegerFrame frame{fields_.base, fields_.multiplier, fields_.width};
-    const bool is_double = fields_.kind == PageKind::kScaledDouble;
-    const size_t row_count = end_row - first_row;
-    Page page(is_double ? PageKind::kDouble : PageKind::kInteger, 8, row_count, null_bitmap);
-    if (is_double) {
-      expand_doubles(get_element_address(first_row), frame, kPowersOfTen[fields_.exponent],
-                     row_count, page.get_elements<double>());
-    } else {
-      expand_integers(get_element_address(first_row), frame, row_count,
-                      page.get_elements<uint64_t>());
-    }
-    *this = std::move(page);
-    return convert_to_vector(0, row_count);
-  }
+Vector Page::get_vector(size_t first_row) const {
   Vector vector{.encoding = VectorEncoding::kPlain,
                 .width = fields_.width,
                 .data = get_element_address(first_row),
-                .null_bitmap = null_bitmap};
+                .null_bitmap = fields_.has_nulls ? get_nulls() + first_row / 64 : nullptr};
   if (fields_.kind == PageKind::kInteger) {
-    vector.encoding = VectorEncoding::kFrameOfReference;
+    vector.encoding =
+        fields_.multiplier == 1 ? VectorEncoding::kFrameOfReference : VectorEncoding::kScaled;
     vector.base = static_cast<int64_t>(fields_.base);
+    vector.multiplier = fields_.multiplier;
+  } else if (fields_.kind == PageKind::kScaledDouble) {
+    vector.encoding = VectorEncoding::kScaled;
+    vector.base = static_cast<int64_t>(fields_.base);
+    vector.divisor = kPowersOfTen[fields_.exponent];
   } else if (fields_.kind == PageKind::kCode) {
     vector.encoding = VectorEncoding::kDictionary;
     vector.dictionary = fields_.dictionary->get_dictionary();

@@ -27,6 +27,8 @@ enum class PageKind : uint8_t {
   kString,  ///< std::string_view elements.
 };
 
+inline constexpr size_t kCacheLineBytes = 64;
+
 /// The memory that a scan of a page reads. It is for prefetching only: the page may be gone.
 struct PageExtent {
   const char* start = nullptr;
@@ -112,9 +114,8 @@ class Page {
   size_t find_integer(int64_t value) const;
   /// A string is valid until the page is modified or destroyed.
   ValueView get_value(size_t row) const;
-  /// Returns the rows from `first_row`, a multiple of 64, to `end_row`. A page with a multiplier or
-  /// an exponent is first replaced by the expansion of those rows.
-  Vector convert_to_vector(size_t first_row, size_t end_row);
+  /// Returns the rows from `first_row` on, which is a multiple of 64.
+  Vector get_vector(size_t first_row) const;
   PageExtent get_extent() const {
     if (buffer_ == nullptr) return {};
     return {

@@ -46,8 +46,7 @@ class PageTest : public ::testing::Test {
 
   static void expect_values(const std::vector<Value>& expected, Type type, const Page& page) {
     ASSERT_EQ(expected.size(), page.get_row_count());
-    Page converted = page;
-    const Vector vector = converted.convert_to_vector(0, expected.size());
+    const Vector vector = page.get_vector(0);
     ValueBounds::StringScratch scratch;
     const BlockStatistics statistics =
         compute_bounds(page, expected.size()).get_statistics(get_physical_type(type), scratch);

@@ -18,15 +18,16 @@ constexpr size_t kPrefetchDistance = 4;
 /// Requests the start of each page, from which the hardware prefetcher takes over, and first the
 /// address translations. See journal/scan-memory-access.md.
 [[gnu::always_inline]] inline void prefetch_extents(std::span<const PageExtent> extents) {
-  constexpr size_t kLineBytes = 64;
   constexpr size_t kHeadBytes = 2048;
   constexpr size_t kMemoryPageBytes = 4096;
   for (const PageExtent& extent : extents) {
     prefetch_lines(extent.start, extent.size_bytes, kMemoryPageBytes);
-    prefetch_lines(extent.null_bitmap, extent.null_bitmap_bytes, kLineBytes);
+    prefetch_lines(extent.null_bitmap, extent.null_bitmap_bytes, kCacheLineBytes);
   }
-  for (const PageExtent& extent : extents) {
-    prefetch_lines(extent.start, std::min(extent.size_bytes, kHeadBytes), kLineBytes);
+  for (size_t offset = kCacheLineBytes; offset < kHeadBytes; offset += kCacheLineBytes) {
+    for (const PageExtent& extent : extents) {
+      if (offset < extent.size_bytes) prefetch_lines(extent.start + offset, 1, kCacheLineBytes);
+    }
   }
 }
 
@@ -282,7 +283,7 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id, std::span<const u
                       layout_.get_schema().version);
   }
   ASSIGN_OR_RETURN(Page page, reader_.read_page(*column));
-  return pages_.emplace_back(std::move(page)).convert_to_vector(first_row_, end_row_);
+  return pages_.emplace_back(std::move(page)).get_vector(first_row_);
 }
 
 }  // namespace nyala::storage

@@ -2,6 +2,7 @@
 
 #include "storage/flush.h"
 #include "storage/merge.h"
+#include "storage/metadata_prefetch.h"
 #include "storage/operation_applier.h"
 #include "storage/recovery.h"
 #include "storage/snapshot.h"
@@ -100,6 +101,10 @@ class Store final : public TabletStore {
                         state.servable.apply_policy(state.policy, state.log_time).horizon);
     }
     return std::make_shared<Snapshot>(state_, get_version_at(state, timestamp), timestamp);
+  }
+
+  void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const override {
+    prefetch_store_metadata(*state_, depth, columns);
   }
 
   std::shared_ptr<const Schema> get_schema() const override {

@@ -221,6 +221,11 @@ class TabletStore {
   /// Requires that every write at or before `timestamp` has been applied; it may exceed the log
   /// time. Returns kSnapshotTooOld if its history has been discarded.
   virtual Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) = 0;
+  /// A hint that a scan follows. It reaches a page through a chain of dependent loads, of which
+  /// this prefetches number `depth`, up to kColumnDepth. Only that one uses `columns`. Call it for
+  /// all stores at depth 0, then at depth 1 and so on, so that their cache misses overlap.
+  virtual void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const = 0;
+  static constexpr size_t kColumnDepth = 6;
   virtual std::shared_ptr<const Schema> get_schema() const = 0;
   /// The mark of the last successful flush, or an empty one.
   virtual FlushMark get_flush_mark() const = 0;

@@ -32,8 +32,11 @@ inline ValueView read_vector_value(const Vector& vector, PhysicalType type, size
   }
   uint64_t element = 0;
   std::memcpy(&element, static_cast<const char*>(vector.data) + row * vector.width, vector.width);
-  if (vector.encoding == VectorEncoding::kFrameOfReference) {
-    return static_cast<int64_t>(static_cast<uint64_t>(vector.base) + element);
+  if (vector.encoding != VectorEncoding::kDictionary) {
+    const auto integer =
+        static_cast<int64_t>(static_cast<uint64_t>(vector.base) + vector.multiplier * element);
+    if (type == PhysicalType::kDouble) return static_cast<double>(integer) / vector.divisor;
+    return integer;
   }
   NYALA_CHECK(element < vector.dictionary.entries.size());
   return vector.dictionary.entries[element];

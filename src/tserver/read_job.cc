@@ -95,7 +95,13 @@ Result<void> ReadJob::account_memory(WorkerState& state) {
       job_bytes, server_bytes, limit_bytes);
 }
 
+void ReadJob::prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const {
+  if (input_.targets.size() == 1) return;
+  for (const ReadTarget& target : input_.targets) target.store->prefetch_metadata(depth, columns);
+}
+
 void ReadJob::open_snapshots() {
+  for (size_t depth = 0; depth < TabletStore::kColumnDepth; ++depth) prefetch_metadata(depth, {});
   std::vector<ReadTarget> opened_targets;
   opened_targets.reserve(input_.targets.size());
   for (ReadTarget& target : input_.targets) {

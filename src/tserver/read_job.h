@@ -95,6 +95,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// Returns `error`, and blames `target` if it came from the tablet's files.
   std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
   void add_counters(const ScanCounters& counters);
+  /// TabletStore::prefetch_metadata of each target. All but kColumnDepth precede prepare_job.
+  void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const;
   /// The CPU time of the steps that have ended.
   Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
 

@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "exec/key_selection.h"
 #include "exec/plan_codec.h"
+#include "exec/plan_validation.h"
 
 namespace nyala {
 namespace {
@@ -124,6 +125,7 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
       add_morsels(target, {.keys = keys}, divide_rounding_up(keys.size(), kMorselKeyCount));
     }
   } else if (!selection_.is_empty()) {
+    prefetch_metadata(TabletStore::kColumnDepth, get_referenced_columns(get_scan_plan(*plan_)));
     const bool is_whole_table = selection_.ranges.front() == KeyRange{};
     RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
     if (!is_whole_table) selection.key_ranges = selection_.ranges;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cmath>
+#include <numeric>
 
 #include "common/check.h"
 #include "exec/testing/reference_evaluator.h"
@@ -108,6 +110,42 @@ Vector RandomCursor::encode_integers(const Cells& cells) {
           width == 0 ? nullptr : data};
 }
 
+std::optional<Vector> RandomCursor::try_encode_scaled(const Cells& cells) {
+  constexpr double kDivisor = 100;
+  Vector vector{.encoding = VectorEncoding::kScaled, .base = INT64_MAX, .divisor = kDivisor};
+  std::vector<int64_t> integers(cells.size());
+  bool has_doubles = false;
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row] == nullptr) continue;
+    if (const auto* number = std::get_if<double>(cells[row])) {
+      if (!(std::fabs(*number) < 1e15)) return std::nullopt;
+      integers[row] = std::llround(*number * kDivisor);
+      const double restored = static_cast<double>(integers[row]) / kDivisor;
+      if (restored != *number || std::signbit(restored) != std::signbit(*number)) return {};
+      has_doubles = true;
+    } else {
+      integers[row] = std::get<int64_t>(*cells[row]);
+    }
+    vector.base = std::min(vector.base, integers[row]);
+  }
+  std::vector<uint64_t> offsets(cells.size());
+  uint64_t multiplier = has_doubles ? 1 : 3'600'000'000;
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row] != nullptr) offsets[row] = static_cast<uint64_t>(integers[row]) - vector.base;
+    multiplier = std::gcd(multiplier, offsets[row]);
+  }
+  vector.multiplier = static_cast<uint32_t>(multiplier);
+  vector.width = draw_width(std::ranges::max(offsets) / multiplier, 0, 8, random_);
+  if (vector.width == 8) return std::nullopt;
+  char* data = allocate_garbage(cells.size() * vector.width);
+  for (size_t row = 0; row < cells.size(); ++row) {
+    const uint64_t element = offsets[row] / multiplier;
+    if (cells[row] != nullptr) std::memcpy(data + row * vector.width, &element, vector.width);
+  }
+  vector.data = data;
+  return vector;
+}
+
 Vector RandomCursor::encode_dictionary(const Cells& cells, GrowingDictionary& dictionary) {
   static std::atomic<uint64_t> last_dictionary_id = 0;
   if (dictionary.id == 0 || random_.draw_bool(0.2)) dictionary = {++last_dictionary_id};
@@ -159,13 +197,16 @@ Result<Vector> RandomCursor::read_column(ColumnId column, std::span<const uint16
     has_null_bitmap |= is_null(value);
     if (!is_null(value)) cells[row] = &value;
   }
+  const PhysicalType type = get_physical_type(schema_.find_column(column)->type);
+  std::optional<Vector> scaled;
+  if (type <= PhysicalType::kDouble && random_.draw_bool(0.4)) scaled = try_encode_scaled(cells);
   Vector vector;
-  switch (get_physical_type(schema_.find_column(column)->type)) {
+  switch (type) {
     case PhysicalType::kInt64:
-      vector = encode_integers(cells);
+      vector = scaled ? *scaled : encode_integers(cells);
       break;
     case PhysicalType::kDouble:
-      vector = encode_plain<double, double>(cells);
+      vector = scaled ? *scaled : encode_plain<double, double>(cells);
       break;
     case PhysicalType::kInt128:
       vector = encode_plain<Int128, Int128>(cells);

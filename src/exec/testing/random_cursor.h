@@ -36,6 +36,7 @@ class RandomCursor final : public BlockCursor {
   /// Returns random bytes with exactly the padding of the contract, valid for this block.
   char* allocate_garbage(size_t size_bytes);
   Vector encode_integers(const Cells& cells);
+  std::optional<Vector> try_encode_scaled(const Cells& cells);
   Vector encode_dictionary(const Cells& cells, GrowingDictionary& dictionary);
   template <class Stored, class Element>
   Vector encode_plain(const Cells& cells);
