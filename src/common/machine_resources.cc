@@ -22,6 +22,15 @@ size_t get_available_memory_bytes() {
   return available_bytes;
 }
 
+uint64_t read_labelled_number(const std::string& path, std::string_view label) {
+  std::ifstream input(path);
+  uint64_t number = 0;
+  for (std::string word; input >> word;) {
+    if (word == label && input >> number) break;
+  }
+  return number;
+}
+
 size_t read_resident_bytes() {
   size_t virtual_page_count = 0;
   size_t resident_page_count = 0;

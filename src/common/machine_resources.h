@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
 
 namespace nyala {
 
@@ -10,6 +13,9 @@ size_t get_available_memory_bytes();
 
 /// Returns the number of CPUs in the affinity mask, or the container's quota if that is lower.
 size_t get_available_cpu_count();
+
+/// Returns the number after `label` in a /proc file of "label value" lines, or 0.
+uint64_t read_labelled_number(const std::string& path, std::string_view label);
 
 /// Returns the resident set size of this process, or 0 if it is unknown.
 size_t read_resident_bytes();

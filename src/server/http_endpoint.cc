@@ -10,10 +10,18 @@
 #include <future>
 #include <thread>
 
+#include "common/machine_resources.h"
 #include "io/credentials.h"
 
 namespace nyala {
 namespace {
+
+void update_process_metrics(MetricRegistry& registry) {
+  get_gauge(registry, "nyala_resident_bytes", "Resident size of the process")
+      .Set(static_cast<double>(read_resident_bytes()));
+  get_gauge(registry, "nyala_peak_resident_bytes", "Greatest resident size since the start")
+      .Set(static_cast<double>(read_labelled_number("/proc/self/status", "VmHWM:") << 10));
+}
 
 using namespace std::chrono_literals;
 
@@ -103,6 +111,7 @@ class HttpEndpointImpl final : public HttpEndpoint {
       return {.status = 403, .body = "The Host header must name a loopback address.\n"};
     }
     if (request.path == "/metrics") {
+      update_process_metrics(environment_.get_metrics());
       return {.content_type = "text/plain; version=0.0.4",
               .body = prometheus::TextSerializer().Serialize(environment_.get_metrics().Collect())};
     }

@@ -1,6 +1,5 @@
 #include "server/metrics_summary.h"
 
-#include <cmath>
 #include <ranges>
 
 namespace nyala {
@@ -8,22 +7,14 @@ namespace {
 
 using Histogram = prometheus::ClientMetric::Histogram;
 
-/// Interpolates within the bucket that holds the 99th percentile of the new observations.
+/// Covers only the observations that `previous` lacks.
 double estimate_p99(const Histogram& previous, const Histogram& current) {
-  const double rank = 0.99 * static_cast<double>(current.sample_count - previous.sample_count);
-  double lower_bound = 0;
-  double lower_count = 0;
+  std::map<double, double> counts;
   for (const auto& [old_bucket, bucket] : std::views::zip(previous.bucket, current.bucket)) {
-    if (rank == 0 || !std::isfinite(bucket.upper_bound)) break;
-    const auto count = static_cast<double>(bucket.cumulative_count - old_bucket.cumulative_count);
-    if (count >= rank) {
-      return std::lerp(lower_bound, bucket.upper_bound,
-                       (rank - lower_count) / (count - lower_count));
-    }
-    lower_bound = bucket.upper_bound;
-    lower_count = count;
+    counts[bucket.upper_bound] =
+        static_cast<double>(bucket.cumulative_count - old_bucket.cumulative_count);
   }
-  return lower_bound;
+  return estimate_quantile(counts, 0.99);
 }
 
 }  // namespace

@@ -12,6 +12,10 @@ using namespace workload;
 /// Event::shipment_id has 32 bits, and inserts need room above the initial rows.
 constexpr uint64_t kMaxRowCount = 4'000'000'000;
 
+const CLI::Range kNonNegative(0.0, 1e9);
+const CLI::Range kPositive(size_t{1}, size_t{1'000'000});
+const CLI::Range kFraction(0.0, 1.0);
+
 void apply_profile(const std::string& name, BenchmarkOptions& options) {
   options.profile = name;
   options.row_count = name == "full" ? 3'000'000'000 : 30'000'000;
@@ -32,7 +36,7 @@ void apply_profile(const std::string& name, BenchmarkOptions& options) {
         .rows_per_second = 10'000, .batch_row_count = 200, .active_row_count = 20'000};
     options.queries_per_second = 20;
     options.connection_count = 4;
-    options.long_scan_seconds = 4;
+    options.long_scans.duration_seconds = 4;
   }
 }
 
@@ -49,15 +53,22 @@ Result<void> complete_options(BenchmarkOptions& options) {
     return refuse("--write-part must be less than --write-parts");
   if (options.writes.part_count > 1 &&
       (options.phase != Phase::kRun || options.writes.writer_count == 0 ||
-       options.queries_per_second > 0 || options.long_scan_count > 0)) {
+       options.queries_per_second > 0 || options.long_scans.count > 0)) {
     return refuse("--write-parts needs --phase run, --writers, --query-rate 0 and --long-scans 0");
   }
   if (!existing.is_specified() && (options.profile == "full" || options.phase != Phase::kAll)) {
     return refuse("--profile full and --phase need an existing cluster: pass --masters and --dsn");
   }
-  if (existing.is_specified() && options.fault != FaultKind::kNone) {
-    return refuse("--fault needs the benchmark's own cluster: omit --masters and --dir");
+  if (existing.is_specified() &&
+      (options.fault.kind != FaultKind::kNone || !options.traffic_server_flags.empty())) {
+    return refuse(
+        "--fault and --traffic-tserver-flag need the benchmark's own cluster: omit --masters and "
+        "--dir");
   }
+  if (options.fault.start_seconds >= options.duration_seconds)
+    return refuse("--fault-start must be less than --duration");
+  if (options.long_scans.row_count > options.row_count)
+    return refuse("--long-scan-rows must be at most --rows");
   if (options.dsn.empty() && !existing.cluster_directory.empty()) {
     ASSIGN_OR_RETURN(const LocalClusterStatus cluster,
                      get_local_cluster_status(existing.cluster_directory));
@@ -79,48 +90,82 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& target,
       ->check(is_member);
 }
 
-void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
-  WriteMixOptions& writes = options.writes;
-  const CLI::Range non_negative(0.0, 1e9);
-  const CLI::Range positive(size_t{1}, size_t{1'000'000});
+void add_run_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--seed", options.seed, "Seed of the data and the traffic");
   command.add_option("--rows", options.row_count, "Initial rows")
       ->check(CLI::Range(uint64_t{1000}, kMaxRowCount));
-  command.add_option("--tablets", options.tablet_count, "Tablets of the table")->check(positive);
+  command.add_option("--tablets", options.tablet_count, "Tablets of the table")->check(kPositive);
   command.add_option("--duration", options.duration_seconds, "Seconds of traffic")
       ->check(CLI::Range(0.1, 1e6));
   command
       .add_option("--quiet-duration", options.quiet_seconds, "Seconds of queries before the writes")
-      ->check(non_negative);
+      ->check(kNonNegative);
+  command
+      .add_option("--checked-answers", options.max_checked_answer_count,
+                  "Most answers to recompute per query type and phase")
+      ->check(kPositive);
+  command.add_flag("!--no-table-check", options.compares_table,
+                   "Skip the final comparison of every row");
+  command.add_option("--latency-file", options.latency_path,
+                     "Write every request's latency to this CSV file before the checks");
+}
+
+void add_write_options(CLI::App& command, WriteMixOptions& writes) {
   command.add_option("--write-rate", writes.rows_per_second,
                      "Rows per second; 0 is the highest possible");
-  command.add_option("--batch-rows", writes.batch_row_count, "Rows per batch")->check(positive);
-  command.add_option("--writers", writes.writer_count, "Writer threads")->check(positive);
+  command.add_option("--batch-rows", writes.batch_row_count, "Rows per batch")->check(kPositive);
+  command.add_option("--writers", writes.writer_count, "Writer threads")->check(kPositive);
   command.add_option("--active-rows", writes.active_row_count, "Rows that receive updates")
       ->check(CLI::PositiveNumber);
   command.add_flag("--scatter-active", writes.scatters_active_rows,
                    "Spread the active rows over the table");
   command
       .add_option("--churn", writes.churn_fraction, "Fraction of updates that delete and reinsert")
-      ->check(CLI::Range(0.0, 1.0));
+      ->check(kFraction);
+  command
+      .add_option("--hot-row", writes.hot_row_fraction, "Fraction of updates that go to one row")
+      ->check(kFraction);
+  command.add_flag("--text-updates", writes.updates_text, "Update four more text columns");
   add_enum_option<bool>(command, "--via", writes.uses_sql, {{"client", false}, {"sql", true}},
                         "Interface of the writers");
+}
+
+void add_query_options(CLI::App& command, BenchmarkOptions& options) {
+  LongScanOptions& long_scans = options.long_scans;
   command.add_option("--query-rate", options.queries_per_second, "Queries per second")
-      ->check(non_negative);
+      ->check(kNonNegative);
   command.add_option("--connections", options.connection_count, "Query connections")
-      ->check(positive);
-  command.add_option("--long-scans", options.long_scan_count, "Concurrent slow row streams");
+      ->check(kPositive);
+  command.add_flag("--follower-reads", options.reads_followers, "Send the queries to followers");
+  command.add_option("--long-scans", long_scans.count, "Concurrent slow row streams");
   command
-      .add_option("--long-scan-duration", options.long_scan_seconds, "Seconds per slow row stream")
-      ->check(non_negative);
+      .add_option("--long-scan-duration", long_scans.duration_seconds,
+                  "Seconds per slow row stream")
+      ->check(kNonNegative);
   command
-      .add_option("--checked-answers", options.max_checked_answer_count,
-                  "Most answers to recompute per query type and phase")
-      ->check(positive);
-  command.add_flag("!--no-table-check", options.compares_table,
-                   "Skip the final comparison of every row");
-  command.add_option("--latency-file", options.latency_path,
-                     "Write every request's latency to this CSV file before the checks");
+      .add_option("--long-scan-start", long_scans.start_seconds,
+                  "Run each slow row stream once, from this second")
+      ->check(kNonNegative);
+  command.add_option("--long-scan-rows", long_scans.row_count, "Rows per slow row stream")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_fault_options(CLI::App& command, FaultOptions& fault) {
+  add_enum_option(command, "--fault", fault.kind,
+                  {{"kill", FaultKind::kKill},
+                   {"pause", FaultKind::kPause},
+                   {"wipe", FaultKind::kWipe},
+                   {"kill-each", FaultKind::kKillEach},
+                   {"kill-all", FaultKind::kKillAll},
+                   {"pause-scans", FaultKind::kPauseScans},
+                   {"overload", FaultKind::kOverload}},
+                  "Fault to inject");
+  command
+      .add_option("--fault-start", fault.start_seconds,
+                  "Second at which the fault starts (default: after a third of the run)")
+      ->check(kNonNegative);
+  command.add_option("--fault-duration", fault.duration_seconds, "Seconds that the fault lasts")
+      ->check(kNonNegative);
 }
 
 void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
@@ -133,14 +178,10 @@ void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
       ->transform(CLI::AsSizeValue(false));
   command.add_option("--tserver-flag", cluster.tablet_server_flags,
                      "A flag for each tablet server");
+  command.add_option("--traffic-tserver-flag", options.traffic_server_flags,
+                     "The same, but added by a restart after the load");
   command.add_option("--master-flag", cluster.master_flags, "A flag for each master");
   command.add_flag("--keep", options.keeps_cluster, "Leave the cluster running");
-  add_enum_option(command, "--fault", options.fault,
-                  {{"kill", FaultKind::kKill},
-                   {"pause", FaultKind::kPause},
-                   {"wipe", FaultKind::kWipe},
-                   {"kill-all", FaultKind::kKillAll}},
-                  "Fault to inject after a third of the run");
   add_connection_options(command, options.existing_cluster);
   command.add_option("--dsn", options.dsn, "Gateway of the cluster at --masters");
   add_enum_option(command, "--phase", options.phase,
@@ -169,7 +210,10 @@ void add_bench_command(CLI::App& app) {
       ->check(CLI::IsMember({"smoke", "dense", "wide", "full"}));
   const CLI::Option* json_flag =
       command.add_flag("--json", "Print one JSON line instead of a table");
-  add_workload_options(command, *options);
+  add_run_options(command, *options);
+  add_write_options(command, options->writes);
+  add_query_options(command, *options);
+  add_fault_options(command, options->fault);
   add_cluster_options(command, *options);
   set_command_action(command, [options, json_flag]() -> Result<void> {
     RETURN_IF_ERROR(complete_options(*options));

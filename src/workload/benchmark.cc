@@ -6,7 +6,6 @@
 #include <future>
 #include <ranges>
 
-#include "workload/fault_injection.h"
 #include "workload/verification.h"
 
 namespace nyala::workload {
@@ -14,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSampleInterval = 10s;
 /// Lets the threads start and connect before the first request is due.
 constexpr Duration kStartDelay = 500ms;
 constexpr double kFinalQuerySeconds = 2;
@@ -51,7 +49,8 @@ class BenchmarkRun {
   BenchmarkRun(const BenchmarkOptions& options, const ClusterEndpoint& endpoint,
                const std::string& dsn)
       : options_(options),
-        context_({options.seed, options.row_count}, endpoint, dsn),
+        context_({options.seed, options.row_count, options.writes.updates_text}, endpoint, dsn),
+        resource_monitor_(options),
         query_load_(context_, options) {}
 
   Result<Json> run_phases() {
@@ -65,6 +64,7 @@ class BenchmarkRun {
       RETURN_IF_ERROR(create_tables(context_.dsn, options_.tablet_count));
     if (has_phase(Phase::kLoad)) RETURN_IF_ERROR(load_table());
     if (has_phase(Phase::kRun)) {
+      if (!options_.traffic_server_flags.empty()) RETURN_IF_ERROR(add_traffic_server_flags());
       RETURN_IF_ERROR(measure_quiet_queries());
       RETURN_IF_ERROR(measure_traffic());
       if (!options_.latency_path.empty())
@@ -79,13 +79,8 @@ class BenchmarkRun {
     return options_.phase == Phase::kAll || options_.phase == phase;
   }
 
-  UsageSample sample_usage() const {
-    UsageSample sample{Clock::now()};
-    if (options_.existing_cluster.is_specified()) return sample;
-    if (const auto cluster = get_local_cluster_status(options_.local_cluster.directory)) {
-      sample.usage = measure_resource_usage(*cluster);
-    }
-    return sample;
+  UsageSample sample_usage() {
+    return {Clock::now(), resource_monitor_.measure_usage(), context_.submitted_bytes};
   }
 
   Result<void> load_table() {
@@ -105,6 +100,15 @@ class BenchmarkRun {
         std::llround((end_id - first_id) / get_seconds(Clock::now() - start_time));
     context_.acknowledged_row_count = 0;
     return load.get();
+  }
+
+  Result<void> add_traffic_server_flags() const {
+    LocalClusterOptions cluster = options_.local_cluster;
+    if (!cluster.tablet_server_flags) cluster.tablet_server_flags.emplace();
+    cluster.tablet_server_flags->append_range(options_.traffic_server_flags);
+    RETURN_IF_ERROR(stop_local_cluster(cluster.directory));
+    RETURN_IF_ERROR(start_local_cluster(cluster));
+    return {};
   }
 
   Result<void> measure_quiet_queries() {
@@ -138,10 +142,12 @@ class BenchmarkRun {
     auto queries = start_task([&] { return query_load_.run_queries(time_range); });
     auto long_scans = start_task([&] { return query_load_.run_long_scans(time_range); });
     auto sampler = start_task([&] { sample_until_end(); });
-    auto restore_time = start_task([&]() -> Result<Duration> {
-      if (options_.fault == FaultKind::kNone) return Duration();
-      auto result = inject_fault(context_, options_.fault, options_.local_cluster.directory,
-                                 get_fault_time_range(time_range));
+    const bool has_fault = options_.fault.kind != FaultKind::kNone;
+    const TimeRange fault_range = get_fault_time_range(options_.fault, time_range);
+    auto fault = start_task([&]() -> Result<FaultRecord> {
+      if (!has_fault) return FaultRecord{};
+      auto result = inject_fault(context_, options_.fault.kind, options_.local_cluster.directory,
+                                 fault_range);
       if (!result) context_.stop_run(result.error());
       return result;
     });
@@ -151,7 +157,7 @@ class BenchmarkRun {
     measurements_.queries = queries.get();
     measurements_.long_scans = long_scans.get();
     sampler.get();
-    restore_time.wait();
+    fault.wait();
     RETURN_IF_ERROR(context_.get_status());
 
     for (const WriterRecord& record : writer_records_)
@@ -162,30 +168,25 @@ class BenchmarkRun {
     report_["queries"] = summarize_queries(measurements_.queries, time_range);
     report_["tablet_servers"] =
         summarize_usage(measurements_.usage_samples.front(), measurements_.usage_samples.back());
-    if (options_.fault != FaultKind::kNone) report_fault(*restore_time.get());
+    if (has_fault) report_["fault"] = summarize_fault(measurements_, fault_range, *fault.get());
+    if (options_.long_scans.start_seconds) {
+      report_["long_scans"] =
+          summarize_long_scans(measurements_, has_fault ? fault_range.start : time_range.end);
+    }
     report_["timeline"] = make_timeline(measurements_);
     return {};
   }
 
-  void report_fault(Duration restore_time) {
-    const TimeRange fault_range = get_fault_time_range(measurements_.time_range);
-    // A write that was in flight when the fault began was due slightly before it.
-    const TimeRange affected_range{fault_range.start - 100ms, measurements_.time_range.end};
-    const TimeRange first_seconds{fault_range.start, fault_range.start + kSampleInterval};
-    report_["fault"] = {
-        {"longest_write_stall_ms",
-         summarize_latencies(measurements_.write_latencies, affected_range)["max_ms"]},
-        {"query_p99_before_ms",
-         summarize_queries(measurements_.queries, {measurements_.time_range.start,
-                                                   affected_range.start})["all"]["p99_ms"]},
-        {"query_p99_after_ms",
-         summarize_queries(measurements_.queries, first_seconds)["all"]["p99_ms"]},
-        {"restart_seconds", get_seconds(restore_time)}};
+  /// The leases of paused scans expire, and SNAPSHOT_TOO_OLD is then the right answer.
+  bool has_expired(const QueryRecord& record) const {
+    return options_.fault.kind == FaultKind::kPauseScans &&
+           record.query.kind == QueryKind::kLongScan && record.error &&
+           record.error->code == ErrorCode::kSnapshotTooOld;
   }
 
   Result<void> verify_results() {
     fmt::println(stderr, "checking the answers");
-    if (options_.fault == FaultKind::kKillAll) RETURN_IF_ERROR(query_load_.open_connections());
+    if (options_.fault.kind == FaultKind::kKillAll) RETURN_IF_ERROR(query_load_.open_connections());
     std::vector<QueryRecord> final_queries =
         query_load_.run_queries(make_time_range(kFinalQuerySeconds));
     std::vector<const QueryRecord*> records;
@@ -199,7 +200,7 @@ class BenchmarkRun {
         if (options_.writes.uses_sql &&
             (is_between_writes || record.query.kind == QueryKind::kTrack))
           record.answer.reset();
-        if (record.error && failed_query_count++ == 0)
+        if (record.error && !has_expired(record) && failed_query_count++ == 0)
           fmt::println(stderr, "{} failed: {}", record.query.kind, *record.error);
         records.push_back(&record);
       }
@@ -218,16 +219,21 @@ class BenchmarkRun {
                          {"compared_rows", result.compared_row_count},
                          {"wrong_rows", result.wrong_row_count},
                          {"long_scans", measurements_.long_scans.size()},
+                         {"expired_long_scans", std::ranges::count_if(measurements_.long_scans,
+                                                                      [&](const QueryRecord& scan) {
+                                                                        return has_expired(scan);
+                                                                      })},
                          {"failed_queries", failed_query_count}};
     report_["passed"] = result.wrong_answer_count + result.stale_snapshot_count +
                                 wrong_write_count + result.wrong_row_count ==
                             0 &&
-                        (failed_query_count == 0 || options_.fault == FaultKind::kKillAll);
+                        (failed_query_count == 0 || options_.fault.kind == FaultKind::kKillAll);
     return context_.get_status();
   }
 
   const BenchmarkOptions& options_;
   RunContext context_;
+  ResourceMonitor resource_monitor_;
   QueryLoad query_load_;
   std::vector<QueryRecord> quiet_queries_;
   std::vector<WriterRecord> writer_records_;

@@ -6,12 +6,18 @@
 
 namespace nyala::workload {
 
-/// Returns when the fault starts and ends: from a third of the run, for a sixth of it or 15 s.
-TimeRange get_fault_time_range(TimeRange run_range);
+struct FaultRecord {
+  /// How long the last restored node took to become ready.
+  Duration restart_duration{};
+  /// For a fault of one server: writes to tablets without a replica on it, if there are any.
+  std::vector<LatencySample> unaffected_write_latencies;
+};
 
-/// Applies `fault` to the local cluster in `directory` during `fault_range`, then restores the
-/// nodes. Returns how long the restored nodes took to become ready.
-Result<Duration> inject_fault(RunContext& context, FaultKind fault, const std::string& directory,
-                              TimeRange fault_range);
+/// Returns when the fault starts and ends.
+TimeRange get_fault_time_range(const FaultOptions& fault, TimeRange run_range);
+
+/// Applies `fault` to the local cluster in `directory` during `fault_range`, then restores it.
+Result<FaultRecord> inject_fault(RunContext& context, FaultKind fault, const std::string& directory,
+                                 TimeRange fault_range);
 
 }  // namespace nyala::workload

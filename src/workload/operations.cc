@@ -39,12 +39,14 @@ uint32_t EventGenerator::assign_to_writer(uint64_t shipment_id) const {
 }
 
 uint64_t EventGenerator::draw_active_row(uint64_t next_shipment_id) {
+  const uint64_t initial_count = dataset_.get_initial_row_count();
+  if (options_.hot_row_fraction > 0 && random_.draw_bool(options_.hot_row_fraction))
+    return initial_count - 1;
   const uint64_t count = options_.active_row_count;
   const uint64_t slot =
       random_.draw_bool(kUniformFraction)
           ? random_.draw_below(count)
           : distribution_.get_rank(random_.draw_fraction()) * kRankMultiplier % count;
-  const uint64_t initial_count = dataset_.get_initial_row_count();
   if (options_.scatters_active_rows) return slot * initial_count / count;
   // A slot keeps its shipment until that leaves the window, and then takes the newest.
   const uint64_t first_id = std::max(next_shipment_id, initial_count + kActivationDelayRows) -
@@ -105,13 +107,13 @@ std::vector<Event> EventGenerator::generate_batch(uint64_t batch_index) {
   return events;
 }
 
-std::vector<size_t> get_written_columns(EventKind kind) {
-  const auto columns = get_shipment_columns();
+std::vector<size_t> get_written_columns(const Dataset& dataset, EventKind kind) {
   std::vector<size_t> indexes = {0};
-  for (size_t index = 1; index < columns.size(); ++index) {
+  for (size_t index = 1; index < get_shipment_columns().size(); ++index) {
+    const ColumnGroup group = dataset.get_column_group(index);
     if (kind == EventKind::kInsert ||
-        (kind == EventKind::kTelemetry && columns[index].group == ColumnGroup::kTelemetry) ||
-        (kind == EventKind::kBilling && columns[index].group == ColumnGroup::kBilling)) {
+        (kind == EventKind::kTelemetry && group == ColumnGroup::kTelemetry) ||
+        (kind == EventKind::kBilling && group == ColumnGroup::kBilling)) {
       indexes.push_back(index);
     }
   }
@@ -131,7 +133,7 @@ std::vector<WriteBatch> make_write_batches(const Dataset& dataset, const Schema&
     WriteBatch& batch = batches.emplace_back();
     batch.spec.kind = kind == EventKind::kDelete ? OperationKind::kDelete : OperationKind::kUpsert;
     batch.rows.row_count = run.size();
-    for (const size_t index : get_written_columns(kind)) {
+    for (const size_t index : get_written_columns(dataset, kind)) {
       const bool is_guard = kind == EventKind::kTelemetry && index == guard_index;
       if (index != 0) {
         batch.spec.assignments.push_back(

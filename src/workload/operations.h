@@ -55,7 +55,7 @@ class EventGenerator {
 };
 
 /// Returns the indexes, in get_shipment_columns(), of the key and of the columns that `kind` sets.
-std::vector<size_t> get_written_columns(EventKind kind);
+std::vector<size_t> get_written_columns(const Dataset& dataset, EventKind kind);
 
 /// Returns one batch per run of equal kinds, with the rows in the order of `events`.
 std::vector<WriteBatch> make_write_batches(const Dataset& dataset, const Schema& schema,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "cli/local_cluster.h"
@@ -16,6 +17,10 @@ struct WriteMixOptions {
   bool scatters_active_rows = false;
   /// The fraction of operations that delete an active row and insert it again.
   double churn_fraction = 0;
+  /// The fraction of updates that go to one row.
+  double hot_row_fraction = 0;
+  /// See Dataset::get_column_group.
+  bool updates_text = false;
   /// 0 chooses a count that suits the rate.
   size_t writer_count = 0;
   bool uses_sql = false;
@@ -28,7 +33,33 @@ struct WriteMixOptions {
   bool has_disjoint_writers() const { return uses_sql || part_count > 1; }
 };
 
-enum class FaultKind : uint8_t { kNone, kKill, kPause, kWipe, kKillAll };
+struct LongScanOptions {
+  size_t count = 1;
+  double duration_seconds = 90;
+  /// If set, each scan runs once, from this time. Otherwise they repeat during the whole run.
+  std::optional<double> start_seconds;
+  /// How many of the newest rows a scan reads. The default is the recent rows.
+  std::optional<uint64_t> row_count;
+};
+
+enum class FaultKind : uint8_t {
+  kNone,
+  kKill,
+  kPause,
+  kWipe,
+  kKillEach,
+  kKillAll,
+  kPauseScans,
+  kOverload
+};
+
+struct FaultOptions {
+  FaultKind kind = FaultKind::kNone;
+  /// By default the fault starts after a third of the run, and lasts a sixth of it or 15 s.
+  std::optional<double> start_seconds;
+  std::optional<double> duration_seconds;
+};
+
 enum class Phase : uint8_t { kAll, kCreate, kLoad, kRun };
 
 struct BenchmarkOptions {
@@ -41,9 +72,9 @@ struct BenchmarkOptions {
   WriteMixOptions writes;
   double queries_per_second = 100;
   size_t connection_count = 100;
-  size_t long_scan_count = 1;
-  double long_scan_seconds = 90;
-  FaultKind fault = FaultKind::kNone;
+  bool reads_followers = false;
+  LongScanOptions long_scans;
+  FaultOptions fault;
 
   /// Receives the latency of every request before the checks begin. May be empty.
   std::string latency_path;
@@ -57,6 +88,8 @@ struct BenchmarkOptions {
 
   /// Used unless `existing_cluster` is specified.
   LocalClusterOptions local_cluster;
+  /// If not empty, the cluster restarts after the load with these flags for its tablet servers.
+  std::vector<std::string> traffic_server_flags;
   bool keeps_cluster = false;
   ConnectionOptions existing_cluster;
   std::string dsn;

@@ -29,10 +29,17 @@ QueryRecord QueryLoad::start_record(QueryKind kind, Clock::time_point due_time,
           .max_commit_timestamp = {context_.max_commit_timestamp}};
 }
 
+Result<SqlConnection> QueryLoad::open_connection() const {
+  ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
+  if (options_.reads_followers)
+    RETURN_IF_ERROR(connection.execute_statement("SET nyala.prefer_followers = on"));
+  return connection;
+}
+
 Result<void> QueryLoad::execute_query(std::optional<SqlConnection>& connection, bool keeps_answer,
                                       QueryRecord& record) {
   if (!connection) {
-    ASSIGN_OR_RETURN(connection, SqlConnection::open_connection(context_.dsn));
+    ASSIGN_OR_RETURN(connection, open_connection());
   }
   const auto response = connection->execute_prepared(
       get_query_sql(record.query.kind), get_query_parameters(record.query, context_.dataset),
@@ -101,7 +108,9 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
 }
 
 Result<void> QueryLoad::execute_long_scan(Clock::time_point end_time, QueryRecord& record) {
-  ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
+  ASSIGN_OR_RETURN(SqlConnection connection, open_connection());
+  if (options_.long_scans.row_count)
+    record.query.first_recent_id = context_.next_shipment_id - *options_.long_scans.row_count;
   const std::string literal =
       fmt::format("'{}'", get_query_parameters(record.query, context_.dataset)[0]);
   RETURN_IF_ERROR(connection.execute_statement(
@@ -112,7 +121,7 @@ Result<void> QueryLoad::execute_long_scan(Clock::time_point end_time, QueryRecor
   uint64_t checksum = 0;
   for (size_t fetched_count = kFetchRowCount; fetched_count == kFetchRowCount;) {
     const Duration offset =
-        make_duration(options_.long_scan_seconds * row_count / expected_row_count);
+        make_duration(options_.long_scans.duration_seconds * row_count / expected_row_count);
     if (!context_.sleep_until(std::min(end_time, record.sample.due_time + offset)))
       return context_.get_status();
     ASSIGN_OR_RETURN(const SqlResult result, connection.execute_statement(fmt::format(
@@ -132,17 +141,20 @@ Result<void> QueryLoad::execute_long_scan(Clock::time_point end_time, QueryRecor
 
 std::vector<QueryRecord> QueryLoad::run_long_scans(TimeRange time_range) {
   constexpr Duration kRetryDelay = std::chrono::seconds(1);
-  std::vector<std::vector<QueryRecord>> records(options_.long_scan_count);
+  const LongScanOptions& scans = options_.long_scans;
+  std::vector<std::vector<QueryRecord>> records(scans.count);
   context_.run_threads(records.size(), [&](size_t index) -> Result<void> {
     Random random(index);
     // Overlapping scans start a tenth of their duration apart in all, so their snapshots differ.
     Clock::time_point start_time =
-        time_range.start + make_duration(options_.long_scan_seconds / 10 * index / records.size());
+        time_range.start + make_duration(scans.start_seconds.value_or(0) +
+                                         scans.duration_seconds / 10 * index / records.size());
     while (start_time < time_range.end && context_.sleep_until(start_time)) {
       QueryRecord& record =
           records[index].emplace_back(start_record(QueryKind::kLongScan, Clock::now(), random));
       if (auto result = execute_long_scan(time_range.end, record); !result)
         record.error = result.error();
+      if (scans.start_seconds) break;
       start_time = Clock::now() + (record.error ? kRetryDelay : Duration());
     }
     return {};

@@ -32,11 +32,12 @@ class QueryLoad {
   Result<void> open_connections();
   /// Runs the queries that are due in `time_range`.
   std::vector<QueryRecord> run_queries(TimeRange time_range);
-  /// Runs long scans back to back during `time_range`, and finishes the last ones at full speed.
+  /// Runs long scans during `time_range`, and finishes the last ones at full speed.
   std::vector<QueryRecord> run_long_scans(TimeRange time_range);
 
  private:
   QueryRecord start_record(QueryKind kind, Clock::time_point due_time, Random& random) const;
+  Result<SqlConnection> open_connection() const;
   Result<void> execute_query(std::optional<SqlConnection>& connection, bool keeps_answer,
                              QueryRecord& record);
   Result<void> execute_long_scan(Clock::time_point end_time, QueryRecord& record);

@@ -96,7 +96,7 @@ RowVersions ReferenceTable::get_versions(uint64_t shipment_id) const {
 ValueView ReferenceTable::get_value(uint64_t shipment_id, const RowVersions& versions,
                                     size_t column_index, TextBuffer& buffer) const {
   const int64_t version =
-      column_index == 0 ? 0 : versions.get_version(get_shipment_columns()[column_index].group);
+      column_index == 0 ? 0 : versions.get_version(dataset_.get_column_group(column_index));
   if (version == RowVersions::kUnset) return {};
   return dataset_.generate_value(column_index, shipment_id, version, buffer);
 }

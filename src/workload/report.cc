@@ -3,8 +3,12 @@
 #include <cmath>
 #include <fstream>
 
+#include "common/metrics.h"
+
 namespace nyala::workload {
 namespace {
+
+constexpr double kReplicaCount = 3;
 
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
@@ -14,6 +18,19 @@ void print_latency_row(std::string_view name, const Json& figures, const Json& q
     fmt::print("{:>11.2f}", figures[key].get<double>());
   if (!quiet_figures.is_null()) fmt::print("{:>14.2f}", quiet_figures["p50_ms"].get<double>());
   fmt::print("\n");
+}
+
+/// Interpolates within the histogram bucket that holds the quantile of the waits between two
+/// samples.
+double estimate_safe_time_wait_ms(const ResourceUsage& first, const ResourceUsage& last,
+                                  double quantile) {
+  std::map<double, double> counts = last.safe_time_wait_counts;
+  for (const auto& [bound, count] : first.safe_time_wait_counts) counts[bound] -= count;
+  return round_figure(1e3 * estimate_quantile(counts, quantile));
+}
+
+Json get_query_p99_ms(const Measurements& measurements, TimeRange time_range) {
+  return summarize_queries(measurements.queries, time_range)["all"]["p99_ms"];
 }
 
 }  // namespace
@@ -64,12 +81,26 @@ Json summarize_usage(const UsageSample& first, const UsageSample& last) {
   const double scanned_row_count = std::max(1.0, get_increase("nyala_scanned_rows_total"));
   const double written_bytes = static_cast<double>(last.usage.written_bytes) -
                                static_cast<double>(first.usage.written_bytes);
-  return {{"cpu_cores", round_figure((last.usage.cpu_seconds - first.usage.cpu_seconds) / seconds)},
-          {"scan_ns_per_row",
-           round_figure(1e9 * get_increase("nyala_scan_cpu_seconds_total") / scanned_row_count)},
-          {"disk_write_bytes_per_second", std::llround(written_bytes / seconds)},
-          {"resident_bytes", last.usage.resident_bytes},
-          {"max_server_resident_bytes", last.usage.max_server_resident_bytes}};
+  const double replicated_bytes = kReplicaCount * (last.submitted_bytes - first.submitted_bytes);
+  const auto get_amplification = [&](double bytes) {
+    return replicated_bytes == 0 ? 0 : round_figure(bytes / replicated_bytes);
+  };
+  return {
+      {"count", last.usage.server_count},
+      {"cpu_cores", round_figure((last.usage.cpu_seconds - first.usage.cpu_seconds) / seconds)},
+      {"scan_ns_per_row",
+       round_figure(1e9 * get_increase("nyala_scan_cpu_seconds_total") / scanned_row_count)},
+      {"disk_write_bytes_per_second", std::llround(written_bytes / seconds)},
+      {"resident_bytes", last.usage.resident_bytes},
+      {"max_server_resident_bytes", last.usage.max_server_resident_bytes},
+      {"peak_server_resident_bytes", last.usage.peak_server_resident_bytes},
+      {"log_write_amplification", get_amplification(get_increase("nyala_wal_written_bytes_total"))},
+      {"file_write_amplification",
+       get_amplification(get_increase("nyala_storage_flush_bytes_total") +
+                         get_increase("nyala_storage_merge_bytes_total"))},
+      {"safe_time_wait_p50_ms", estimate_safe_time_wait_ms(first.usage, last.usage, 0.5)},
+      {"safe_time_wait_p99_ms", estimate_safe_time_wait_ms(first.usage, last.usage, 0.99)},
+      {"elections_won", std::llround(get_increase("nyala_raft_elections_won_total"))}};
 }
 
 Json make_timeline(const Measurements& measurements) {
@@ -78,14 +109,48 @@ Json make_timeline(const Measurements& measurements) {
     const UsageSample& first = measurements.usage_samples[index - 1];
     const UsageSample& last = measurements.usage_samples[index];
     const TimeRange interval{first.time, last.time};
+    const Json queries = summarize_queries(measurements.queries, interval);
     timeline.push_back(
         {{"end_seconds", round_figure(get_seconds(last.time - measurements.time_range.start))},
          {"acknowledgements", summarize_latencies(measurements.write_latencies, interval)},
-         {"status_board", summarize_queries(measurements.queries, interval)["status_board"]},
+         {"status_board", queries["status_board"]},
+         {"all_queries", queries["all"]},
          {"tablet_servers", summarize_usage(first, last)},
          {"metrics", last.usage.metrics}});
   }
   return timeline;
+}
+
+Json summarize_fault(const Measurements& measurements, TimeRange fault_range,
+                     const FaultRecord& record) {
+  // A write that was in flight when the fault began was due slightly before it.
+  const TimeRange affected_range{fault_range.start - std::chrono::milliseconds(100),
+                                 measurements.time_range.end};
+  const auto get_longest_stall_ms = [&](std::span<const LatencySample> samples) {
+    return samples.empty() ? Json() : summarize_latencies(samples, affected_range)["max_ms"];
+  };
+  return {
+      {"start_seconds", get_seconds(fault_range.start - measurements.time_range.start)},
+      {"end_seconds", get_seconds(fault_range.end - measurements.time_range.start)},
+      {"longest_write_stall_ms", get_longest_stall_ms(measurements.write_latencies)},
+      {"unaffected_write_stall_ms", get_longest_stall_ms(record.unaffected_write_latencies)},
+      {"query_p99_before_ms",
+       get_query_p99_ms(measurements, {measurements.time_range.start, affected_range.start})},
+      {"query_p99_after_ms",
+       get_query_p99_ms(measurements, {fault_range.start, fault_range.start + kSampleInterval})},
+      {"restart_seconds", get_seconds(record.restart_duration)}};
+}
+
+Json summarize_long_scans(const Measurements& measurements, Clock::time_point end_time) {
+  TimeRange before{measurements.time_range.start, measurements.time_range.end};
+  TimeRange during{measurements.time_range.start, end_time};
+  for (const QueryRecord& scan : measurements.long_scans) {
+    before.end = std::min(before.end, scan.sample.due_time);
+    during.start = std::max(during.start, scan.sample.due_time);
+    if (!scan.error) during.end = std::min(during.end, scan.sample.due_time + scan.sample.latency);
+  }
+  return {{"query_p99_before_ms", get_query_p99_ms(measurements, before)},
+          {"query_p99_during_ms", get_query_p99_ms(measurements, during)}};
 }
 
 Result<void> write_latencies(const Measurements& measurements, const std::string& path) {

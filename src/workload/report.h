@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "workload/fault_injection.h"
 #include "workload/query_load.h"
 #include "workload/resource_usage.h"
 
@@ -10,9 +11,13 @@ namespace nyala::workload {
 
 using Json = nlohmann::ordered_json;
 
+inline constexpr Duration kSampleInterval = std::chrono::seconds(10);
+
 struct UsageSample {
   Clock::time_point time;
   ResourceUsage usage;
+  /// RunContext::submitted_bytes.
+  uint64_t submitted_bytes = 0;
 };
 
 /// What was recorded while the writers ran.
@@ -21,7 +26,7 @@ struct Measurements {
   std::vector<LatencySample> write_latencies;
   std::vector<QueryRecord> queries;
   std::vector<QueryRecord> long_scans;
-  /// One per interval boundary. The usage is zero unless the cluster is local.
+  /// One per interval boundary.
   std::vector<UsageSample> usage_samples;
 };
 
@@ -32,6 +37,11 @@ Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_rang
 Json summarize_usage(const UsageSample& first, const UsageSample& last);
 /// Returns one element per interval.
 Json make_timeline(const Measurements& measurements);
+Json summarize_fault(const Measurements& measurements, TimeRange fault_range,
+                     const FaultRecord& record);
+/// Compares the queries that were due while all long scans ran, and before `end_time`, with those
+/// due before the first scan.
+Json summarize_long_scans(const Measurements& measurements, Clock::time_point end_time);
 /// Writes one CSV line per write batch and successful query.
 Result<void> write_latencies(const Measurements& measurements, const std::string& path);
 

@@ -3,22 +3,17 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <fstream>
-
+#include "cli/master_connection.h"
+#include "common/machine_resources.h"
 #include "server/http_endpoint.h"
 
 namespace nyala::workload {
 namespace {
 
-/// Returns the number after `label` in a /proc file of "label value" lines, or 0.
-uint64_t read_labelled_number(const std::string& path, std::string_view label) {
-  std::ifstream input(path);
-  uint64_t number = 0;
-  for (std::string word; input >> word;) {
-    if (word == label && input >> number) break;
-  }
-  return number;
-}
+constexpr Duration kRequestTimeout = std::chrono::milliseconds(500);
+constexpr char kCpuSecondsSeries[] = "process_cpu_seconds";
+constexpr char kWrittenBytesSeries[] = "process_written_bytes";
+constexpr std::string_view kSafeTimeBucketPrefix = "nyala_safe_time_wait_seconds_bucket{le=\"";
 
 double read_cpu_seconds(int pid) {
   clockid_t clock = 0;
@@ -27,32 +22,87 @@ double read_cpu_seconds(int pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
-void add_metrics(const std::string& http_address, const std::string& password,
-                 std::map<std::string, double>& metrics) {
-  constexpr auto kTimeout = std::chrono::milliseconds(500);
-  const HttpResponse response = fetch_page(http_address, "/metrics", kTimeout, password);
-  for (const std::string_view line : absl::StrSplit(response.body, '\n')) {
-    const std::pair<std::string, std::string_view> fields = absl::StrSplit(line, ' ');
-    double value = 0;
-    if (!fields.first.contains('{') && absl::SimpleAtod(fields.second, &value))
-      metrics[fields.first] += value;
+bool is_counter(std::string_view name) {
+  return name.contains('{') || name.ends_with("_total") || name.ends_with("_sum") ||
+         name.ends_with("_count");
+}
+
+void add_series(const std::string& name, double value, ResourceUsage& usage) {
+  const auto bytes = static_cast<uint64_t>(value);
+  if (name == kCpuSecondsSeries) {
+    usage.cpu_seconds += value;
+  } else if (name == kWrittenBytesSeries) {
+    usage.written_bytes += bytes;
+  } else if (name == "nyala_resident_bytes") {
+    usage.resident_bytes += bytes;
+    usage.max_server_resident_bytes = std::max(usage.max_server_resident_bytes, bytes);
+  } else if (name == "nyala_peak_resident_bytes") {
+    usage.peak_server_resident_bytes = std::max(usage.peak_server_resident_bytes, bytes);
+  } else if (name.starts_with(kSafeTimeBucketPrefix)) {
+    usage.safe_time_wait_counts[std::stod(name.substr(kSafeTimeBucketPrefix.size()))] += value;
+  } else if (!name.contains('{')) {
+    usage.metrics[name] += value;
   }
 }
 
 }  // namespace
 
-ResourceUsage measure_resource_usage(const LocalClusterStatus& cluster) {
-  ResourceUsage usage;
-  for (const NodeStatus& node : cluster.nodes) {
+void ResourceMonitor::Series::update_counter(double new_value) {
+  if (new_value < value) offset += value;
+  value = new_value;
+}
+
+void ResourceMonitor::sample_local_servers(const std::string& directory) {
+  const auto cluster = get_local_cluster_status(directory);
+  if (!cluster) return;
+  for (const NodeStatus& node : cluster->nodes) {
     if (node.role != NodeRole::kTabletServer || !node.pid) continue;
-    const uint64_t resident_bytes =
-        read_labelled_number(fmt::format("/proc/{}/status", *node.pid), "VmRSS:") << 10;
-    usage.cpu_seconds += read_cpu_seconds(*node.pid);
-    usage.resident_bytes += resident_bytes;
-    usage.max_server_resident_bytes = std::max(usage.max_server_resident_bytes, resident_bytes);
-    usage.written_bytes +=
-        read_labelled_number(fmt::format("/proc/{}/io", *node.pid), "write_bytes:");
-    add_metrics(node.http_address, cluster.http_password, usage.metrics);
+    SeriesByName& series = series_by_address_[node.http_address];
+    series[kCpuSecondsSeries].update_counter(read_cpu_seconds(*node.pid));
+    series[kWrittenBytesSeries].update_counter(
+        read_labelled_number(fmt::format("/proc/{}/io", *node.pid), "write_bytes:"));
+    sample_metrics(node.http_address, cluster->http_password);
+  }
+}
+
+void ResourceMonitor::sample_remote_servers() {
+  auto masters = MasterConnection::create_connection(options_.existing_cluster.endpoint);
+  if (!masters) return;
+  const auto cluster = masters->run_call(kGetClusterStatusMethod, {}, kRequestTimeout);
+  if (!cluster) return;
+  for (const pb::ServerStatus& server : cluster->servers()) {
+    if (server.is_live() && !server.http_address().empty()) sample_metrics(server.http_address(), {});
+  }
+}
+
+void ResourceMonitor::sample_metrics(const std::string& http_address, const std::string& password) {
+  SeriesByName& series = series_by_address_[http_address];
+  const HttpResponse response = fetch_page(http_address, "/metrics", kRequestTimeout, password);
+  for (const std::string_view line : absl::StrSplit(response.body, '\n')) {
+    const auto [name, text] = std::pair<std::string, std::string_view>(absl::StrSplit(line, ' '));
+    double value = 0;
+    if (!absl::SimpleAtod(text, &value)) continue;
+    if (is_counter(name)) {
+      series[name].update_counter(value);
+    } else {
+      series[name].value = value;
+    }
+  }
+}
+
+ResourceUsage ResourceMonitor::measure_usage() {
+  const ConnectionOptions& existing = options_.existing_cluster;
+  if (!existing.is_specified()) {
+    sample_local_servers(options_.local_cluster.directory);
+  } else if (!existing.cluster_directory.empty()) {
+    sample_local_servers(existing.cluster_directory);
+  } else {
+    sample_remote_servers();
+  }
+  ResourceUsage usage{.server_count = series_by_address_.size()};
+  for (const auto& [address, series_by_name] : series_by_address_) {
+    for (const auto& [name, series] : series_by_name)
+      add_series(name, series.offset + series.value, usage);
   }
   return usage;
 }

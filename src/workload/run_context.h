@@ -45,6 +45,8 @@ class RunContext {
   std::atomic<uint32_t> acknowledged_batch_count = 0;
   std::atomic<uint64_t> max_commit_timestamp = 0;
   std::atomic<uint64_t> acknowledged_row_count = 0;
+  /// The uncompressed size of the keys and values that the client library's writers have sent.
+  std::atomic<uint64_t> submitted_bytes = 0;
 
   struct Connection {
     std::unique_ptr<BlockingClient> client;

@@ -155,6 +155,15 @@ int64_t Dataset::get_creation_time(uint64_t shipment_id) const {
                                                    (double{kInitialTimeSpan} / initial_row_count_));
 }
 
+ColumnGroup Dataset::get_column_group(size_t column_index) const {
+  static const std::array text_indexes = {
+      find_column_index("carrier"), find_column_index("destination_city"),
+      find_column_index("tracking_code"), find_column_index("order_reference")};
+  return updates_text_ && std::ranges::contains(text_indexes, column_index)
+             ? kTelemetry
+             : kColumns[column_index].group;
+}
+
 ValueView Dataset::generate_value(size_t column_index, uint64_t shipment_id, uint64_t version,
                                   TextBuffer& buffer) const {
   const ColumnDefinition& column = kColumns[column_index];

@@ -44,8 +44,8 @@ using TextBuffer = std::array<char, 32>;
 
 class Dataset {
  public:
-  Dataset(uint64_t seed, uint64_t initial_row_count)
-      : seed_(seed), initial_row_count_(initial_row_count) {}
+  Dataset(uint64_t seed, uint64_t initial_row_count, bool updates_text = false)
+      : seed_(seed), initial_row_count_(initial_row_count), updates_text_(updates_text) {}
 
   uint64_t get_seed() const { return seed_; }
   /// The initial shipments have the IDs [0, initial_row_count).
@@ -54,6 +54,8 @@ class Dataset {
   uint64_t get_recent_row_count() const { return initial_row_count_ / 6; }
   /// Ascends with `shipment_id`. The initial rows span 72 hours whatever their count.
   int64_t get_creation_time(uint64_t shipment_id) const;
+  /// With `updates_text`, telemetry also sets two dictionary and two unique text columns.
+  ColumnGroup get_column_group(size_t column_index) const;
 
   /// `version` is 0 for an inserted row, and otherwise the event number of the write that set the
   /// column's group. A text result may refer to `buffer`.
@@ -63,6 +65,7 @@ class Dataset {
  private:
   uint64_t seed_;
   uint64_t initial_row_count_;
+  bool updates_text_;
 };
 
 /// Maps a uniform fraction to a rank in [0, count) with Zipf exponent 0.99.

@@ -12,6 +12,7 @@ namespace nyala::workload {
 namespace {
 
 constexpr char kTimeFormat[] = "%Y-%m-%d %H:%M:%E*S%Ez";
+constexpr std::string_view kSnapshotTooOldState = "72000";
 
 enum TypeOid : Oid {
   kBooleanOid = 16,
@@ -92,7 +93,9 @@ Result<SqlResult> SqlConnection::check_result(PGresult* native_result) const {
   SqlResult result(native_result);
   const ExecStatusType status = PQresultStatus(native_result);
   if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) return result;
-  return make_error(ErrorCode::kUnavailable, "SQL: {}",
+  const char* const state = PQresultErrorField(native_result, PG_DIAG_SQLSTATE);
+  const bool is_too_old = state != nullptr && state == kSnapshotTooOldState;
+  return make_error(is_too_old ? ErrorCode::kSnapshotTooOld : ErrorCode::kUnavailable, "SQL: {}",
                     absl::StripAsciiWhitespace(PQerrorMessage(connection_.get())));
 }
 

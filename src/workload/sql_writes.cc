@@ -68,13 +68,13 @@ std::string encode_array(const Column& column) {
   return array;
 }
 
-std::string make_statement(EventKind kind) {
+std::string make_statement(const Dataset& dataset, EventKind kind) {
   if (kind == EventKind::kDelete)
     return "DELETE FROM shipments WHERE shipment_id = ANY($1::bigint[])";
   std::vector<std::string_view> names;
   std::vector<std::string> values;
   std::vector<std::string> assignments;
-  for (const size_t index : get_written_columns(kind)) {
+  for (const size_t index : get_written_columns(dataset, kind)) {
     const ColumnDefinition& column = get_shipment_columns()[index];
     names.push_back(column.name);
     values.push_back(fmt::format("unnest(${}::{}[]){}", names.size(),
@@ -94,7 +94,7 @@ std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& sche
                                       std::span<const Event> events) {
   std::vector<SqlWrite> statements;
   for (const WriteBatch& batch : make_write_batches(dataset, schema, events)) {
-    SqlWrite& statement = statements.emplace_back(make_statement(events.front().kind));
+    SqlWrite& statement = statements.emplace_back(make_statement(dataset, events.front().kind));
     for (const Column& column : batch.rows.columns)
       statement.parameters.push_back(encode_array(column));
     events = events.subspan(batch.rows.row_count);

@@ -74,6 +74,8 @@ class Writer {
         record_acknowledgement(events, result.max_commit_timestamp, due_time);
       };
       RETURN_IF_ERROR(session->submit_write(connection.table, batches, {}, on_result));
+      for (const WriteBatch& batch : batches)
+        context_.submitted_bytes += get_size_bytes(batch.rows);
       // Sends the batch before the next one is generated.
       loop.run_until([] { return true; }, {});
       batch_index_ += writer_count_;

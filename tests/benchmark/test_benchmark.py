@@ -15,6 +15,7 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
     [
         [],
         ["--via", "sql", "--writers", "4"],
+        ["--hot-row", "0.5", "--text-updates", "--follower-reads", "--fault", "kill-each"],
         ["--scatter-active", "--churn", "0.2", "--memory-limit", "128MiB"],
         ["--fault", "kill"],
         ["--fault", "pause"],

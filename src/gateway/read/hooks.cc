@@ -4,6 +4,7 @@
 #include "gateway/read/aggregate_paths.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/limit_pushdown.h"
+#include "gateway/read/remote_scan.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/snapshot.h"
 #include "gateway/read/table_paths.h"
@@ -70,6 +71,7 @@ void install_read_hooks() {
       "Evaluates filters, aggregates and limits on the tablet servers instead of the gateway.",
       nullptr, &is_pushdown_enabled, true, PGC_USERSET, GUC_EXPLAIN, nullptr,
       assign_pushdown_setting, nullptr);
+  define_scan_settings();
   install_snapshot_hooks();
   RegisterCustomScanMethods(&kRowScanMethods);
   RegisterCustomScanMethods(&kAggregateScanMethods);

@@ -19,6 +19,8 @@ constexpr int64_t kMaxSortedRowCount = 1'000'000;
 /// Evaluating a shorter list of keys as a filter costs less than recognizing it.
 constexpr size_t kMinKeyListLength = 16;
 
+bool prefers_followers = false;
+
 /// True for an AND that equates each key column with a constant, and does nothing else.
 bool is_key_equality(const Expression& predicate, const Schema& schema) {
   if (predicate.kind != ExpressionKind::kAnd) return false;
@@ -70,6 +72,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
+  if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   if (const CommandId command_id = statement->es_snapshot->curcid;
       has_pending_changes(relation_, command_id)) {
     if (table_ && !options.snapshot) {
@@ -102,6 +105,12 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
     scanner_.reset();
   }
   return batch;
+}
+
+void define_scan_settings() {
+  DefineCustomBoolVariable("nyala.prefer_followers",
+                           "Sends scans to follower replicas instead of leaders.", nullptr,
+                           &prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);
 }
 
 bool is_evaluation_error(const Error& error) {

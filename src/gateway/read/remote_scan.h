@@ -46,6 +46,9 @@ class RemoteScan {
   uint64_t received_row_count_ = 0;
 };
 
+/// Defines nyala.prefer_followers. Requires PostgreSQL mode.
+void define_scan_settings();
+
 /// True if the plan, and not the cluster, caused the error, so that PostgreSQL may do better.
 bool is_evaluation_error(const Error& error);
 
