@@ -144,7 +144,7 @@ void add_import_command(CLI::App& app) {
   key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
                    "Skip the columns that the table lacks");
-  command.add_flag(kIgnoreRulesFlag, options->ignores_sql_rules,
+  command.add_flag(kIgnoreRulesFlag,
                    "Import without evaluating the table's CHECK constraints and SQL defaults");
   add_parsing_options(command, *options);
 }

@@ -31,6 +31,7 @@ class BlockingClient::Impl {
   }
   ~Impl() { environment_->stop_tasks(); }
 
+  const ConnectOptions& get_options() const { return options_; }
   Client& get_client() { return client_; }
 
   bool run_loop(const std::function<bool()>& is_done, bool is_interruptible) {
@@ -104,6 +105,8 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create_client(ConnectOpt
 BlockingClient::BlockingClient(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 BlockingClient::~BlockingClient() = default;
+
+const ConnectOptions& BlockingClient::get_options() const { return impl_->get_options(); }
 
 Client& BlockingClient::get_async_client() { return impl_->get_client(); }
 

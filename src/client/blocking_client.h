@@ -66,6 +66,7 @@ class BlockingClient {
   std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,
                                                 Timestamp timestamp);
 
+  const ConnectOptions& get_options() const;
   /// For asynchronous calls, which make progress during any blocking call.
   Client& get_async_client();
   /// Runs the loop until `is_done`, and returns false if it was interrupted first.

@@ -4,9 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
 #include <filesystem>
-#include <thread>
 
 namespace nyala {
 
@@ -32,11 +30,6 @@ std::string normalize_name(std::string_view name) {
 std::string InputBatch::describe_position(int64_t row) const {
   return line_numbers.empty() ? fmt::format("row {}", first_row_number + row)
                               : fmt::format("line {}", line_numbers[row]);
-}
-
-size_t get_max_pending_block_count() {
-  static const size_t count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U);
-  return count;
 }
 
 }  // namespace nyala

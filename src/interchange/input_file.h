@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <future>
 #include <memory>
 #include <optional>
 #include <set>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "interchange/arrow_conversion.h"
+#include "interchange/ordered_tasks.h"
 #include "interchange/progress.h"
 #include "interchange/text_format.h"
 
@@ -74,31 +74,30 @@ Result<InputFile> open_csv_file(const std::string& path, const CsvOptions& optio
 Result<InputFile> open_json_lines_file(const std::string& path, const ProgressObserver& observer);
 Result<InputFile> open_parquet_file(const std::string& path);
 
-size_t get_max_pending_block_count();
-
 /// Decodes the blocks of `reader` and calls `transform` on each, in parallel. Passes the results to
 /// `consume` on the calling thread, in file order. Stops at the first error in that order.
 template <class Transform, class Consume>
 Result<void> process_blocks(BlockReader reader, std::string_view stage,
                             const ProgressObserver& observer, const Transform& transform,
                             const Consume& consume) {
-  using Output = std::invoke_result_t<Transform, const InputBatch&>;
-  std::deque<std::pair<std::future<Output>, double>> pending_blocks;
+  using Output = std::invoke_result_t<Transform, const InputBatch&>::value_type;
+  std::deque<double> end_fractions;
+  OrderedTasks<Output> tasks([&](Result<Output> output) -> Result<void> {
+    RETURN_IF_ERROR(std::move(output).and_then(consume));
+    const double end_fraction = end_fractions.front();
+    end_fractions.pop_front();
+    return observer.report_progress(stage, end_fraction);
+  });
   Result<std::optional<InputBlock>> block = reader();
-  while (true) {
-    while (block && *block && pending_blocks.size() < get_max_pending_block_count()) {
-      auto process_block = [&transform, decode_rows = std::move((*block)->decode_rows)] mutable {
-        return decode_rows().and_then(transform);
-      };
-      pending_blocks.emplace_back(std::async(std::launch::async, std::move(process_block)),
-                                  (*block)->end_fraction);
-      block = reader();
-    }
-    if (pending_blocks.empty()) return block.transform([](const auto&) {});
-    RETURN_IF_ERROR(pending_blocks.front().first.get().and_then(consume));
-    RETURN_IF_ERROR(observer.report_progress(stage, pending_blocks.front().second));
-    pending_blocks.pop_front();
+  for (; block && *block; block = reader()) {
+    end_fractions.push_back((*block)->end_fraction);
+    RETURN_IF_ERROR(
+        tasks.start_task([&transform, decode_rows = std::move((*block)->decode_rows)] mutable {
+          return decode_rows().and_then(transform);
+        }));
   }
+  RETURN_IF_ERROR(tasks.finish_tasks());
+  return block.transform([](const auto&) {});
 }
 
 /// Runs process_blocks over `file`, and adds its path to an error.

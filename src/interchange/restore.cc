@@ -150,7 +150,7 @@ class Restoration {
     ASSIGN_OR_RETURN(const FileConverter converter,
                      FileConverter::create_converter(restored.file, *table, {}));
     ASSIGN_OR_RETURN(const uint64_t row_count,
-                     load_file(client_, table, restored.file, converter, observer_));
+                     load_file(client_.get_options(), table, restored.file, converter, observer_));
     if (row_count == restored.source.row_count()) return {};
     return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
                       row_count, restored.source.row_count());

@@ -5,18 +5,23 @@
 #include <arrow/api.h>
 #include <arrow/csv/writer.h>
 #include <arrow/io/file.h>
-#include <arrow/ipc/writer.h>
+#include <arrow/io/memory.h>
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
 #include <filesystem>
 
+#include "interchange/ordered_tasks.h"
 #include "interchange/text_conversion.h"
 
 namespace nyala {
 namespace {
 
 constexpr size_t kRowGroupBytes = 128 << 20;
+/// The Parquet writer encodes the columns of one call in parallel, and then waits for the slowest.
+constexpr size_t kParquetCallBytes = 16 << 20;
+/// A column with more distinct values than fit is stored plainly, and its dictionary was wasted.
+constexpr int64_t kMaxDictionaryBytes = 128 << 10;
 
 class BatchWriter {
  public:
@@ -25,6 +30,7 @@ class BatchWriter {
   virtual Result<void> finish_file() = 0;
 };
 
+/// Encodes on other threads, while the caller continues to scan.
 class ParquetWriter final : public BatchWriter {
  public:
   static Result<std::unique_ptr<BatchWriter>> create_writer(
@@ -34,6 +40,7 @@ class ParquetWriter final : public BatchWriter {
     const auto properties = parquet::WriterProperties::Builder()
                                 .compression(arrow::Compression::ZSTD)
                                 ->enable_page_checksum()
+                                ->dictionary_pagesize_limit(kMaxDictionaryBytes)
                                 ->build();
     const auto arrow_properties =
         parquet::ArrowWriterProperties::Builder().set_use_threads(true)->build();
@@ -44,24 +51,49 @@ class ParquetWriter final : public BatchWriter {
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
+    buffered_bytes_ += get_size_bytes(batch);
+    buffered_batches_.push_back(std::move(batch));
+    return buffered_bytes_ < kParquetCallBytes ? Result<void>{} : start_encoding();
+  }
+
+  Result<void> finish_file() override {
+    if (!buffered_batches_.empty()) RETURN_IF_ERROR(start_encoding());
+    RETURN_IF_ERROR(encoder_.finish_tasks());
+    return convert_result(file_->Close());
+  }
+
+ private:
+  Result<void> start_encoding() {
+    buffered_bytes_ = 0;
+    return encoder_.start_task([this, batches = std::exchange(buffered_batches_, {})] mutable {
+      return encode_batches(std::move(batches));
+    });
+  }
+
+  Result<void> encode_batches(std::vector<ColumnBatch> batches) {
     if (row_group_bytes_ >= kRowGroupBytes) {
       RETURN_IF_ERROR(convert_result(file_->NewBufferedRowGroup()));
       row_group_bytes_ = 0;
     }
-    row_group_bytes_ += get_size_bytes(batch);
-    ASSIGN_OR_RETURN(const auto rows, convert_to_arrow(std::move(batch), fields_));
+    arrow::RecordBatchVector parts;
+    for (ColumnBatch& batch : batches) {
+      row_group_bytes_ += get_size_bytes(batch);
+      ASSIGN_OR_RETURN(parts.emplace_back(), convert_to_arrow(std::move(batch), fields_));
+    }
+    ASSIGN_OR_RETURN(const auto rows, convert_result(arrow::ConcatenateRecordBatches(parts)));
     return convert_result(file_->WriteRecordBatch(*rows));
   }
 
-  Result<void> finish_file() override { return convert_result(file_->Close()); }
-
- private:
   std::shared_ptr<arrow::Schema> fields_;
+  std::vector<ColumnBatch> buffered_batches_;
+  size_t buffered_bytes_ = 0;
+  /// While encoder_ has a task, only that uses these two.
   std::unique_ptr<parquet::arrow::FileWriter> file_;
   size_t row_group_bytes_ = 0;
+  OrderedTasks<void> encoder_{std::identity(), /*max_task_count=*/1};
 };
 
-/// Quotes every string, which distinguishes an empty one from NULL.
+/// Formats batches in parallel. Quotes every string, which distinguishes an empty one from NULL.
 class CsvWriter final : public BatchWriter {
  public:
   static Result<std::unique_ptr<BatchWriter>> create_writer(
@@ -69,24 +101,44 @@ class CsvWriter final : public BatchWriter {
     auto writer = std::make_unique<CsvWriter>();
     for (ColumnSchema& column : schema.columns) column.type = get_csv_type(column.type);
     writer->fields_ = make_arrow_schema(schema);
-    arrow::csv::WriteOptions options;
-    options.delimiter = delimiter;
-    ASSIGN_OR_RETURN(writer->file_,
-                     convert_result(arrow::csv::MakeCSVWriter(output, writer->fields_, options)));
+    writer->output_ = output;
+    writer->options_.delimiter = delimiter;
+    ASSIGN_OR_RETURN(const auto no_rows,
+                     convert_result(arrow::RecordBatch::MakeEmpty(writer->fields_)));
+    RETURN_IF_ERROR(convert_result(arrow::csv::WriteCSV(*no_rows, writer->options_, output.get())));
+    writer->options_.include_header = false;
     return writer;
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
-    ASSIGN_OR_RETURN(const auto rows,
-                     convert_to_arrow(format_columns_for_csv(std::move(batch)), fields_));
-    return convert_result(file_->WriteRecordBatch(*rows));
+    return formatters_.start_task(
+        [this, batch = std::move(batch)] mutable { return format_batch(std::move(batch)); });
   }
 
-  Result<void> finish_file() override { return convert_result(file_->Close()); }
+  Result<void> finish_file() override { return formatters_.finish_tasks(); }
 
  private:
+  using Text = std::shared_ptr<arrow::Buffer>;
+
+  Result<Text> format_batch(ColumnBatch batch) const {
+    ASSIGN_OR_RETURN(
+        const auto stream,
+        convert_result(arrow::io::BufferOutputStream::Create(2 * get_size_bytes(batch))));
+    ASSIGN_OR_RETURN(const auto rows,
+                     convert_to_arrow(format_columns_for_csv(std::move(batch)), fields_));
+    RETURN_IF_ERROR(convert_result(arrow::csv::WriteCSV(*rows, options_, stream.get())));
+    return convert_result(stream->Finish());
+  }
+
+  Result<void> write_text(const Result<Text>& text) {
+    RETURN_IF_ERROR(text);
+    return convert_result(output_->Write(*text));
+  }
+
   std::shared_ptr<arrow::Schema> fields_;
-  std::shared_ptr<arrow::ipc::RecordBatchWriter> file_;
+  std::shared_ptr<arrow::io::OutputStream> output_;
+  arrow::csv::WriteOptions options_;
+  OrderedTasks<Text> formatters_{std::bind_front(&CsvWriter::write_text, this)};
 };
 
 Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,

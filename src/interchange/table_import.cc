@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "interchange/schema_inference.h"
+#include "interchange/sharded_writer.h"
 
 namespace nyala {
 namespace {
@@ -77,7 +78,7 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
     if (!converter) return add_context(converter.error(), file.path);
     const Result<void> is_allowed =
         refuse_affected_writes(target.sql_rules, target.schema, {&converter->get_spec(), 1});
-    if (!is_allowed && !options.ignores_sql_rules) {
+    if (!is_allowed && !client.get_options().client.ignores_sql_rules) {
       return make_error(is_allowed.error().code,
                         "{}: {}. \\copy in psql evaluates it, and --ignore-sql-rules skips it",
                         file.path, is_allowed.error().message);
@@ -88,37 +89,24 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   return plan;
 }
 
-Result<void> check_outcomes(const WriteResult& result) {
-  if (result.error) return std::unexpected(*result.error);
-  for (const RowOutcome outcome : result.outcomes) {
-    if (!is_applied(outcome) && outcome != RowOutcome::kSkipped)
-      return make_error(ErrorCode::kConflict, "the table refused a row: outcome={}", outcome);
-  }
-  return {};
-}
-
 }  // namespace
 
-Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
-                           const FileConverter& converter, const ProgressObserver& observer) {
-  const std::unique_ptr<WriteSession> session = client.create_session();
+Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
+                           const InputFile& file, const FileConverter& converter,
+                           const ProgressObserver& observer) {
+  ShardedWriter writer(options, table);
   uint64_t row_count = 0;
-  Result<void> write_result;
-  const auto submit_batch = [&](const WriteBatch& batch) -> Result<void> {
-    if (batch.rows.row_count == 0) return {};
-    RETURN_IF_ERROR(client.submit_write(*session, table, {&batch, 1}, {}, [&](WriteResult result) {
-      if (write_result) write_result = check_outcomes(result);
-    }));
-    row_count += batch.rows.row_count;
-    return write_result;
+  const auto split_rows = [&](const InputBatch& batch) -> Result<std::vector<WriteBatch>> {
+    ASSIGN_OR_RETURN(const WriteBatch write, converter.convert_batch(batch));
+    return writer.split_batch(write);
   };
-  const Result<void> result = process_file(
-      file, "Loading " + file.path, observer,
-      [&](const InputBatch& batch) { return converter.convert_batch(batch); }, submit_batch);
-  if (!result) session->cancel_writes();
-  client.flush_session(*session);
-  RETURN_IF_ERROR(result);
-  if (!write_result) return add_context(write_result.error(), file.path);
+  const auto submit_rows = [&](std::vector<WriteBatch> batches) {
+    for (const WriteBatch& batch : batches) row_count += batch.rows.row_count;
+    return writer.submit_batches(std::move(batches));
+  };
+  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, split_rows, submit_rows));
+  if (const Result<void> result = writer.finish_writes(); !result)
+    return add_context(result.error(), file.path);
   return row_count;
 }
 
@@ -134,8 +122,8 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
     summary.created_schema = plan->schema;
   }
   for (size_t index = 0; index < plan->files.size(); ++index) {
-    const Result<uint64_t> row_count =
-        load_file(client, plan->table, plan->files[index], plan->converters[index], observer);
+    const Result<uint64_t> row_count = load_file(
+        client.get_options(), plan->table, plan->files[index], plan->converters[index], observer);
     if (!row_count) {
       return make_error(row_count.error().code,
                         "{}\nSome rows may have been imported. Repeating the command is safe.",

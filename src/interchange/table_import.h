@@ -16,8 +16,6 @@ struct ImportOptions {
   std::optional<FileFormat> format;
   /// If not empty, a table that does not exist is created with this primary key.
   std::vector<std::string> key_names;
-  /// Must equal the option of that name of the client.
-  bool ignores_sql_rules = false;
   CsvOptions csv;
   ConversionOptions conversion;
 };
@@ -33,8 +31,10 @@ struct ImportSummary {
 Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& options,
                                    const ProgressObserver& observer);
 
-/// Upserts the rows of `file` in order, and returns their count once all are acknowledged.
-Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
-                           const FileConverter& converter, const ProgressObserver& observer);
+/// Upserts the rows of `file`, those of one key in order, and returns their count once all are
+/// acknowledged.
+Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
+                           const InputFile& file, const FileConverter& converter,
+                           const ProgressObserver& observer);
 
 }  // namespace nyala

@@ -1,0 +1,168 @@
+#include "interchange/sharded_writer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/machine_resources.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxShardCount = 8;
+/// The other CPUs decode and convert the input.
+constexpr size_t kCpusPerShard = 2;
+constexpr size_t kMaxQueuedBatchCount = 8;
+constexpr auto kInterruptInterval = std::chrono::milliseconds(20);
+
+size_t choose_shard_count(const Table& table) {
+  return std::clamp<size_t>(get_available_cpu_count() / kCpusPerShard, 1,
+                            std::min<size_t>(kMaxShardCount, table.partition_schema.bucket_count));
+}
+
+Column select_rows(const Column& column, std::span<const uint32_t> rows) {
+  Column selected(column.get_type());
+  selected.reserve_rows(rows.size());
+  const auto append_rows = [&](auto get_value, auto append_value) {
+    for (const uint32_t row : rows) {
+      column.is_null(row) ? selected.append_null()
+                          : (selected.*append_value)((column.*get_value)(row));
+    }
+  };
+  switch (get_physical_type(column.get_type())) {
+    case PhysicalType::kInt64:
+      append_rows(&Column::get_int64, &Column::append_int64);
+      break;
+    case PhysicalType::kDouble:
+      append_rows(&Column::get_double, &Column::append_double);
+      break;
+    case PhysicalType::kInt128:
+      append_rows(&Column::get_int128, &Column::append_int128);
+      break;
+    case PhysicalType::kBytes:
+      append_rows(&Column::get_bytes, &Column::append_bytes);
+  }
+  return selected;
+}
+
+Result<void> check_outcomes(const WriteResult& result) {
+  if (result.error) return std::unexpected(*result.error);
+  for (const RowOutcome outcome : result.outcomes) {
+    if (!is_applied(outcome) && outcome != RowOutcome::kSkipped)
+      return make_error(ErrorCode::kConflict, "the table refused a row: outcome={}", outcome);
+  }
+  return {};
+}
+
+}  // namespace
+
+ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table)
+    : table_(std::move(table)),
+      is_interrupted_(options.is_interrupted),
+      queues_(choose_shard_count(*table_)) {
+  ConnectOptions shard_options = options;
+  shard_options.client.max_buffered_write_bytes /= queues_.size();
+  shard_options.is_interrupted = [this] { return has_failed(); };
+  for (Queue& queue : queues_) {
+    threads_.emplace_back([this, shard_options, &queue] {
+      if (Result<void> result = run_shard(shard_options, queue); !result)
+        record_failure(std::move(result).error());
+      const std::lock_guard lock(mutex_);
+      ++finished_shard_count_;
+      state_changed_.notify_all();
+    });
+  }
+}
+
+ShardedWriter::~ShardedWriter() { record_failure({ErrorCode::kCancelled, "the load has ended"}); }
+
+std::vector<WriteBatch> ShardedWriter::split_batch(const WriteBatch& batch) const {
+  const std::vector<Type> key_types = table_->schema.get_key_types();
+  std::vector<std::vector<uint32_t>> rows_by_shard(queues_.size());
+  std::string key;
+  for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
+    key.clear();
+    append_row_key(key, batch.rows, key_types.size(), row);
+    const uint32_t bucket = get_partition_key(table_->partition_schema, key_types, key).bucket;
+    rows_by_shard[bucket % queues_.size()].push_back(row);
+  }
+  std::vector<WriteBatch> shard_batches;
+  for (const std::vector<uint32_t>& rows : rows_by_shard)
+    shard_batches.push_back({batch.spec, {.row_count = rows.size()}});
+  for (const Column& column : batch.rows.columns) {
+    for (auto&& [shard_batch, rows] : std::views::zip(shard_batches, rows_by_shard))
+      shard_batch.rows.columns.push_back(select_rows(column, rows));
+  }
+  return shard_batches;
+}
+
+Result<void> ShardedWriter::submit_batches(std::vector<WriteBatch> batches) {
+  std::unique_lock lock(mutex_);
+  for (auto&& [batch, queue] : std::views::zip(batches, queues_)) {
+    if (batch.rows.row_count == 0) continue;
+    RETURN_IF_ERROR(wait_until(lock, [&] { return queue.size() < kMaxQueuedBatchCount; }));
+    queue.push_back(std::move(batch));
+    state_changed_.notify_all();
+  }
+  return {};
+}
+
+Result<void> ShardedWriter::finish_writes() {
+  std::unique_lock lock(mutex_);
+  is_input_complete_ = true;
+  state_changed_.notify_all();
+  return wait_until(lock, [&] { return finished_shard_count_ == queues_.size(); });
+}
+
+Result<void> ShardedWriter::run_shard(const ConnectOptions& options, Queue& queue) {
+  ASSIGN_OR_RETURN(const auto client, BlockingClient::create_client(options));
+  const std::unique_ptr<WriteSession> session = client->create_session();
+  const auto record_result = [this](const WriteResult& result) {
+    if (Result<void> status = check_outcomes(result); !status)
+      record_failure(std::move(status).error());
+  };
+  while (const std::optional<WriteBatch> batch = take_batch(*client, *session, queue))
+    RETURN_IF_ERROR(client->submit_write(*session, table_, {&*batch, 1}, {}, record_result));
+  client->flush_session(*session);
+  return {};
+}
+
+std::optional<WriteBatch> ShardedWriter::take_batch(BlockingClient& client,
+                                                    const WriteSession& session, Queue& queue) {
+  const auto can_continue = [&] { return !queue.empty() || is_input_complete_ || failure_; };
+  // Unfinished writes advance only inside a call of the client.
+  client.wait_until([&] {
+    const std::lock_guard lock(mutex_);
+    return can_continue() || session.get_unfinished_count() == 0;
+  });
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, can_continue);
+  if (failure_ || queue.empty()) return std::nullopt;
+  WriteBatch batch = std::move(queue.front());
+  queue.pop_front();
+  state_changed_.notify_all();
+  return batch;
+}
+
+Result<void> ShardedWriter::wait_until(std::unique_lock<std::mutex>& lock,
+                                       const std::function<bool()>& is_done) {
+  while (
+      !state_changed_.wait_for(lock, kInterruptInterval, [&] { return failure_ || is_done(); })) {
+    if (is_interrupted_ && is_interrupted_())
+      return make_error(ErrorCode::kCancelled, "interrupted");
+  }
+  if (failure_) return std::unexpected(*failure_);
+  return {};
+}
+
+void ShardedWriter::record_failure(Error error) {
+  const std::lock_guard lock(mutex_);
+  if (!failure_) failure_ = std::move(error);
+  state_changed_.notify_all();
+}
+
+bool ShardedWriter::has_failed() {
+  const std::lock_guard lock(mutex_);
+  return failure_.has_value();
+}
+
+}  // namespace nyala

@@ -1,0 +1,56 @@
+// Bulk writes through several clients, since one thread encodes and sends fewer rows than a cluster
+// accepts. See journal/import-and-restore.md.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "client/blocking_client.h"
+
+namespace nyala {
+
+/// Each shard has a thread, a client and a fixed set of hash buckets. So the writes to one row
+/// apply in the order of the submit_batches calls. Only split_batch may be called from several
+/// threads. Destruction cancels the unfinished writes.
+class ShardedWriter {
+ public:
+  /// `options.is_interrupted` is polled on the caller's thread only.
+  ShardedWriter(const ConnectOptions& options, TableHandle table);
+  ~ShardedWriter();
+
+  /// Returns one batch per shard. Requires a batch that validate_write_batch accepts.
+  std::vector<WriteBatch> split_batch(const WriteBatch& batch) const;
+  /// Queues a result of split_batch, and waits while a queue is full. Returns the first failure of
+  /// any earlier write. A row that is neither applied nor skipped is a failure.
+  Result<void> submit_batches(std::vector<WriteBatch> batches);
+  /// Waits until every write is acknowledged, or one has failed.
+  Result<void> finish_writes();
+
+ private:
+  using Queue = std::deque<WriteBatch>;
+
+  Result<void> run_shard(const ConnectOptions& options, Queue& queue);
+  /// Returns nothing at the end of the input or after a failure.
+  std::optional<WriteBatch> take_batch(BlockingClient& client, const WriteSession& session,
+                                       Queue& queue);
+  Result<void> wait_until(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
+  void record_failure(Error error);
+  bool has_failed();
+
+  const TableHandle table_;
+  const std::function<bool()> is_interrupted_;
+
+  /// Guards the elements of queues_, and the three fields after it.
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::vector<Queue> queues_;
+  bool is_input_complete_ = false;
+  size_t finished_shard_count_ = 0;
+  std::optional<Error> failure_;
+
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace nyala
