@@ -152,7 +152,8 @@ void ReadJob::add_counters(const ScanCounters& counters) {
 
 void ReadJob::finish_job() {
   Outcome outcome{.response = error_ ? std::unexpected(*std::move(error_)) : encode_response(),
-                  .damaged_tablet = damaged_tablet_};
+                  .damaged_tablet = damaged_tablet_,
+                  .cpu_time = get_cpu_time()};
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);

@@ -74,6 +74,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
     std::optional<TabletId> damaged_tablet;
     /// Without the targets whose snapshot could not be opened, which have become errors.
     ReadInput input;
+    /// Without the last step of the last worker.
+    Duration cpu_time{};
   };
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 

@@ -1,6 +1,7 @@
 #include "tserver/read_service.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -132,8 +133,8 @@ void ReadService::start_read(Read read) {
 }
 
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
-  resources_.metrics.safe_time_wait.Observe(convert_to_seconds(
-      resources_.environment.get_loop().get_monotonic_time() - read->arrival_time));
+  read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
+  resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
   if (!grant && read->request.snapshot_mode == SnapshotMode::kLatestAtProposed) {
     // The client's estimate of cluster time is too high, and it has to ask for the snapshot.
     grant = ReadGrant{.timestamp = host_.read_clock()};
@@ -178,10 +179,23 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
 void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
   job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+    log_outcome(*read, outcome);
     if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);
     exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());
     start_job(std::move(read), std::move(outcome.input));
   });
+}
+
+void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome) const {
+  if (!spdlog::should_log(spdlog::level::debug)) return;
+  const Duration total_time =
+      resources_.environment.get_loop().get_monotonic_time() - read.arrival_time;
+  spdlog::debug(
+      "read: snapshot={} tablets={} refused_tablets={} wait_seconds={:.4f} total_seconds={:.4f} "
+      "cpu_seconds={:.4f} response_bytes={}",
+      outcome.input.snapshot.value, outcome.input.targets.size(), outcome.input.errors.size(),
+      convert_to_seconds(read.snapshot_wait), convert_to_seconds(total_time),
+      convert_to_seconds(outcome.cpu_time), outcome.response ? outcome.response->size() : 0);
 }
 
 void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error) {

@@ -33,6 +33,7 @@ class ReadService {
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
     MonotonicTime arrival_time;
+    Duration snapshot_wait{};
   };
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
@@ -44,6 +45,7 @@ class ReadService {
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);
+  void log_outcome(const Read& read, const ReadJob::Outcome& outcome) const;
   void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
   void finish_read(const Read& read, const Result<std::string>& response);
   std::vector<TabletError> convert_refusals(const std::vector<TabletRefusal>& refusals) const;

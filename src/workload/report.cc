@@ -157,15 +157,18 @@ Result<void> write_latencies(const Measurements& measurements, const std::string
   const Duration unix_offset =
       std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
   std::ofstream output(path);
-  const auto write_sample = [&](std::string_view operation, const LatencySample& sample) {
-    output << fmt::format("{},{:.3f},{:.3f}\n", operation,
+  const auto write_sample = [&](std::string_view operation, const LatencySample& sample,
+                                Timestamp snapshot) {
+    output << fmt::format("{},{:.3f},{:.3f},{}\n", operation,
                           get_seconds(sample.due_time.time_since_epoch() + unix_offset),
-                          1e3 * get_seconds(sample.latency));
+                          1e3 * get_seconds(sample.latency), snapshot.value);
   };
-  output << "operation,due_unix_seconds,latency_ms\n";
-  for (const LatencySample& sample : measurements.write_latencies) write_sample("write", sample);
+  output << "operation,due_unix_seconds,latency_ms,snapshot\n";
+  for (const LatencySample& sample : measurements.write_latencies)
+    write_sample("write", sample, {});
   for (const QueryRecord& record : measurements.queries) {
-    if (!record.error) write_sample(format_as(record.query.kind), record.sample);
+    if (!record.error)
+      write_sample(format_as(record.query.kind), record.sample, record.snapshot_timestamp);
   }
   if (output.flush()) return {};
   return make_error(ErrorCode::kIoError, "cannot write {}: {}", path, std::strerror(errno));
