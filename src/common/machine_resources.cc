@@ -1,12 +1,10 @@
 #include "common/machine_resources.h"
 
 #include <sched.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
-#include <sstream>
 #include <string>
 
 namespace nyala {
@@ -36,22 +34,6 @@ size_t read_resident_bytes() {
   size_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
-}
-
-void advise_huge_pages() {
-  // The packaged mimalloc never asks for them, and cannot list its arenas of 1 GiB or more.
-  constexpr uintptr_t kMinArenaBytes = 512 << 20;
-  std::ifstream mappings("/proc/self/maps");
-  for (std::string line; std::getline(mappings, line);) {
-    uintptr_t begin = 0;
-    uintptr_t end = 0;
-    char separator = 0;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end;
-    if (end - begin >= kMinArenaBytes && line.contains(" rw-p 00000000 00:00 0 ")) {
-      // A kernel without the feature refuses, which costs only speed.
-      madvise(reinterpret_cast<void*>(begin), end - begin, MADV_HUGEPAGE);
-    }
-  }
 }
 
 size_t get_available_cpu_count() {

@@ -20,7 +20,4 @@ uint64_t read_labelled_number(const std::string& path, std::string_view label);
 /// Returns the resident set size of this process, or 0 if it is unknown.
 size_t read_resident_bytes();
 
-/// Asks the kernel to back the allocator's present arenas with transparent huge pages from now on.
-void advise_huge_pages();
-
 }  // namespace nyala

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "common/heap_prefaulter.h"
 #include "common/machine_resources.h"
 #include "server/server_program.h"
 #include "tserver/memory_budget.h"
@@ -17,31 +18,26 @@ namespace {
 
 /// A thread of each pool needs about this much for its buffers and its allocator heap.
 constexpr size_t kBytesPerThread = size_t{48} << 20;
+/// Memory that was returned to the kernel costs a page fault when it is used again, so free memory
+/// stays resident for this long, unless the process nears its limit.
+[[maybe_unused]] constexpr std::chrono::milliseconds kPurgeDelay = std::chrono::minutes(10);
 
 /// journal/memory-limit.md has what each setting saves.
 void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
   size_t& thread_count = environment.executor_thread_count;
   if (thread_count == 0) thread_count = nyala::get_available_cpu_count();
   thread_count = std::min(thread_count, std::max<size_t>(2, limit_bytes / kBytesPerThread));
-  if (limit_bytes >= nyala::kSmallLimitBytes) return;
-  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  const bool is_limit_small = limit_bytes < nyala::kSmallLimitBytes;
+  if (is_limit_small) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #ifdef NYALA_MIMALLOC
-  mi_option_set_default(mi_option_purge_delay, 0);
-  mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
-#endif
-}
-
-/// Returns the resident size. Once that is large, new memory gets huge pages, which make scans and
-/// writes faster but would multiply the size of a small server. See journal/scan-memory-access.md.
-size_t monitor_resident_size() {
-  constexpr size_t kGrowthStepBytes = 32 << 20;
-  static size_t next_advice_bytes = 256 << 20;
-  const size_t resident_bytes = nyala::read_resident_bytes();
-  if (resident_bytes >= next_advice_bytes) {
-    nyala::advise_huge_pages();
-    next_advice_bytes = resident_bytes + kGrowthStepBytes;
+  if (is_limit_small) {
+    mi_option_set_default(mi_option_purge_delay, 0);
+    mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
+  } else {
+    mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
+    static const nyala::HeapPrefaulter kPrefaulter(limit_bytes);
   }
-  return resident_bytes;
+#endif
 }
 
 /// mimalloc's delayed purge can leave gigabytes of free memory resident; only a forced one returns
@@ -57,7 +53,7 @@ void release_free_memory() {
 int main(int argc, char** argv) {
   nyala::TabletServerOptions options{
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
-      .read_resident_bytes = monitor_resident_size,
+      .read_resident_bytes = nyala::read_resident_bytes,
       .release_free_memory = release_free_memory};
   nyala::ReplicaHostOptions replication;
   const auto add_flags = [&](CLI::App& app) {
