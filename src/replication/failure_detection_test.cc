@@ -205,7 +205,9 @@ TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
   for (SimulatedHost& host : cluster.get_hosts()) host.machine->set_disk_full(true);
   Result<void> proposed;
   for (size_t step = 0; step < 10'000 && proposed; ++step) {
-    proposed = cluster.start_write(cluster.get_host(0), kFirstTabletId, 1000);
+    proposed = cluster.start_write(cluster.wait_for_leader(kFirstTabletId), kFirstTabletId, 1000);
+    // The leader hands over to a follower whose WAL is not yet full, which must refuse in turn.
+    if (!proposed && proposed.error().code == ErrorCode::kNotLeader) proposed = {};
     cluster.get_simulation().run_for(5ms);
   }
   ASSERT_FALSE(proposed);

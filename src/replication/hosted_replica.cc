@@ -16,9 +16,9 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
-/// A follower applies when this much has accumulated, or this many ticks after it last did.
-constexpr size_t kApplyBatchBytes = 3 << 10;
-constexpr uint64_t kMaxApplyDelayTicks = 3;
+/// A follower applies when this much has accumulated, and at these intervals.
+constexpr size_t kApplyBatchBytes = 32 << 10;
+constexpr uint64_t kTicksPerApply = 3;
 
 RaftOptions choose_raft_options(Environment& environment) {
   if (!environment.should_inject_fault("replication.small_appends")) return {};
@@ -184,17 +184,14 @@ void HostedReplica::update_durable_index() {
 // Nothing waits for a follower's apply, so it applies several entries together: the first one
 // takes the cache misses of the tablet's state for all of them.
 bool HostedReplica::is_apply_due() const {
-  return is_leader() || !group_.get_leader_id() || !applier_->is_idle() ||
-         read_waiters_->has_waiters() || group_.get_log().get_cached_bytes() >= kApplyBatchBytes ||
-         context_.tick_count >= last_apply_tick_ + kMaxApplyDelayTicks;
+  return is_leader() || is_apply_tick_ || !group_.get_leader_id() || !applier_->is_idle() ||
+         read_waiters_->has_waiters() || group_.get_log().get_cached_bytes() >= kApplyBatchBytes;
 }
 
 void HostedReplica::process_work() {
   if (group_.get_durable_index() < group_.get_log().get_last_index()) update_durable_index();
-  if (is_running() && is_apply_due()) {
-    last_apply_tick_ = context_.tick_count;
-    applier_->process_entries();
-  }
+  if (is_running() && is_apply_due()) applier_->process_entries();
+  is_apply_tick_ = false;
   group_.flush_messages();
   if (is_leader() && group_.awaits_chosen_followers()) context_.schedule_hedge(*this);
   if (is_running()) read_waiters_->process_waiters();
@@ -265,9 +262,9 @@ void HostedReplica::handle_tick() {
     handle_leader_tick();
   } else {
     quorumless_tick_count_ = transfer_tick_count_ = 0;
-    if (is_running() && applier_->get_delivered_index() < group_.get_commit_index()) {
-      context_.schedule_worker(*this);
-    }
+    is_apply_tick_ = (context_.tick_count + tablet_id_.value) % kTicksPerApply == 0 &&
+                     is_running() && applier_->get_delivered_index() < group_.get_commit_index();
+    if (is_apply_tick_) context_.schedule_worker(*this);
   }
 }
 

@@ -144,7 +144,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   std::optional<ReadWaiters> read_waiters_;
 
   uint64_t start_count_ = 0;
-  uint64_t last_apply_tick_ = 0;
+  /// A follower's periodic apply is scheduled.
+  bool is_apply_tick_ = false;
   size_t accounted_cached_bytes_ = 0;
   StatusSummary reported_status_;
   /// While true, only a change of state or of this leader epoch can change the status.

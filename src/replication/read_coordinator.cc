@@ -46,6 +46,19 @@ Timestamp ReadCoordinator::choose_timestamp(std::span<HostedReplica* const> repl
   return context_.clock->issue_timestamp();
 }
 
+Timestamp ReadCoordinator::choose_committed_timestamp(std::span<HostedReplica* const> replicas) {
+  Timestamp timestamp = choose_timestamp(replicas);
+  Timestamp commit_bound;
+  for (const HostedReplica* replica : replicas) {
+    if (!replica->is_leader()) continue;
+    const RaftGroup& group = replica->get_group();
+    commit_bound = std::max(commit_bound, group.get_commit_timestamp_bound());
+    const auto uncommitted = group.get_log().get_cached_entries(group.get_commit_index() + 1);
+    if (!uncommitted.empty()) timestamp = std::min(timestamp, uncommitted.front().timestamp - 1);
+  }
+  return std::max(timestamp, commit_bound);
+}
+
 void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
                                          ReadCallback on_done) {
   PendingRead read = prepare_read(tablet_ids);
@@ -85,7 +98,7 @@ void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids,
   }
   read.request.needs_confirmation = read.request.needs_safe_time = true;
   read.request.grant.timestamp =
-      proposed_timestamp ? proposed_timestamp : choose_timestamp(read.replicas);
+      proposed_timestamp ? proposed_timestamp : choose_committed_timestamp(read.replicas);
   start_read(std::move(read), timeout, std::move(on_done));
 }
 

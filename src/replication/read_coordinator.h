@@ -34,6 +34,9 @@ class ReadCoordinator {
   PendingRead prepare_read(std::span<const TabletId> tablet_ids) const;
   /// Returns the clock, which it advances only if this server leads one of `replicas`.
   Timestamp choose_timestamp(std::span<HostedReplica* const> replicas);
+  /// Returns a timestamp that covers every committed entry and as few others as possible, so that
+  /// the read need not wait for the WAL.
+  Timestamp choose_committed_timestamp(std::span<HostedReplica* const> replicas);
   void start_read(PendingRead read, Duration timeout, ReadCallback on_done);
   /// Returns the grant, with the replicas that have stopped meanwhile refused.
   static ReadGrant finish_grant(PendingRead& read);

@@ -227,9 +227,10 @@ class ReplicaHost {
   /// or below `timestamp`. Grants `timestamp`.
   virtual void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
                                Duration timeout, ReadCallback on_done) = 0;
-  /// Both of the above in one majority round. Grants `proposed_timestamp`, or the local clock if it
-  /// is zero. If a tablet had committed above the proposal before this call, every tablet is
-  /// refused with kSnapshotNotConfirmed, and ReadGrant::timestamp is the local clock.
+  /// Both of the above in one majority round. Grants `proposed_timestamp` or, if it is zero, one
+  /// that covers what these tablets have committed. If a tablet had committed above the proposal
+  /// before this call, every tablet is refused with kSnapshotNotConfirmed, and ReadGrant::timestamp
+  /// is the local clock.
   virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
                                  Duration timeout, ReadCallback on_done) = 0;
 

@@ -69,6 +69,16 @@ TEST_F(SnapshotRead, a_proposal_below_a_committed_entry_is_refused_with_the_cloc
   EXPECT_EQ(cluster_.run_read(leader_, kLatest, kTabletId, committed)->timestamp, committed);
 }
 
+TEST_F(SnapshotRead, a_read_without_a_proposal_does_not_wait_for_uncommitted_entries) {
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  cluster_.get_simulation().run_for(10ms);
+  for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_disk_hung(true);
+  check_ok(cluster_.start_write(leader_, kTabletId));
+  const ReadGrant grant = *cluster_.run_read(leader_, kLatest, kTabletId);
+  EXPECT_TRUE(grant.refusals.empty());
+  EXPECT_GE(grant.timestamp, get_acknowledged_timestamp());
+}
+
 TEST_F(SnapshotRead, a_timestamp_far_in_the_future_is_refused_and_not_adopted) {
   const Timestamp future = add_duration(leader_.host->read_clock(), 1h);
   EXPECT_EQ(get_outcome(leader_, kLatest, future), "INVALID_ARGUMENT");

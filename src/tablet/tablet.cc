@@ -5,8 +5,10 @@
 namespace nyala {
 namespace {
 
-/// About 80 narrow rows. A hand-off to the executor and back costs as much as applying 30.
-constexpr size_t kMaxInlineBytes = 8 << 10;
+/// About 30 narrow rows, which take as long to apply as a hand-off to the executor and back.
+constexpr size_t kMaxInlineBytes = 2 << 10;
+/// A leader accepts a longer stall of the loop, since its client would wait for the hand-off.
+constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged, and the memory that
 /// is consumed between two calls of TabletOwner::admit_apply.
 constexpr size_t kMaxTaskBytes = 256 << 10;
@@ -17,11 +19,11 @@ size_t get_apply_cost(const LogEntry& entry) {
   return entry.payload.get_size() + kEntryOverheadBytes;
 }
 
-bool is_small_batch(std::span<const LogEntry> entries) {
+bool is_small_batch(std::span<const LogEntry> entries, size_t max_bytes) {
   size_t cost = 0;
   for (const LogEntry& entry : entries) {
     cost += get_apply_cost(entry);
-    if (cost > kMaxInlineBytes) return false;
+    if (cost > max_bytes) return false;
   }
   return true;
 }
@@ -135,7 +137,8 @@ void Tablet::fail_proposals(Term last_term) {
 
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
-  if (!is_writer_busy_ && queued_entries_.empty() && is_small_batch(entries) &&
+  const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
+  if (!is_writer_busy_ && queued_entries_.empty() && is_small_batch(entries, max_inline_bytes) &&
       owner_.admit_apply() && !environment_.should_inject_fault("tablet.apply_on_executor")) {
     entries = entries.subspan(apply_inline(entries));
     if (entries.empty()) return;
