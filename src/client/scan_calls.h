@@ -43,7 +43,10 @@ class MergedRead : public ReadFanOut {
   MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
              const ScanPlan& plan);
 
-  /// Requires that the fan-out has succeeded.
+  /// These require that the fan-out has succeeded. See ScanMerger.
+  std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const {
+    return merger_.plan_next_round(plan);
+  }
   Result<ColumnBatch> take_result() { return merger_.take_result(); }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "exec/plan_validation.h"
+#include "exec/top_groups.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -74,6 +75,7 @@ void TableScanner::verify_empty_table() {
 Result<void> TableScanner::bind_plan() {
   const RoutesHandle& routes = context_.router.resolve_table(table_);
   ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
+  plan_.allows_group_pruning = is_prunable_plan(plan_);
   std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
     return tablet->id < options_.first_tablet || tablet->id >= options_.end_tablet;
   });
@@ -181,11 +183,22 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
 void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
+  if (const std::optional<ScanPlan> next_plan = merged_read_->plan_next_round(plan_)) {
+    return start_next_round(*next_plan);
+  }
   Result<ColumnBatch> rows = merged_read_->take_result();
   if (!rows) return fail_scan(std::move(rows).error());
   if (rows->row_count > 0) merged_result_ = *std::move(rows);
   stop_reading();
   deliver_batch();
+}
+
+// `plan` is right only at this snapshot, so plan_ stays as it is, for start_scan to use another.
+void TableScanner::start_next_round(const ScanPlan& plan) {
+  plan_.allows_group_pruning = false;
+  bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan);
+  merged_read_.reset();
+  start_reading(SnapshotMode::kAtTimestamp, timestamp_);
 }
 
 void TableScanner::handle_stream_progress(const Result<void>& result) {

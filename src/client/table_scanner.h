@@ -14,7 +14,8 @@ namespace nyala::client_internal {
 
 /// A read of the latest snapshot first tries a single round: the one leader chooses the timestamp,
 /// or all leaders verify a proposed one. If that fails, it confirms the leaders and then reads at
-/// the greatest of their clocks, which any replica can serve.
+/// the greatest of their clocks, which any replica can serve. A top N of groups may need a second
+/// round at the same timestamp.
 class TableScanner : public Scanner {
  public:
   using BatchResult = Result<std::optional<ColumnBatch>>;
@@ -42,6 +43,7 @@ class TableScanner : public Scanner {
   void confirm_leaders();
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
+  void start_next_round(const ScanPlan& plan);
   void handle_stream_progress(const Result<void>& result);
   void handle_read_failure(const Error& error);
   std::optional<BatchResult> poll_stream();

@@ -44,6 +44,11 @@ class Accumulator {
   /// False only if values within `statistics` cannot change `group`, which has a value.
   virtual bool can_change(uint32_t group, const BlockStatistics& statistics) const { return true; }
 
+  /// Of a count or a sum: stores each group's value, rounded, with infinity for NaN.
+  virtual void estimate_values(std::span<double> values) const { std::unreachable(); }
+  /// Removes all but the ascending `groups`, which become groups 1 and up.
+  virtual void keep_groups(std::span<const uint32_t> groups) = 0;
+
   /// Writes the state of groups 1 and up.
   virtual void write_state(ByteWriter& writer) const = 0;
   /// Adds such a state, whose group i + 1 is groups[i] here. Malformed input fails `reader`.
@@ -61,6 +66,16 @@ std::unique_ptr<Accumulator> make_sum_accumulator(Type argument_type);
 std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max);
 std::unique_ptr<Accumulator> make_distinct_accumulator(Type argument_type,
                                                        size_t memory_limit_bytes);
+
+/// Accumulator::keep_groups for one array that is indexed by group, or empty.
+template <class T>
+void keep_elements(std::vector<T>& elements, std::span<const uint32_t> groups) {
+  if (elements.empty()) return;
+  std::vector<T> kept{std::move(elements[0])};
+  kept.reserve(groups.size() + 1);
+  for (const uint32_t group : groups) kept.push_back(std::move(elements[group]));
+  elements = std::move(kept);
+}
 
 template <class T>
 size_t get_capacity_bytes(const std::vector<T>& elements) {

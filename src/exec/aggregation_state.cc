@@ -1,12 +1,10 @@
 #include "exec/aggregation_state.h"
 
-#include <numeric>
 #include <ranges>
 
 #include "exec/operand_operations.h"
 #include "exec/partial_format.h"
 #include "exec/plan_validation.h"
-#include "exec/row_sorting.h"
 
 namespace nyala::exec {
 namespace {
@@ -75,6 +73,8 @@ AggregationState::AggregationState(const ScanPlan& plan, size_t memory_limit_byt
       limit_(plan.limit.value_or(kNoLimit)),
       max_group_count_(plan.max_group_count.value_or(kNoLimit)),
       grouping_(plan.projections, memory_limit_bytes) {
+  if (plan.group_filter) group_filter_ = std::make_unique<GroupFilter>(*plan.group_filter);
+  if (plan.allows_group_pruning) pruning_record_.emplace();
   aggregates_.reserve(plan.aggregates.size());
   for (const Aggregate& aggregate : plan.aggregates) {
     aggregates_.emplace_back(aggregate.kind, aggregate.argument ? aggregate.argument->type : Type{},
@@ -189,7 +189,9 @@ Result<void> AggregationState::add_input(size_t aggregate_index, AggregateInput&
 }
 
 void AggregationState::take_state(ByteWriter& writer) {
+  const size_t group_count = grouping_.get_group_count();
   grouping_.take_keys(writer);
+  if (pruning_record_) pruning_record_->take_record(writer, group_count);
   for (const AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
       write_integers(writer, std::span(aggregate.value_flags).subspan(1));
@@ -204,6 +206,7 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
   const std::vector<uint32_t> groups = grouping_.merge_keys(reader);
   RETURN_IF_ERROR(check_reader(reader));
   RETURN_IF_ERROR(resize_aggregates());
+  if (pruning_record_) pruning_record_->merge_record(reader, groups, grouping_.get_group_count());
   for (AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
       const Operand flags = read_integers(reader, groups.size());
@@ -220,56 +223,9 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
   return {};
 }
 
-Result<void> AggregationState::append_output(size_t output_index, std::span<const uint32_t> groups,
-                                             Column& column) const {
-  column.reserve_rows(groups.size());
-  if (output_index < grouping_.get_key_count()) {
-    grouping_.append_keys(output_index, groups, column);
-    return {};
-  }
-  const AggregateState& aggregate = aggregates_[output_index - grouping_.get_key_count()];
-  if (aggregate.total_count_index) {
-    Column counts(column.get_type());
-    RETURN_IF_ERROR(
-        append_output(grouping_.get_key_count() + *aggregate.total_count_index, groups, counts));
-    RETURN_IF_ERROR(aggregate.accumulator->append_results(groups, counts));
-    for (size_t row = 0; row < groups.size(); ++row) {
-      // Unsigned, because the counts of a malformed partial result could overflow.
-      column.append_int64(static_cast<int64_t>(static_cast<uint64_t>(counts.get_int64(row)) -
-                                               counts.get_int64(groups.size() + row)));
-    }
-    return {};
-  }
-  if (!aggregate.is_nullable()) return aggregate.accumulator->append_results(groups, column);
-  std::vector<uint32_t> valued_groups(groups.begin(), groups.end());
-  for (uint32_t& group : valued_groups) group = aggregate.value_flags[group] != 0 ? group : 0;
-  return aggregate.accumulator->append_results(valued_groups, column);
-}
-
-Result<ColumnBatch> AggregationState::take_result() {
-  // Only the sort keys are finalized for every group.
-  ColumnBatch sort_columns = make_empty_batch(output_types_);
-  sort_columns.row_count = grouping_.get_group_count();
-  std::vector<uint32_t> groups(sort_keys_.empty() ? 0 : grouping_.get_group_count());
-  std::iota(groups.begin(), groups.end(), 1);
-  for (const SortKey& key : sort_keys_) {
-    Column& column = sort_columns.columns[key.output_index];
-    if (column.get_row_count() == 0)
-      RETURN_IF_ERROR(append_output(key.output_index, groups, column));
-  }
-  groups = find_first_rows(sort_columns, sort_keys_, limit_);
-  for (uint32_t& group : groups) ++group;
-
-  ColumnBatch result = make_empty_batch(output_types_);
-  result.row_count = groups.size();
-  for (size_t index = 0; index < output_types_.size(); ++index) {
-    RETURN_IF_ERROR(append_output(index, groups, result.columns[index]));
-  }
-  return result;
-}
-
 size_t AggregationState::get_size_bytes() const {
   size_t size_bytes = grouping_.get_size_bytes();
+  if (pruning_record_) size_bytes += pruning_record_->get_size_bytes();
   for (const AggregateState& aggregate : aggregates_) {
     size_bytes += aggregate.accumulator->get_size_bytes() + aggregate.value_flags.capacity();
   }

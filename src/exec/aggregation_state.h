@@ -8,6 +8,8 @@
 
 #include "exec/accumulator.h"
 #include "exec/block_cursor.h"
+#include "exec/group_filter.h"
+#include "exec/group_pruning.h"
 #include "exec/grouping.h"
 #include "exec/result_state.h"
 
@@ -41,6 +43,15 @@ class AggregationState final : public ResultState {
   Result<void> add_input(size_t aggregate_index, AggregateInput& input, const RowSet& rows,
                          ScratchArena& arena);
   Result<void> finish_batch() const { return check_memory_limit(); }
+
+  /// Drops groups as PruningRecord describes. Requires ScanPlan::allows_group_pruning.
+  void prune_groups(PruningMode mode);
+  /// Drops the groups that the group filter or the limit exclude. Requires keys, and that no other
+  /// state has a part of one of its groups.
+  Result<void> keep_result_groups();
+  /// False if groups were pruned, and the result may lack some or have incomplete ones. Then
+  /// `candidate_keys` receives the keys of a few groups that include the result's, if it can.
+  bool is_result_exact(std::optional<ColumnBatch>& candidate_keys) const;
 
   Result<ColumnBatch> take_result() override;
   bool is_limit_reached() const override { return limit_ == 0; }
@@ -84,11 +95,21 @@ class AggregationState final : public ResultState {
 
   Result<void> append_output(size_t output_index, std::span<const uint32_t> groups,
                              Column& column) const;
+  /// Returns the outputs of `groups`. The columns that are not in `output_indexes` are empty.
+  Result<ColumnBatch> compute_outputs(std::span<const size_t> output_indexes,
+                                      std::span<const uint32_t> groups) const;
+  /// Applies the group filter, the order and the limit.
+  Result<std::vector<uint32_t>> find_result_groups() const;
+  GroupRanking rank_groups() const;
+  void keep_groups(std::span<const uint32_t> groups);
 
   std::vector<Type> output_types_;
   std::vector<SortKey> sort_keys_;
   uint64_t limit_;
   uint64_t max_group_count_;
+  std::unique_ptr<const GroupFilter> group_filter_;
+  /// Set if the plan allows pruning.
+  std::optional<PruningRecord> pruning_record_;
   Grouping grouping_;
   std::vector<AggregateState> aggregates_;
   size_t first_new_group_ = 0;  ///< Of the current batch.

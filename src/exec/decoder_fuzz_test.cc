@@ -72,7 +72,8 @@ TEST(DecoderFuzzTest, mutated_partial_results_are_refused_or_merged) {
       ScanMerger merger(plan);
       const bool is_accepted = merger.add_partial_result(original) &&
                                merger.add_partial_result(mutate_bytes(original, random)) &&
-                               merger.add_partial_result(original) && merger.take_result();
+                               merger.add_partial_result(original) &&
+                               (merger.plan_next_round(plan) || merger.take_result());
       ++(is_accepted ? accepted_count : refused_count);
     }
   }

@@ -172,10 +172,11 @@ bool needs_every_operand(const Expression& filter) {
 bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   const ReferenceResult expected = execute_reference(plan, table.rows);
   const bool has_error = expected.has_filter_error || expected.has_output_error;
-  // A limit may skip the row that has the error, and a constant may decide a filter without it.
-  const bool is_error_certain =
-      !plan.limit && (expected.has_output_error ||
-                      (expected.has_filter_error && needs_every_operand(*plan.filter)));
+  // A limit or a group filter may skip the row that has the error, and a constant may decide a
+  // filter without it.
+  const bool is_error_certain = !plan.limit && !plan.group_filter &&
+                                (expected.has_output_error ||
+                                 (expected.has_filter_error && needs_every_operand(*plan.filter)));
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "exec/accumulator.h"
+#include "exec/bit_matrix.h"
 #include "exec/group_index.h"
 #include "exec/key_encoder.h"
 #include "exec/operand_operations.h"
@@ -10,32 +11,9 @@
 namespace nyala::exec {
 namespace {
 
-constexpr int kWordShift = std::countr_zero(kWordBits);
-
 Bounds get_word_bounds(Bounds codes) {
   return codes.is_empty() ? codes : Bounds{codes.min >> kWordShift, codes.max >> kWordShift};
 }
-
-/// One bitmap per group, over the codes 64 * domain.min and up.
-struct BitMatrix {
-  Bounds domain;  ///< In words. Empty if the matrix is not in use.
-  std::vector<uint64_t> words;
-
-  size_t get_row_words() const { return domain.get_span() + 1; }
-  size_t get_row_count() const { return domain.is_empty() ? 0 : words.size() / get_row_words(); }
-  const uint64_t* get_row(size_t row) const { return &words[row * get_row_words()]; }
-  /// Wraps if the margin of the domain lies below the least code.
-  int64_t get_first_code() const {
-    return static_cast<int64_t>(static_cast<uint64_t>(domain.min) << kWordShift);
-  }
-
-  /// Requires that the domain includes that of `source`.
-  void unite_row(size_t row, const BitMatrix& source, size_t source_row) {
-    uint64_t* target = &words[row * get_row_words() + (source.domain.min - domain.min)];
-    const std::span source_words(source.get_row(source_row), source.get_row_words());
-    for (const uint64_t word : source_words) *target++ |= word;
-  }
-};
 
 /// Pairs of a group and a code.
 struct PairList {
@@ -75,21 +53,35 @@ class DistinctAccumulator final : public Accumulator {
     return {};
   }
 
+  void keep_groups(std::span<const uint32_t> groups) override {
+    std::vector<uint32_t> new_groups(group_count_ + 1);
+    for (size_t index = 0; index < groups.size(); ++index) new_groups[groups[index]] = index + 1;
+    PairList kept;
+    const auto add_kept_pairs = [&](const auto& pair_groups, const auto& codes) {
+      for (size_t pair = 0; pair < codes.size(); ++pair) {
+        if (new_groups[pair_groups[pair]] == 0) continue;
+        kept.groups.push_back(new_groups[pair_groups[pair]]);
+        kept.codes.push_back(codes[pair]);
+      }
+    };
+    const PairList listed = list_pairs(std::exchange(matrix_, {}));
+    add_kept_pairs(listed.groups, listed.codes);
+    add_kept_pairs(pairs_.get_key_column(0).values, pairs_.get_key_column(1).values);
+    encoder_.keep_codes(kept.codes);
+    pairs_ = GroupIndex(kPairKeyCount, memory_limit_bytes_);
+    group_count_ = groups.size();
+    min_pair_count_ = 0;
+    store_pairs(kept);
+  }
+
   void write_state(ByteWriter& writer) const override {
-    constexpr size_t kTypicalPairBytes = 4;
     encoder_.write_interned(writer);
     const std::span words =
         std::span(matrix_.words).subspan(is_dense() ? matrix_.get_row_words() : 0);
-    const bool writes_matrix =
-        words.size_bytes() < count_set_bits(words.data(), words.size()) * kTypicalPairBytes;
+    const size_t chunk_count = words.size() * kWordBits / kMatrixChunkBits;
+    const bool writes_matrix = chunk_count < count_set_bits(words.data(), words.size());
     writer.write_fixed<uint8_t>(writes_matrix);
-    if (writes_matrix) {
-      writer.write_varint(encode_zigzag(matrix_.domain.min));
-      writer.write_varint(matrix_.get_row_words());
-      writer.write_varint(matrix_.get_row_count() - 1);
-      writer.write_array(words);
-      return;
-    }
+    if (writes_matrix) return write_bit_matrix(writer, matrix_);
     const PairList listed = list_pairs(matrix_);
     const auto get_stored = [&](size_t key) {
       return std::span(pairs_.get_key_column(key).values).subspan(1);
@@ -173,7 +165,7 @@ class DistinctAccumulator final : public Accumulator {
     const UInt128 word_count = (UInt128{domain.get_span()} + 1) * (group_count_ + 1);
     if (word_count * sizeof(uint64_t) > budget_.get_allowed_bytes(min_pair_count_)) {
       budget_.record_refusal();
-      abandon_matrix();
+      store_pairs(list_pairs(std::exchange(matrix_, {})));
     } else if (matrix_.domain.contains_bounds(domain)) {
       matrix_.words.resize(static_cast<size_t>(word_count));
     } else {
@@ -181,8 +173,8 @@ class DistinctAccumulator final : public Accumulator {
     }
   }
 
-  void abandon_matrix() {
-    const PairList listed = list_pairs(std::exchange(matrix_, {}));
+  /// Requires that the matrix is not in use.
+  void store_pairs(const PairList& listed) {
     for_each_slice(listed.codes.size(), [&](const Slice& slice) {
       pairs_.find_groups(std::array{slice.copy_integers(make_array_operand(listed.groups.data())),
                                     slice.copy_integers(make_array_operand(listed.codes.data()))},
@@ -218,7 +210,7 @@ class DistinctAccumulator final : public Accumulator {
   }
 
   void merge_matrix(const Source& source) {
-    const BitMatrix matrix = read_matrix(source.reader, source.groups.size() - 1);
+    const BitMatrix matrix = read_bit_matrix(source.reader, source.groups.size() - 1);
     if (source.reader.has_failed()) return;
     if (source.codes.empty()) {
       budget_.add_rows(matrix.words.size());
@@ -233,22 +225,6 @@ class DistinctAccumulator final : public Accumulator {
     const PairList listed = list_pairs(matrix);
     merge_pairs(source, make_array_operand(listed.groups.data()),
                 make_array_operand(listed.codes.data()), listed.codes.size());
-  }
-
-  static BitMatrix read_matrix(ByteReader& reader, size_t max_group_count) {
-    const int64_t first_word = decode_zigzag(reader.read_varint());
-    const size_t row_words = reader.read_count();
-    const size_t group_count = reader.read_count();
-    const std::string_view bytes = reader.read_raw(row_words * group_count * sizeof(uint64_t));
-    if (bytes.empty() || group_count > max_group_count || first_word < kMinInt64 / 2 ||
-        first_word > kMaxInt64 / 2) {
-      reader.mark_failed();
-      return {};
-    }
-    BitMatrix matrix{{first_word, first_word + static_cast<int64_t>(row_words) - 1},
-                     std::vector<uint64_t>(row_words * (group_count + 1))};
-    bytes.copy(reinterpret_cast<char*>(&matrix.words[row_words]), bytes.size());
-    return matrix;
   }
 
   KeyEncoder encoder_;

@@ -58,6 +58,8 @@ class NumberExtremeAccumulator final : public Accumulator {
     return integer == nullptr || IsBetter()(*integer, extremes_[group]);
   }
 
+  void keep_groups(std::span<const uint32_t> groups) override { keep_elements(extremes_, groups); }
+
   void write_state(ByteWriter& writer) const override {
     if constexpr (kIsWide) {
       writer.write_array(std::span(extremes_).subspan(1));
@@ -147,6 +149,15 @@ class StringExtremeAccumulator final : public Accumulator {
     const auto* bound =
         std::get_if<std::string_view>(&(kIsMax<IsBetter> ? statistics.max : statistics.min));
     return bound == nullptr || IsBetter()(*bound, std::string_view(*extremes_[group]));
+  }
+
+  void keep_groups(std::span<const uint32_t> groups) override {
+    keep_elements(prefixes_, groups);
+    keep_elements(extremes_, groups);
+    string_bytes_ = 0;
+    for (const std::optional<std::string>& extreme : extremes_) {
+      if (extreme) string_bytes_ += extreme->capacity();
+    }
   }
 
   void write_state(ByteWriter& writer) const override {

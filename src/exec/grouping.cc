@@ -68,6 +68,25 @@ void Grouping::find_partition_groups() {
   for (RowPartition& partition : partitions_) partition.group = *groups++;
 }
 
+void Grouping::keep_groups(std::span<const uint32_t> groups) {
+  std::vector<std::vector<int64_t>> codes(keys_.size());
+  std::vector<std::vector<uint8_t>> null_flags(keys_.size());
+  std::vector<SourceKey> source_keys;
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    const GroupIndex::KeyColumn& column = index_->get_key_column(index);
+    for (const uint32_t group : groups) {
+      null_flags[index].push_back(column.null_flags[group]);
+      codes[index].push_back(column.null_flags[group] != 0 ? 0 : column.values[group]);
+    }
+    keys_[index].encoder.keep_codes(codes[index]);
+    source_keys.push_back({.null_flags = make_array_operand(null_flags[index].data()),
+                           .codes = make_array_operand(codes[index].data())});
+  }
+  index_.emplace(keys_.size(), memory_limit_bytes_);
+  ByteReader unused_reader("");
+  add_keys(source_keys, groups.size(), unused_reader);
+}
+
 void Grouping::take_keys(ByteWriter& writer) {
   if (!index_) return;
   writer.write_varint(get_group_count());
@@ -90,18 +109,19 @@ void Grouping::take_keys(ByteWriter& writer) {
 
 std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader) {
   if (!index_) return {1};
-  struct SourceKey {
-    KeyEncoder::Translation translation;
-    Operand null_flags;
-    Operand codes;
-  };
-  std::vector<uint32_t> groups(reader.read_count());
+  const size_t group_count = reader.read_count();
   std::vector<SourceKey> source_keys;
   for (Key& key : keys_) {
-    source_keys.push_back({key.encoder.read_interned(reader), read_integers(reader, groups.size()),
-                           read_integers(reader, groups.size())});
+    source_keys.push_back({key.encoder.read_interned(reader), read_integers(reader, group_count),
+                           read_integers(reader, group_count)});
   }
-  index_->expect_rows(groups.size());
+  return add_keys(source_keys, group_count, reader);
+}
+
+std::vector<uint32_t> Grouping::add_keys(std::span<const SourceKey> source_keys, size_t group_count,
+                                         ByteReader& reader) {
+  std::vector<uint32_t> groups(group_count);
+  index_->expect_rows(group_count);
   std::vector<Operand> keys(keys_.size());
   for_each_slice(groups.size(), [&](const Slice& slice) {
     for (size_t index = 0; index < keys.size(); ++index) {

@@ -31,6 +31,8 @@ class Grouping {
   /// The group of each row of the batch, computed at the first call.
   const uint32_t* find_row_groups();
 
+  /// Removes all but the ascending `groups`, which become groups 1 and up. Requires keys.
+  void keep_groups(std::span<const uint32_t> groups);
   /// Writes the keys of every group, and removes the groups.
   void take_keys(ByteWriter& writer);
   /// Adds such keys, and returns the local group of each. Malformed input fails `reader`.
@@ -44,6 +46,15 @@ class Grouping {
     std::optional<TimeBins> bins;
   };
 
+  /// One key of some groups that are to be added.
+  struct SourceKey {
+    KeyEncoder::Translation translation;
+    Operand null_flags;
+    Operand codes;
+  };
+
+  std::vector<uint32_t> add_keys(std::span<const SourceKey> source_keys, size_t group_count,
+                                 ByteReader& reader);
   const uint32_t* find_groups(std::span<Operand> keys, const RowSet& rows);
   void find_partition_groups();
 

@@ -51,6 +51,15 @@ void KeyEncoder::append_decoded(int64_t code, Column& column) const {
   }
 }
 
+void KeyEncoder::keep_codes(std::span<int64_t> codes) {
+  if (!is_interning()) return;
+  const StringPool old_pool = std::exchange(pool_, {});
+  cache_ = {};
+  for (int64_t& code : codes) {
+    if (code != 0) code = pool_.intern_string(old_pool.get_string(code));
+  }
+}
+
 void KeyEncoder::write_interned(ByteWriter& writer) const {
   if (!is_interning()) return;
   writer.write_varint(pool_.get_string_count());

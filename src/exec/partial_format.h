@@ -1,4 +1,4 @@
-// The building blocks of partial results. docs/scan-execution.md specifies the format.
+// The building blocks of partial results. docs/formats/scans.md specifies the format.
 #pragma once
 
 #include <span>
@@ -10,7 +10,7 @@
 
 namespace nyala::exec {
 
-inline constexpr uint8_t kPartialFormatVersion = 1;
+inline constexpr uint8_t kPartialFormatVersion = 2;
 
 /// Writes a width, a base and the narrowest elements, without a count.
 void write_integers(ByteWriter& writer, std::span<const int64_t> values);

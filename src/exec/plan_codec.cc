@@ -6,7 +6,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kPlanFormatVersion = 1;
+constexpr uint8_t kPlanFormatVersion = 2;
 
 void write_expression(ByteWriter& writer, const Expression& expression) {
   writer.write_fixed(expression.kind);
@@ -102,6 +102,8 @@ std::string encode_scan_plan(const ScanPlan& plan) {
     writer.write_fixed<uint8_t>(count.has_value());
     if (count) writer.write_varint(*count);
   }
+  write_optional_expression(writer, plan.group_filter);
+  writer.write_fixed<uint8_t>(plan.allows_group_pruning);
   return encoded;
 }
 
@@ -127,6 +129,8 @@ Result<ScanPlan> decode_scan_plan(std::string_view encoded) {
       reader, [&] { return SortKey{read_uint32(reader), read_flag(reader), read_flag(reader)}; });
   if (read_flag(reader)) plan.limit = reader.read_varint();
   if (read_flag(reader)) plan.max_group_count = reader.read_varint();
+  plan.group_filter = read_optional_expression(reader);
+  plan.allows_group_pruning = read_flag(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "

@@ -7,6 +7,7 @@
 
 #include "common/key_encoding.h"
 #include "common/limits.h"
+#include "exec/top_groups.h"
 #include "exec/type_categories.h"
 
 namespace nyala {
@@ -254,11 +255,27 @@ std::string_view find_structure_defect(const ScanPlan& plan) {
   for (const SortKey& sort_key : plan.sort_keys) {
     if (sort_key.output_index >= output_count) return "sort key's output_index is out of range";
   }
+  if (plan.group_filter && !(plan.is_aggregation && is_boolean(plan.group_filter->type))) {
+    return "group_filter is not boolean, or lacks is_aggregation";
+  }
+  if (plan.allows_group_pruning && !is_prunable_plan(plan)) return "the groups cannot be pruned";
   if (plan.keys &&
       std::ranges::adjacent_find(*plan.keys, std::greater_equal<>()) != plan.keys->end()) {
     return "keys are not sorted and distinct";
   }
   return {};
+}
+
+Result<void> validate_group_filter(const ScanPlan& plan) {
+  Schema outputs;
+  for (const Type type : get_output_types(plan)) {
+    const ColumnId id{static_cast<uint32_t>(outputs.columns.size() + 1)};
+    outputs.columns.push_back({.id = id, .type = type});
+  }
+  const Result<void> result = validate_tree(*plan.group_filter, &outputs);
+  if (result) return {};
+  return make_error(ErrorCode::kInvalidArgument, "invalid group_filter: {}",
+                    result.error().message);
 }
 
 Result<void> validate_plan(const ScanPlan& plan, const Schema* schema) {
@@ -268,7 +285,7 @@ Result<void> validate_plan(const ScanPlan& plan, const Schema* schema) {
   });
   RETURN_IF_ERROR(std::move(result));
   const std::string_view defect = find_structure_defect(plan);
-  if (defect.empty()) return {};
+  if (defect.empty()) return plan.group_filter ? validate_group_filter(plan) : Result<void>();
   return make_error(ErrorCode::kInvalidArgument, "invalid scan plan: {}", defect);
 }
 

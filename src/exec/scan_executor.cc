@@ -53,6 +53,11 @@ class ScanExecutor::Implementation {
     return get_state().merge_partial_result(other.get_state().take_partial_result());
   }
 
+  void prune_groups(PruningMode mode) {
+    if (plan_->source.allows_group_pruning) aggregation_->prune_groups(mode);
+  }
+  Result<void> keep_result_groups() { return aggregation_->keep_result_groups(); }
+
   ColumnBatch take_rows() {
     NYALA_CHECK(is_streaming_plan(plan_->source));
     return row_buffer_->take_rows();
@@ -202,6 +207,10 @@ Result<ScanProgress> ScanExecutor::consume_blocks(BlockCursor& cursor, size_t ma
 Result<void> ScanExecutor::merge_executor(ScanExecutor other) {
   return implementation_->merge_executor(*other.implementation_);
 }
+
+void ScanExecutor::prune_groups(PruningMode mode) { implementation_->prune_groups(mode); }
+
+Result<void> ScanExecutor::keep_result_groups() { return implementation_->keep_result_groups(); }
 
 std::string ScanExecutor::take_partial_result() {
   return implementation_->get_state().take_partial_result();

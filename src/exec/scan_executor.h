@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "common/schema.h"
 #include "exec/block_cursor.h"
+#include "exec/group_pruning.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {
@@ -61,6 +62,12 @@ class ScanExecutor {
 
   /// Adds the state and the counters of `other`, which must have the same compiled plan.
   Result<void> merge_executor(ScanExecutor other);
+
+  /// If the plan has allows_group_pruning, may drop groups that are unlikely to be in the result.
+  void prune_groups(exec::PruningMode mode);
+  /// Drops the groups that the plan's group filter and limit exclude. Requires that
+  /// can_select_groups_by_tablet, and that the state has whole tablets and was not pruned.
+  Result<void> keep_result_groups();
 
   /// Returns the input of ScanMerger::add_partial_result, for a plan of any kind, and empties the
   /// state. Rows already returned still count toward the limit of a streaming plan.

@@ -1,7 +1,9 @@
 #include "exec/scan_merger.h"
 
 #include "exec/aggregation_state.h"
+#include "exec/plan_validation.h"
 #include "exec/row_buffer.h"
+#include "exec/top_groups.h"
 
 namespace nyala {
 
@@ -22,6 +24,20 @@ Result<void> ScanMerger::add_partial_result(std::string_view partial_result) {
 }
 
 bool ScanMerger::is_limit_reached() const { return state_->is_limit_reached(); }
+
+std::optional<ScanPlan> ScanMerger::plan_next_round(const ScanPlan& plan) const {
+  std::optional<ColumnBatch> candidate_keys;
+  if (!plan.allows_group_pruning ||
+      static_cast<const exec::AggregationState&>(*state_).is_result_exact(candidate_keys)) {
+    return std::nullopt;
+  }
+  ScanPlan full_plan = plan;
+  full_plan.allows_group_pruning = false;
+  if (!candidate_keys) return full_plan;
+  // The added conditions could exceed the limit on the depth of expressions.
+  ScanPlan restricted_plan = restrict_to_groups(full_plan, *candidate_keys);
+  return validate_scan_plan(restricted_plan) ? std::move(restricted_plan) : std::move(full_plan);
+}
 
 Result<ColumnBatch> ScanMerger::take_result() { return state_->take_result(); }
 

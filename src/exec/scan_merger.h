@@ -33,6 +33,11 @@ class ScanMerger {
   /// True if no further partial result can change the result.
   bool is_limit_reached() const;
 
+  /// Call it after the last partial result, with the merger's plan. Returns nothing if take_result
+  /// is exact, as it always is without allows_group_pruning. Otherwise the result is that of the
+  /// returned plan, which does not allow pruning, on the same rows.
+  std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const;
+
   /// Returns the final rows, with the columns of get_output_types: finalized, sorted and limited.
   /// A sum that does not fit its type is a kNumericOverflow error.
   ///

@@ -89,8 +89,8 @@ struct SortKey {
   bool has_nulls_first = false;
 };
 
-/// Evaluation order: filter, projection or aggregation, sort, limit. The client merges the partial
-/// results of the servers, so its caller receives final rows.
+/// Evaluation order: filter, projection or aggregation, group filter, sort, limit. The client
+/// merges the partial results of the servers, so its caller receives final rows.
 struct ScanPlan {
   /// If set, only the rows with these encoded primary keys are read. Sorted and distinct.
   std::optional<std::vector<std::string>> keys;
@@ -106,6 +106,11 @@ struct ScanPlan {
   std::optional<uint64_t> limit;
   /// An executor or a merger that has more groups fails with kLimitExceeded.
   std::optional<uint64_t> max_group_count;
+  /// HAVING. Its column N is output N - 1. Requires is_aggregation.
+  std::optional<Expression> group_filter;
+  /// Lets the servers drop groups that are unlikely to be in the result. The client library sets
+  /// it by itself. Requires is_prunable_plan, and ScanMerger::plan_next_round.
+  bool allows_group_pruning = false;
 };
 
 }  // namespace nyala

@@ -30,6 +30,12 @@ class CountAccumulator final : public Accumulator {
     return {};
   }
 
+  void estimate_values(std::span<double> values) const override {
+    std::ranges::copy(counts_, values.begin());
+  }
+
+  void keep_groups(std::span<const uint32_t> groups) override { keep_elements(counts_, groups); }
+
   void write_state(ByteWriter& writer) const override {
     write_integers(writer, std::span(counts_).subspan(1));
   }
@@ -69,6 +75,12 @@ struct [[gnu::packed]] WideSum {
     low += other.low;
     high += other.high + (low < other.low ? 1 : 0);
   }
+  double convert_to_double() const {
+    // With a signed low part, the high part of a small negative sum is 0, and nothing cancels.
+    const auto signed_low = static_cast<Int128>(low);
+    const auto signed_high = static_cast<int64_t>(high + (signed_low < 0 ? 1 : 0));
+    return static_cast<double>(signed_high) * 0x1p128 + static_cast<double>(signed_low);
+  }
 };
 
 /// A group's sum is an int64_t, plus a WideSum that is allocated once any group overflows that.
@@ -102,6 +114,18 @@ class ExactSumAccumulator final : public Accumulator {
     return {};
   }
 
+  void estimate_values(std::span<double> values) const override {
+    std::ranges::copy(sums_, values.begin());
+    for (size_t group = 1; group < wide_sums_.size(); ++group) {
+      values[group] = get_total(group).convert_to_double();
+    }
+  }
+
+  void keep_groups(std::span<const uint32_t> groups) override {
+    keep_elements(sums_, groups);
+    keep_elements(wide_sums_, groups);
+  }
+
   void write_state(ByteWriter& writer) const override {
     write_integers(writer, std::span(sums_).subspan(1));
     writer.write_fixed<uint8_t>(!wide_sums_.empty());
@@ -123,8 +147,7 @@ class ExactSumAccumulator final : public Accumulator {
         column.append_null();
         continue;
       }
-      WideSum sum = WideSum::make_from(sums_[group]);
-      if (!wide_sums_.empty()) sum.add_sum(wide_sums_[group]);
+      const WideSum sum = get_total(group);
       const auto value = static_cast<Int128>(sum.low);
       if (sum.high != WideSum::make_from(value).high || value < range.min || value > range.max) {
         return make_error(ErrorCode::kNumericOverflow, "sum is out of range for {}",
@@ -140,6 +163,12 @@ class ExactSumAccumulator final : public Accumulator {
   }
 
  private:
+  WideSum get_total(size_t group) const {
+    WideSum sum = WideSum::make_from(sums_[group]);
+    if (!wide_sums_.empty()) sum.add_sum(wide_sums_[group]);
+    return sum;
+  }
+
   void add_integers(std::span<const uint32_t> groups, const Operand& values) {
     visit_packed(values, [this, groups, sums = sums_.data()](auto get_value) {
 #pragma GCC unroll 4
@@ -200,6 +229,14 @@ class FloatSumAccumulator final : public Accumulator {
     rows.for_each_row([&](size_t row) { is_valid &= add_checked(group, values.get_double(row)); });
     return check_overflow(is_valid);
   }
+
+  void estimate_values(std::span<double> values) const override {
+    std::ranges::replace_copy_if(
+        sums_, values.begin(), [](double sum) { return std::isnan(sum); },
+        std::numeric_limits<double>::infinity());
+  }
+
+  void keep_groups(std::span<const uint32_t> groups) override { keep_elements(sums_, groups); }
 
   void write_state(ByteWriter& writer) const override {
     writer.write_array(std::span(sums_).subspan(1));

@@ -6,6 +6,7 @@
 #include "exec/key_selection.h"
 #include "exec/plan_codec.h"
 #include "exec/plan_validation.h"
+#include "exec/top_groups.h"
 
 namespace nyala {
 namespace {
@@ -54,6 +55,8 @@ class ScanJob final : public ReadJob {
 
   const SharedBytes encoded_plan_;
   std::shared_ptr<const CompiledPlan> plan_;
+  /// No other job has a part of this one's groups.
+  bool has_whole_groups_ = false;
   KeySelection selection_;
   /// With a key list: the keys of each target.
   std::vector<std::vector<std::string>> target_keys_;
@@ -114,6 +117,8 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
+  has_whole_groups_ = can_select_groups_by_tablet(get_scan_plan(*plan_), schema,
+                                                  targets.front().descriptor->partition_schema);
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
 
   if (selection_.keys) {
@@ -177,6 +182,7 @@ void ScanJob::adjust_worker_count(size_t state_bytes) {
 Result<void> ScanJob::merge_state(ScanExecutor executor) {
   // Merging happens outside the lock, so the workers of a large aggregation merge in a tree.
   while (true) {
+    if (!has_whole_groups_) executor.prune_groups(exec::PruningMode::kWhenSkewed);
     std::unique_lock lock(merge_mutex_);
     if (!merged_state_) {
       merged_state_ = std::move(executor);
@@ -197,6 +203,7 @@ Result<std::string> ScanJob::encode_response() {
     response.covered_tablets.push_back(target.tablet_id);
   if (merged_state_) {
     add_counters(merged_state_->get_counters());
+    if (has_whole_groups_) RETURN_IF_ERROR(merged_state_->keep_result_groups());
     response.partial_result = SharedBytes(merged_state_->take_partial_result());
   }
   constexpr size_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);

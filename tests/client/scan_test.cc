@@ -109,6 +109,32 @@ TEST_F(ClientScanTest, aggregates_in_one_round_without_advancing_cluster_time) {
   EXPECT_LT(get_physical_time(timestamp) - environment_->get_loop().get_wall_time(), 10ms);
 }
 
+TEST_F(ClientScanTest, finds_the_top_groups_in_a_second_round_at_the_same_snapshot) {
+  constexpr int64_t kGroupCount = 3000;
+  start_cluster();
+  increment_rows(0, 8 * kGroupCount);
+  // Each of these rows is on one server, and the others drop their part of its group.
+  WriteBatch large_increments = make_increments(0, 40);
+  large_increments.rows.columns[1].clear_rows();
+  for (int64_t key = 0; key < 40; ++key) large_increments.rows.columns[1].append_int64(1000 + key);
+  write_batches({large_increments});
+
+  const Expression group =
+      make_operation(ExpressionKind::kModulo, Type{},
+                     {make_reference(kKeyColumn), make_constant({}, kGroupCount)});
+  const uint64_t previous_call_count = client_->get_statistics().call_count;
+  const ScanResult result =
+      check_ok(collect_rows({.projections = {group},
+                             .aggregates = {{AggregateKind::kSum, make_reference(kCountColumn)}},
+                             .is_aggregation = true,
+                             .sort_keys = {{1, true}},
+                             .limit = 2}));
+  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count, 2 * 4);
+  const std::vector<Column>& columns = result.batches.at(0).columns;
+  EXPECT_THAT(columns[0].get_int64_values(), testing::ElementsAre(39, 38));
+  EXPECT_TRUE(columns[1].get_int128(0) == 1047 && columns[1].get_int128(1) == 1046);
+}
+
 TEST_F(ClientScanTest, reads_the_latest_snapshot_with_a_wrong_client_clock) {
   start_with_rows();
   int64_t row_count = kRowCount;

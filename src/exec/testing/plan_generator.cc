@@ -6,6 +6,7 @@
 #include "exec/expression_builder.h"
 #include "exec/plan_validation.h"
 #include "exec/testing/reference_evaluator.h"
+#include "exec/top_groups.h"
 #include "exec/type_categories.h"
 
 namespace nyala::testing {
@@ -192,15 +193,24 @@ ScanPlan PlanGenerator::draw_plan() {
   for (size_t count = plan.is_aggregation ? random_.draw_below(5) : 0; count > 0; --count) {
     plan.aggregates.push_back(draw_aggregate());
   }
-  if (random_.draw_bool(plan.is_aggregation ? 0.8 : 0.4)) return plan;
-  plan.limit = random_.draw_below(random_.draw_bool(0.7) ? 12 : 500);
   const std::vector<Type> types = get_output_types(plan);
+  if (plan.is_aggregation && !types.empty() && random_.draw_bool(0.15)) {
+    const auto index = static_cast<uint32_t>(random_.draw_below(types.size()));
+    const Expression output{.kind = kColumn, .type = types[index], .column = ColumnId{index + 1}};
+    if (output.type.kind != TypeKind::kFloat64) {
+      plan.group_filter = make_comparison(draw_element(std::array{kLess, kGreater}, random_),
+                                          output, draw_constant(output.type));
+    }
+  }
+  if (random_.draw_bool(plan.is_aggregation ? 0.6 : 0.4)) return plan;
+  plan.limit = random_.draw_below(random_.draw_bool(0.7) ? 12 : 500);
   while (!types.empty() && random_.draw_bool(plan.sort_keys.empty() ? 0.85 : 0.4)) {
     const auto index = static_cast<uint32_t>(random_.draw_below(types.size()));
     // The order of inexact sums is not reproducible.
     if (index >= plan.projections.size() && types[index].kind == TypeKind::kFloat64) continue;
     plan.sort_keys.push_back({index, random_.draw_bool(0.5), random_.draw_bool(0.5)});
   }
+  plan.allows_group_pruning = is_prunable_plan(plan);
   return plan;
 }
 

@@ -358,6 +358,7 @@ void compute_outputs(const ScanPlan& plan, const std::vector<const Row*>& rows,
       outputs.push_back(
           compute_aggregate(plan.aggregates[index], inputs[index], tolerances, result));
     }
+    if (plan.group_filter && !is_true(evaluate_or_throw(*plan.group_filter, outputs))) continue;
     outputs.append_range(tolerances);
     result.rows.push_back(std::move(outputs));
   }

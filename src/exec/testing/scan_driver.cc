@@ -39,10 +39,12 @@ Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, c
     ScanExecutor& executor = executors[random.draw_below(executors.size())];
     for (ScanProgress progress = ScanProgress::kPaused; progress == ScanProgress::kPaused;) {
       ASSIGN_OR_RETURN(progress, executor.consume_blocks(cursor, 1 + random.draw_below(8)));
+      if (random.draw_bool(0.1)) executor.prune_groups(exec::PruningMode::kAlways);
       if (random.draw_bool(0.05)) partial_results.push_back(executor.take_partial_result());
     }
   }
   for (; !executors.empty(); executors.pop_back()) {
+    if (random.draw_bool(0.7)) executors.back().prune_groups(exec::PruningMode::kAlways);
     if (executors.size() > 1 && random.draw_bool(0.5)) {
       RETURN_IF_ERROR(executors.front().merge_executor(std::move(executors.back())));
     } else {
@@ -64,6 +66,8 @@ Result<std::vector<Row>> run_scan(const ScanPlan& plan, const Table& table, Scan
       append_result(plan, check_ok(merger.take_result()), rows);
     }
   }
+  if (const auto next_plan = merger.plan_next_round(plan))
+    return run_scan(*next_plan, table, options);
   ASSIGN_OR_RETURN(const ColumnBatch batch, merger.take_result());
   append_result(plan, batch, rows);
   return rows;

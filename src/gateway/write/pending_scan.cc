@@ -1,12 +1,11 @@
 #include "gateway/write/pending_scan.h"
 
 #include <algorithm>
-#include <cstring>
 #include <functional>
-#include <map>
 
 #include "exec/expression_builder.h"
 #include "exec/plan_validation.h"
+#include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/write/pending_rows.h"
@@ -14,60 +13,13 @@
 namespace nyala {
 namespace {
 
-/// Presents rows that are in memory as blocks.
-class ValueCursor final : public BlockCursor {
- public:
-  using GetValue = std::function<ValueView(const ColumnSchema& column, size_t row)>;
-
-  ValueCursor(const Schema& schema, size_t row_count, GetValue get_value)
-      : schema_(schema), row_count_(row_count), get_value_(std::move(get_value)) {}
-
-  Result<size_t> advance_block() override {
-    first_row_ += block_row_count_;
-    return block_row_count_ = std::min(kMaxBlockRows, row_count_ - first_row_);
-  }
-  BlockStatistics get_statistics(ColumnId) override { return {}; }
-  Result<const uint64_t*> read_visible_rows() override { return nullptr; }
-
-  Result<Vector> read_column(ColumnId id, std::span<const uint16_t>) override {
-    const ColumnSchema& column = *schema_.find_column(id);
-    ColumnBuffers& buffers = columns_[id];
-    buffers.elements.assign(block_row_count_ + kVectorPaddingBytes / sizeof(Int128), 0);
-    buffers.null_bitmap.assign(block_row_count_ / 64 + 1 + kVectorPaddingBytes / sizeof(uint64_t),
-                               0);
-    auto* elements = reinterpret_cast<char*>(buffers.elements.data());
-    for (size_t row = 0; row < block_row_count_; ++row) {
-      const ValueView value = get_value_(column, first_row_ + row);
-      if (is_null(value)) {
-        buffers.null_bitmap[row / 64] |= uint64_t{1} << row % 64;
-      } else {
-        std::visit(
-            [&](auto typed) { std::memcpy(elements + row * sizeof typed, &typed, sizeof typed); },
-            value);
-      }
-    }
-    const bool is_integer = get_physical_type(column.type) == PhysicalType::kInt64;
-    return Vector{
-        .encoding = is_integer ? VectorEncoding::kFrameOfReference : VectorEncoding::kPlain,
-        .width = is_integer ? uint8_t{sizeof(int64_t)} : uint8_t{0},
-        .data = elements,
-        .null_bitmap = buffers.null_bitmap.data()};
-  }
-
- private:
-  struct ColumnBuffers {
-    /// Int128 is the largest element.
-    std::vector<Int128> elements;
-    std::vector<uint64_t> null_bitmap;
-  };
-
-  const Schema& schema_;
-  const size_t row_count_;
-  const GetValue get_value_;
-  size_t first_row_ = 0;
-  size_t block_row_count_ = 0;
-  std::map<ColumnId, ColumnBuffers> columns_;
-};
+ValueCursor open_value_cursor(const Schema& schema, size_t row_count,
+                              std::function<ValueView(const ColumnSchema&, size_t row)> get_value) {
+  return {row_count, [&schema](ColumnId id) { return schema.find_column(id)->type; },
+          [&schema, get_value = std::move(get_value)](ColumnId id, size_t row) {
+            return get_value(*schema.find_column(id), row);
+          }};
+}
 
 }  // namespace
 
@@ -132,11 +84,12 @@ Result<bool> PendingScan::consume_stored_rows() {
     append_row_key(key, *batch, schema.key_columns.size(), row);
     if (list_operations(key).empty()) unwritten_rows.push_back(row);
   }
-  ValueCursor cursor(schema, unwritten_rows.size(), [&](const ColumnSchema& column, size_t row) {
-    const auto stored = std::ranges::find(stored_columns_, column.id);
-    if (stored == stored_columns_.end()) return view_value(column.default_value);
-    return batch->columns[stored - stored_columns_.begin()].get_value(unwritten_rows[row]);
-  });
+  ValueCursor cursor =
+      open_value_cursor(schema, unwritten_rows.size(), [&](const ColumnSchema& column, size_t row) {
+        const auto stored = std::ranges::find(stored_columns_, column.id);
+        if (stored == stored_columns_.end()) return view_value(column.default_value);
+        return batch->columns[stored - stored_columns_.begin()].get_value(unwritten_rows[row]);
+      });
   RETURN_IF_ERROR(executor_.consume_blocks(cursor));
   return true;
 }
@@ -180,9 +133,10 @@ Result<bool> PendingScan::consume_written_rows() {
     if (const std::optional<Row>& row = pending_rows.at(key).row) rows.push_back(&*row);
   }
   const Schema& schema = local_table_->schema;
-  ValueCursor cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {
-    return view_value((*rows[row])[&column - schema.columns.data()]);
-  });
+  ValueCursor cursor =
+      open_value_cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {
+        return view_value((*rows[row])[&column - schema.columns.data()]);
+      });
   RETURN_IF_ERROR(executor_.consume_blocks(cursor));
   return true;
 }
