@@ -9,6 +9,7 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include "common/machine_resources.h"
 #include "shared_client.h"
 
 namespace nyala {
@@ -205,6 +206,7 @@ struct NativeTable {
 std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& directory,
                                              Names masters, std::string credentials,
                                              double timeout_seconds, bool ignores_sql_rules) {
+  retain_freed_memory();
   ConnectOptions options{.client = {std::move(masters)},
                          .credentials_directory = std::move(credentials)};
   if (directory) options = get_or_raise(read_cluster_directory(*directory));

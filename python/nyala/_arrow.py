@@ -22,11 +22,11 @@ def make_arrow_table(rows: RowData) -> pa.Table:
         if any(row.keys() != rows[0].keys() for row in rows):
             raise ValueError("every dict in rows must have the same keys")
         return pa.Table.from_pylist(rows)
-    table = pa.table(rows)
+    # pa.table would export and import every column of a table.
+    table = rows if isinstance(rows, pa.Table) else pa.table(rows)
     # An unnamed pandas index holds row positions, not data.
-    return table.drop_columns(
-        [name for name in table.column_names if name.startswith("__index_level_")]
-    )
+    index_names = [name for name in table.column_names if name.startswith("__index_level_")]
+    return table.drop_columns(index_names) if index_names else table
 
 
 def make_reader(scanner: _native.Scanner) -> pa.RecordBatchReader:

@@ -1,5 +1,6 @@
 #include "common/machine_resources.h"
 
+#include <malloc.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -44,6 +45,12 @@ size_t get_available_cpu_count() {
     cpu_count = std::min(cpu_count, (quota + period - 1) / period);
   }
   return std::max<size_t>(1, cpu_count);
+}
+
+void retain_freed_memory() {
+  constexpr int kRetainedBytes = 32 << 20;
+  mallopt(M_MMAP_THRESHOLD, kRetainedBytes);
+  mallopt(M_TRIM_THRESHOLD, kRetainedBytes);
 }
 
 }  // namespace nyala

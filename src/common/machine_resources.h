@@ -20,4 +20,9 @@ uint64_t read_labelled_number(const std::string& path, std::string_view label);
 /// Returns the resident set size of this process, or 0 if it is unknown.
 size_t read_resident_bytes();
 
+/// Makes glibc's allocator keep up to 32 MiB of freed memory, for hosts of the client that cannot
+/// link another allocator. Otherwise every large request pays page faults for its buffers. See
+/// journal/gateway-read-costs.md.
+void retain_freed_memory();
+
 }  // namespace nyala

@@ -44,6 +44,39 @@ bool ValueValidator::is_valid(std::string_view value) const {
                                   count_characters(value) <= type_.max_length);
 }
 
+bool ValueValidator::is_trivially_valid(const Column& column) const {
+  if (type_.kind == TypeKind::kInt64 || type_.kind == TypeKind::kFloat64) return true;
+  const std::string_view bytes = column.get_byte_data();
+  if (type_.kind != TypeKind::kText || bytes.size() > kMaxCellBytes) return false;
+  // Without an early exit, the compiler vectorizes this loop.
+  signed char min_byte = 1;
+  for (const char byte : bytes) min_byte = std::min(min_byte, static_cast<signed char>(byte));
+  return min_byte > 0;
+}
+
+size_t ValueValidator::find_invalid_row(const Column& column) const {
+  if (is_trivially_valid(column)) return column.get_row_count();
+  const auto find_row = [&](auto get_value) {
+    size_t row = 0;
+    while (row < column.get_row_count() &&
+           (is_valid((column.*get_value)(row)) || column.is_null(row))) {
+      ++row;
+    }
+    return row;
+  };
+  switch (get_physical_type(type_)) {
+    case PhysicalType::kInt64:
+      return find_row(&Column::get_int64);
+    case PhysicalType::kDouble:
+      return find_row(&Column::get_double);
+    case PhysicalType::kInt128:
+      return find_row(&Column::get_int128);
+    case PhysicalType::kBytes:
+      return find_row(&Column::get_bytes);
+  }
+  std::unreachable();
+}
+
 Result<void> validate_value(Type type, const ValueView& value) {
   if (ValueValidator(type).is_valid_value(value)) return {};
   if (value.index() != 1U + std::to_underlying(get_physical_type(type))) {

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "common/column_batch.h"
 #include "common/types.h"
 
 namespace nyala {
@@ -25,7 +26,13 @@ class ValueValidator {
     return std::visit([this](auto typed_value) { return is_valid(typed_value); }, value);
   }
 
+  /// Returns the first row with an invalid value, or the row count. Requires the physical type.
+  size_t find_invalid_row(const Column& column) const;
+
  private:
+  /// True if the type, or one pass over the column's bytes, shows that every value is valid.
+  bool is_trivially_valid(const Column& column) const;
+
   Type type_;
   size_t value_index_;
   IntegerRange range_;

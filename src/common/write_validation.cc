@@ -69,30 +69,6 @@ Result<void> validate_sizes(size_t key_bytes, size_t row_bytes, size_t row) {
                     row, key_bytes, row_bytes, kMaxKeyBytes, kMaxRowBytes);
 }
 
-/// Returns the first row with an invalid value, or the row count.
-size_t find_invalid_row(const Column& column, Type type) {
-  const ValueValidator validator(type);
-  const auto find_row = [&](auto get_value) {
-    size_t row = 0;
-    while (row < column.get_row_count() &&
-           (validator.is_valid((column.*get_value)(row)) || column.is_null(row))) {
-      ++row;
-    }
-    return row;
-  };
-  switch (get_physical_type(type)) {
-    case PhysicalType::kInt64:
-      return find_row(&Column::get_int64);
-    case PhysicalType::kDouble:
-      return find_row(&Column::get_double);
-    case PhysicalType::kInt128:
-      return find_row(&Column::get_int128);
-    case PhysicalType::kBytes:
-      return find_row(&Column::get_bytes);
-  }
-  std::unreachable();
-}
-
 Result<void> validate_column(const ColumnSchema& schema, const Column& column, size_t row_count,
                              bool is_key) {
   const Type type = column.get_type();
@@ -108,7 +84,7 @@ Result<void> validate_column(const ColumnSchema& schema, const Column& column, s
                         row, schema.name);
     }
   }
-  const size_t row = find_invalid_row(column, schema.type);
+  const size_t row = ValueValidator(schema.type).find_invalid_row(column);
   return row < row_count ? validate_cell(schema, column.get_value(row), row) : Result<void>{};
 }
 

@@ -1,24 +1,16 @@
 #include "gateway/backend_client.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include <absl/strings/str_split.h>
 
+#include "common/machine_resources.h"
 #include "gateway/data_directory.h"
 
 namespace nyala {
 namespace {
 
 char* master_addresses = nullptr;
-
-/// By default, glibc returns the buffers of each large result to the kernel, and the page faults of
-/// the next query cost more than merging it. See journal/gateway-read-costs.md.
-void retain_freed_memory() {
-  constexpr int kRetainedBytes = 32 << 20;
-  mallopt(M_MMAP_THRESHOLD, kRetainedBytes);
-  mallopt(M_TRIM_THRESHOLD, kRetainedBytes);
-}
 
 BlockingClient* create_backend_client() {
   retain_freed_memory();

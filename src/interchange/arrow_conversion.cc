@@ -131,6 +131,17 @@ void append_values(const arrow::Array& array, Column& column, auto append_value)
   }
 }
 
+/// Copies an array whose values have the layout of `output`. A NULL's slot becomes zero.
+template <class Element>
+void copy_values(const arrow::Array& array, std::span<Element> output, Column& column) {
+  std::copy_n(array.data()->GetValues<Element>(1), output.size(), output.begin());
+  for (size_t row = 0, end = array.null_count() == 0 ? 0 : output.size(); row < end; ++row) {
+    if (array.IsValid(row)) continue;
+    output[row] = 0;
+    column.set_null(row);
+  }
+}
+
 /// Requires an array of get_arrow_type(type), or of binary values for a UUID.
 Column copy_array(const arrow::Array& array, Type type) {
   Column column(type);
@@ -149,15 +160,16 @@ Column copy_array(const arrow::Array& array, Type type) {
     case TypeKind::kDate:
       append_values<arrow::Date32Array>(array, column, append_integer);
       break;
+    case TypeKind::kInt64:
     case TypeKind::kTimestamp:
     case TypeKind::kTimestampTz:
-      append_values<arrow::TimestampArray>(array, column, append_integer);
+      copy_values(array, column.extend_int64(array.length()), column);
       break;
     case TypeKind::kFloat32:
       append_values<arrow::FloatArray>(array, column, append_double);
       break;
     case TypeKind::kFloat64:
-      append_values<arrow::DoubleArray>(array, column, append_double);
+      copy_values(array, column.extend_double(array.length()), column);
       break;
     case TypeKind::kDecimal:
       append_values<arrow::Decimal128Array>(array, column, [&](std::string_view bytes) {
@@ -174,9 +186,6 @@ Column copy_array(const arrow::Array& array, Type type) {
             absl::HexStringToBytes(absl::StrReplaceAll(value, {{"-", ""}}), &bytes);
         column.append_bytes(is_text ? bytes : value);
       });
-      break;
-    case TypeKind::kInt64:
-      append_values<arrow::Int64Array>(array, column, append_integer);
       break;
     default:
       append_values<arrow::BinaryArray>(
@@ -300,23 +309,18 @@ std::expected<Column, ConversionError> convert_from_arrow(
         type);
   }
   const auto target = type.kind == TypeKind::kUuid ? arrow::binary() : get_arrow_type(type);
-  const auto cast_array = arrow::compute::Cast(*array, target);
+  const auto cast_array =
+      array->type()->Equals(target) ? array : arrow::compute::Cast(*array, target);
   if (!cast_array.ok()) {
     const int64_t row = find_first_uncastable_row(*array, target);
     return std::unexpected(ConversionError{
         row, convert_status(arrow::compute::Cast(*array->Slice(row, 1), target).status())});
   }
   Column column = copy_array(**cast_array, type);
-  // The cast has checked the other physical types.
-  const ValueValidator validator(type);
-  for (size_t row = 0;
-       get_physical_type(type) == PhysicalType::kBytes && row < column.get_row_count(); ++row) {
-    if (!column.is_null(row) && !validator.is_valid(column.get_bytes(row))) {
-      return std::unexpected(ConversionError{static_cast<int64_t>(row),
-                                             validate_value(type, column.get_value(row)).error()});
-    }
-  }
-  return column;
+  const size_t row = ValueValidator(type).find_invalid_row(column);
+  if (row == column.get_row_count()) return column;
+  return std::unexpected(ConversionError{static_cast<int64_t>(row),
+                                         validate_value(type, column.get_value(row)).error()});
 }
 
 }  // namespace nyala

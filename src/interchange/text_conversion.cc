@@ -35,6 +35,7 @@ bool has_exact_cast(const arrow::DataType& source, Type type) {
   const arrow::Type::type id = source.id();
   if (id == arrow::Type::NA) return true;
   if (arrow::is_integer(id)) return is_numeric(type);
+  if (arrow::is_string(id)) return type.kind == TypeKind::kText || type.kind == TypeKind::kVarchar;
   if (arrow::is_binary(id) || id == arrow::Type::FIXED_SIZE_BINARY ||
       id == arrow::Type::BINARY_VIEW) {
     return get_physical_type(type) == PhysicalType::kBytes;
@@ -45,8 +46,7 @@ bool has_exact_cast(const arrow::DataType& source, Type type) {
   }
   const arrow::Type::type target_id = get_arrow_type(type)->id();
   if (arrow::is_floating(id) && arrow::is_integer(target_id)) return true;
-  return (id == target_id && id != arrow::Type::STRING) ||
-         (id == arrow::Type::FLOAT && target_id == arrow::Type::DOUBLE);
+  return id == target_id || (id == arrow::Type::FLOAT && target_id == arrow::Type::DOUBLE);
 }
 
 std::string format_cell(const Column& column, size_t row) {
