@@ -104,12 +104,11 @@ class CsvChunkDecoder {
       skipped_line_numbers_.insert(line_number_);
       return arrow::csv::InvalidRowResult::Skip;
     }
-    row_error_ = {
-        ErrorCode::kInvalidArgument,
-        fmt::format("line {}: the row has {} fields and the header has {}: {:.80?}; quote "
-                    "a value that contains {:?}, and remove notes below the table",
-                    line_number_, row.actual_columns, row.expected_columns, row.text,
-                    header_.delimiter)};
+    row_error_ = {ErrorCode::kInvalidArgument,
+                  fmt::format("line {}: the row has {} fields and the header has {}: {}; quote "
+                              "a value that contains {:?}, and remove notes below the table",
+                              line_number_, row.actual_columns, row.expected_columns,
+                              quote_excerpt(row.text), header_.delimiter)};
     return arrow::csv::InvalidRowResult::Error;
   }
 
@@ -186,8 +185,9 @@ Result<CsvHeader> read_header(const std::string& path, const CsvOptions& options
   if (best_header) return *std::move(best_header);
   return make_error(ErrorCode::kInvalidArgument,
                     "none of the first {} rows is a header with the key columns {}; line 1 is "
-                    "{:.80?}. The file must be UTF-8, and --delimiter selects an unusual delimiter",
-                    kMaxHeaderRowNumber, key_names, text.substr(0, text.find_first_of("\r\n")));
+                    "{}. The file must be UTF-8, and --delimiter selects an unusual delimiter",
+                    kMaxHeaderRowNumber, key_names,
+                    quote_excerpt(text.substr(0, text.find_first_of("\r\n"))));
 }
 
 }  // namespace

@@ -127,9 +127,8 @@ Result<WriteBatch> FileConverter::convert_batch(const InputBatch& batch) const {
     const std::string text = get_cell_text(*rows->column(field_index), cause.row);
     const bool suggests_null = is_csv_ && is_common_null_spelling(text);
     return make_error(
-        cause.error.code, "{}, column {:?}, value {:.80?}: {}{}",
-        batch.describe_position(cause.row), rows->column_name(field_index), text,
-        cause.error.message,
+        cause.error.code, "{}, column {:?}, value {}: {}{}", batch.describe_position(cause.row),
+        rows->column_name(field_index), quote_excerpt(text), cause.error.message,
         suggests_null ? fmt::format("; if it means NULL, pass --null '{}'", text) : "");
   }
   if (const Result<void> valid = validate_write_batch(schema_, *write); !valid) {
@@ -146,9 +145,10 @@ Result<void> FileConverter::check_unnamed_fields(const InputBatch& batch) const 
     for (int64_t row = 0; row < array.length(); ++row) {
       if (array.IsNull(row) || get_cell_text(array, row).empty()) continue;
       return make_error(ErrorCode::kInvalidArgument,
-                        "{}: column {} has the value {:.80?} but no name. Name the column, or pass "
+                        "{}: column {} has the value {} but no name. Name the column, or pass "
                         "--ignore-unknown-columns",
-                        batch.describe_position(row), index + 1, get_cell_text(array, row));
+                        batch.describe_position(row), index + 1,
+                        quote_excerpt(get_cell_text(array, row)));
     }
   }
   return {};

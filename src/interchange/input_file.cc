@@ -18,13 +18,21 @@ Result<FileFormat> resolve_file_format(const std::string& path, std::optional<Fi
     return FileFormat::kJsonLines;
   if (extension == ".parquet" || extension == ".pq") return FileFormat::kParquet;
   return make_error(ErrorCode::kInvalidArgument,
-                    "the extension \"{}\" names no supported format; pass --format", extension);
+                    "the extension \"{}\" is not one of CSV, JSON Lines or Parquet; convert the "
+                    "file, or pass --format",
+                    extension);
 }
 
 std::string normalize_name(std::string_view name) {
   const std::string lower_case = absl::AsciiStrToLower(name);
   return absl::StrJoin(absl::StrSplit(lower_case, absl::ByAnyChar(" -\"\t\r\n"), absl::SkipEmpty()),
                        "_");
+}
+
+std::string quote_excerpt(std::string_view text) {
+  constexpr size_t kMaxExcerptBytes = 120;
+  return fmt::format("{:?}{}", text.substr(0, kMaxExcerptBytes),
+                     text.size() > kMaxExcerptBytes ? "..." : "");
 }
 
 std::string InputBatch::describe_position(int64_t row) const {

@@ -24,6 +24,9 @@ Result<FileFormat> resolve_file_format(const std::string& path, std::optional<Fi
 /// Returns `name` trimmed, unquoted and in lower case, with underscores for spaces and hyphens.
 std::string normalize_name(std::string_view name);
 
+/// Returns the start of `text`, quoted and escaped for a message.
+std::string quote_excerpt(std::string_view text);
+
 struct InputBatch {
   /// Returns "line N" for a text file and "row N" otherwise.
   std::string describe_position(int64_t row) const;

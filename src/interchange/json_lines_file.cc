@@ -29,12 +29,12 @@ class ObjectHandler final : public Json::json_sax_t {
     members_.clear();
     depth_ = 0;
     if (!line.starts_with('{') || line.contains('\0')) {
-      return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {:.80?}",
-                        line);
+      return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}",
+                        quote_excerpt(line));
     }
     if (Json::sax_parse(line, this)) return members_;
-    return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {:.200?}",
-                      error_message_);
+    return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}",
+                      quote_excerpt(error_message_));
   }
 
   bool null() override { return depth_ == 1 || append_token("null"); }

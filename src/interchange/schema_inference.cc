@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <map>
+#include <ranges>
 
 #include "interchange/datetime_text.h"
 #include "interchange/number_text.h"
@@ -24,9 +25,23 @@ constexpr std::array<Type, 9> kCandidateTypes = {{{TypeKind::kInt64},
                                                   {TypeKind::kTimestampTz},
                                                   {TypeKind::kUuid}}};
 
+/// The values per block and column that decide whether a text column looks like another type.
+constexpr size_t kSampleCount = 16;
+
 struct ColumnEvidence {
+  void merge_evidence(const ColumnEvidence& later) {
+    excluded_types |= later.excluded_types;
+    sample_count += later.sample_count;
+    typed_sample_count += later.typed_sample_count;
+    if (first_text_value.empty()) first_text_value = later.first_text_value;
+  }
+
   std::bitset<kCandidateTypes.size()> excluded_types;
-  bool has_value = false;
+  size_t sample_count = 0;
+  /// The samples that some candidate type holds.
+  size_t typed_sample_count = 0;
+  /// Describes the first value that no candidate type holds.
+  std::string first_text_value;
 };
 
 /// True for a code such as 007 or +4930123, whose spelling a number would lose.
@@ -73,24 +88,45 @@ class TypeTester {
   Column column_;
 };
 
-ColumnEvidence examine_column(const arrow::StringArray& strings, bool is_json_string) {
-  std::vector<std::string_view> values;
-  for (const auto value : strings) {
-    const std::string_view text = absl::StripAsciiWhitespace(value.value_or(""));
-    if (!text.empty()) values.push_back(text);
+ColumnEvidence examine_column(const InputFile& file, const InputBatch& batch, int field_index) {
+  const auto& strings = static_cast<const arrow::StringArray&>(*batch.rows->column(field_index));
+  const auto get_text = [&](int64_t row) {
+    return absl::StripAsciiWhitespace(strings.GetView(row));
+  };
+  std::vector<int64_t> rows;
+  for (int64_t row = 0; row < strings.length(); ++row) {
+    if (strings.IsValid(row) && !get_text(row).empty()) rows.push_back(row);
   }
-  ColumnEvidence evidence{.has_value = !values.empty()};
+  ColumnEvidence evidence;
+  std::vector<TypeTester> testers;
   for (size_t index = 0; index < kCandidateTypes.size(); ++index) {
-    TypeTester tester(kCandidateTypes[index]);
+    if (file.string_field_indexes.contains(field_index) &&
+        kCandidateTypes[index].kind <= TypeKind::kDecimal) {
+      evidence.excluded_types[index] = true;
+      continue;
+    }
+    TypeTester& tester = testers.emplace_back(kCandidateTypes[index]);
     evidence.excluded_types[index] =
-        (is_json_string && kCandidateTypes[index].kind <= TypeKind::kDecimal) ||
-        !std::ranges::all_of(values, [&](std::string_view text) { return tester.can_hold(text); });
+        !std::ranges::all_of(rows, [&](int64_t row) { return tester.can_hold(get_text(row)); });
+  }
+  const auto is_typed = [&](int64_t row) {
+    return std::ranges::any_of(testers,
+                               [&](TypeTester& tester) { return tester.can_hold(get_text(row)); });
+  };
+  for (const int64_t row : std::views::stride(rows, rows.size() / kSampleCount + 1)) {
+    ++evidence.sample_count;
+    evidence.typed_sample_count += is_typed(row);
+  }
+  if (!evidence.excluded_types.all()) return evidence;
+  if (const auto row = std::ranges::find_if_not(rows, is_typed); row != rows.end()) {
+    evidence.first_text_value = fmt::format("{} in {}, {}", quote_excerpt(get_text(*row)),
+                                            file.path, batch.describe_position(*row));
   }
   return evidence;
 }
 
 Type choose_type(const ColumnEvidence& evidence) {
-  for (size_t index = 0; evidence.has_value && index < kCandidateTypes.size(); ++index) {
+  for (size_t index = 0; evidence.sample_count > 0 && index < kCandidateTypes.size(); ++index) {
     if (!evidence.excluded_types[index]) return kCandidateTypes[index];
   }
   return {TypeKind::kText};
@@ -103,17 +139,14 @@ Result<void> examine_file(const InputFile& file, const ProgressObserver& observe
   const auto examine_batch = [&](const InputBatch& batch) -> Result<std::vector<ColumnEvidence>> {
     std::vector<ColumnEvidence> columns;
     for (int index = 0; index < file.fields->num_fields(); ++index) {
-      columns.push_back(
-          examine_column(static_cast<const arrow::StringArray&>(*batch.rows->column(index)),
-                         file.string_field_indexes.contains(index)));
+      columns.push_back(examine_column(file, batch, index));
     }
     return columns;
   };
   const auto merge_evidence = [&](const std::vector<ColumnEvidence>& columns) -> Result<void> {
     for (size_t index = 0; index < columns.size(); ++index) {
-      ColumnEvidence& total = evidence_by_name[normalize_name(file.fields->field(index)->name())];
-      total.excluded_types |= columns[index].excluded_types;
-      total.has_value |= columns[index].has_value;
+      evidence_by_name[normalize_name(file.fields->field(index)->name())].merge_evidence(
+          columns[index]);
     }
     return {};
   };
@@ -130,6 +163,15 @@ Result<Schema> infer_schema(std::span<const InputFile> files,
   for (const InputFile& file : files) {
     if (file.format != FileFormat::kParquet)
       RETURN_IF_ERROR(examine_file(file, observer, evidence_by_name));
+  }
+  for (const auto& [name, evidence] : evidence_by_name) {
+    if (evidence.first_text_value.empty() ||
+        2 * evidence.typed_sample_count <= evidence.sample_count)
+      continue;
+    observer.report_notice(
+        fmt::format("column {:?} is text because of the value {}. For another type, correct the "
+                    "file or pass --null",
+                    name, evidence.first_text_value));
   }
   arrow::FieldVector fields;
   const auto find_field = [&](std::string_view name) {

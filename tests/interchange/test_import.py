@@ -236,6 +236,17 @@ def test_create_infers_types_that_lose_nothing(cluster, connection, write_file):
     ).fetchall() == [("01234", decimal.Decimal("0.123456789012345678"), datetime.date(2024, 1, 2))]
 
 
+def test_create_names_the_value_that_makes_a_column_text(cluster, write_file):
+    path = write_file("rows.csv", "id,price,name\n1,2.5,a\n2,n/a,b\n3,4,5\nTotal,6.5,\n")
+    notes = cluster.run_command("import", "--create", "--key=id", make_table_name(), path).stderr
+    assert re.findall(
+        r'column "(\w+)" is text because of the value "(.*)" in .*line (\d)', notes
+    ) == [
+        ("id", "Total", "5"),
+        ("price", "n/a", "3"),
+    ]
+
+
 def test_json_keeps_strings_nested_values_and_absent_keys(cluster, connection, write_file):
     table = make_table_name()
     path = write_file(

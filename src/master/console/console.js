@@ -31,7 +31,9 @@ const CHARTS = [
   ["Safe-time wait p99, slowest server", "nyala_safe_time_wait_seconds:p99", findMaximum, formatSeconds],
   ["Memory", "nyala_memory_bytes", sumValues, formatBytes],
   ["Old row versions", "nyala_history_bytes", sumValues, formatBytes],
-  ["Delta depth: most rowsets of a replica", "nyala_max_rowsets", findMaximum, formatCount],
+  ["Unflushed writes", "nyala_unflushed_bytes", sumValues, formatBytes],
+  ["Delta depth: most rowsets awaiting a merge", "nyala_merge_backlog", findMaximum, formatCount],
+  ["Most rowsets in one replica", "nyala_max_rowsets", findMaximum, formatCount],
   ["Running scans", "nyala_running_scans", sumValues, formatCount],
   ["Replica copy traffic", "nyala_copy_sent_bytes_total:rate", sumValues, formatByteRate],
 ].map(([title, metric, combineValues, formatValue]) => ({
