@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "server/http_endpoint.h"
+#include "server/memory_holder.h"
 
 namespace nyala {
 namespace {
@@ -123,6 +124,7 @@ int run_server_main(int argc, char** argv, const ServerProgram& program) {
   if (program.add_flags) program.add_flags(app);
   CLI11_PARSE(app, argc, argv);
   configure_process(options, program.name);
+  start_memory_holder();
   if (program.prepare_process) program.prepare_process(options.environment);
   if (const Result<void> result = run_server(options, program); !result) {
     spdlog::critical("cannot start: {}", result.error());
