@@ -58,6 +58,7 @@ class CappedEnvironment final : public Environment, private Network {
     }
     size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
     PeerRole get_peer_role() const override { return base_->get_peer_role(); }
+    bool is_refused() const override { return base_->is_refused(); }
 
    private:
     CappedEnvironment& environment_;

@@ -86,7 +86,7 @@ class RpcClient::Impl {
     }
   }
 
-  std::function<void(const Address&, const Error&)> on_disconnect;
+  std::function<void(const Address&, bool is_refused)> on_disconnect;
 
  private:
   struct PendingCall {
@@ -127,8 +127,9 @@ class RpcClient::Impl {
 
   void handle_close(Channel& channel, const Error& error) {
     const Address address = std::move(channel.address);
+    const bool is_refused = channel.connection->is_refused();
     close_channel(address, error);
-    if (on_disconnect) on_disconnect(address, error);
+    if (on_disconnect) on_disconnect(address, is_refused);
   }
 
   /// The callback may destroy `channel` and this client.
@@ -176,7 +177,7 @@ void RpcClient::close_connection(const Address& address) {
 }
 
 void RpcClient::set_disconnect_callback(
-    std::function<void(const Address&, const Error&)> on_disconnect) {
+    std::function<void(const Address&, bool is_refused)> on_disconnect) {
   impl_->on_disconnect = std::move(on_disconnect);
 }
 

@@ -31,8 +31,9 @@ class RpcClient {
   size_t get_queued_bytes(const Address& address) const;
   /// Fails the pending calls with kConnectionLost. The next send reconnects.
   void close_connection(const Address& address);
-  /// `on_disconnect` runs when a connection is reset or cannot be established.
-  void set_disconnect_callback(std::function<void(const Address&, const Error&)> on_disconnect);
+  /// `on_disconnect` runs when a connection is reset or cannot be established. Its second argument
+  /// is Connection::is_refused.
+  void set_disconnect_callback(std::function<void(const Address&, bool is_refused)> on_disconnect);
 
  private:
   class Impl;

@@ -20,6 +20,7 @@ class SocketConnection final : public Connection {
   }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
+  bool is_refused() const override { return stream_->is_refused(); }
 
  private:
   const std::shared_ptr<SocketStream> stream_;

@@ -98,6 +98,7 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
     configure_socket(socket);
     co_return co_await perform_handshake(secure_socket_, tls_context, is_client);
   } catch (const asio::system_error& error) {
+    is_refused_ = error.code() == asio::error::connection_refused;
     co_return make_error(ErrorCode::kUnavailable, "{}", error.code().message());
   }
 }

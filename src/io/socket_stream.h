@@ -22,6 +22,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void send_frame(std::string_view header, std::string_view body);
   size_t get_queued_bytes() const { return queued_output_.size() + unwritten_output_.size(); }
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
+  bool is_refused() const { return is_refused_; }
 
  private:
   asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context);
@@ -46,6 +47,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   const Address peer_address_;
   ConnectionCallbacks callbacks_;
   State state_ = State::kConnecting;
+  bool is_refused_ = false;
   TimerId handshake_timer_;
 
   /// Small frames are read in bulk and copied out; the rest of a partial frame is read in place.

@@ -253,6 +253,12 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
       claim.set_wal_position(std::max(claim.wal_position(), position.wal_position()));
     }
   }
+  for (const pb::IncarnationClaim& position : entry.witnessed_positions()) {
+    if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
+      server->second.set_witnessed_wal_position(
+          std::max(server->second.witnessed_wal_position(), position.wal_position()));
+    }
+  }
   for (const pb::TabletRecord& update : entry.memberships()) {
     const auto tablet = tablets_.find({update.tablet_id()});
     if (tablet != tablets_.end() &&

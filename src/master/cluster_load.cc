@@ -43,8 +43,9 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
   for (const auto& [server_id, record] : catalog.get_servers()) {
     const std::string host = record.address().substr(0, record.address().rfind(':'));
     const bool is_live = view.is_server_live(server_id);
-    const bool is_overdue = record.mode() != pb::SERVER_MODE_MAINTENANCE &&
-                            view.get_silence_duration(server_id) > options.repair_grace_period;
+    const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
+    const bool is_overdue =
+        is_repairable && view.get_silence_duration(server_id) > options.repair_grace_period;
     indexes_[server_id] = servers_.size();
     servers_.push_back(
         {.server_id = server_id,
@@ -53,6 +54,7 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .host_index = intern_label(host_indexes, host),
          .is_live = is_live,
          .has_failed = !is_live && (record.is_replaced() || is_overdue),
+         .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full});
   }
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {

@@ -30,6 +30,8 @@ struct ServerLoad {
   bool is_live = false;
   /// Its replicas must be replaced: it has been silent beyond the grace period, or was replaced.
   bool has_failed = false;
+  /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
+  bool is_stalled = false;
   bool is_disk_full = false;
   ReplicaCounts total;
   absl::btree_map<TableId, ReplicaCounts> tables;
@@ -38,12 +40,14 @@ struct ServerLoad {
   absl::btree_set<ServerId> peer_ids;
   std::vector<TabletId> tablet_ids;
 
-  bool is_active() const { return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed; }
+  bool is_active() const {
+    return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed && !is_stalled;
+  }
   /// True if it may be given replicas and leaderships.
   bool is_assignable() const { return is_live && is_active() && !is_disk_full; }
   /// True if its replicas do not count towards the replication factor.
   bool is_leaving() const {
-    return has_failed || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
+    return has_failed || is_stalled || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
   }
   ReplicaCounts get_table_counts(TableId table_id) const;
   void add_replicas(TableId table_id, int count);

@@ -37,7 +37,8 @@ void add_table_health(const Catalog& catalog, const ClusterView& view, const pb:
     for (const pb::Member& member : members) {
       if (member.is_learner()) continue;
       ++voter_count;
-      healthy_count += view.is_replica_healthy(tablet, {member.server_id()});
+      healthy_count += view.is_replica_healthy(tablet, {member.server_id()}) &&
+                       !view.is_server_stalled({member.server_id()});
     }
     const bool is_moving =
         voter_count > replication_factor || std::ranges::any_of(members, &pb::Member::is_learner);

@@ -25,7 +25,14 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   ServerView& server = servers_[server_id];
   const bool is_same_incarnation = request.incarnation() == server.incarnation;
   if (is_same_incarnation && request.sequence() <= server.sequence) return;
-  if (!is_same_incarnation || !is_server_live(server_id)) arrival_time_ = now_;
+  const bool has_arrived = !is_same_incarnation || !is_server_live(server_id);
+  if (has_arrived) arrival_time_ = now_;
+  apply_peer_reports(request);
+  if (!check_isolation(server) && !request.refuses_entries()) {
+    server.stall_start_time.reset();
+  } else if (has_arrived || !server.stall_start_time) {
+    server.stall_start_time = now_;
+  }
   // A gap means that another master received a report.
   server.has_full_report =
       request.is_full_report() ||
@@ -49,6 +56,23 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       tablet->second.disk_bytes = statistics.disk_bytes();
     }
   }
+}
+
+void ClusterView::apply_peer_reports(const pb::HeartbeatRequest& request) {
+  for (const pb::PeerReport& report : request.peers()) {
+    ServerView& peer = servers_[{report.server_id()}];
+    peer.witnessed_wal_position = std::max(peer.witnessed_wal_position, report.wal_position());
+    peer.peer_observations[{request.server_id()}] = {now_, report.is_up()};
+  }
+}
+
+bool ClusterView::check_isolation(ServerView& server) const {
+  std::erase_if(server.peer_observations, [&](const auto& entry) {
+    return now_ - entry.second.time > options_.liveness_timeout;
+  });
+  const size_t down_count = std::ranges::count_if(
+      server.peer_observations, [](const auto& entry) { return !entry.second.is_up; });
+  return 2 * down_count > server.peer_observations.size();
 }
 
 void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& report) {
@@ -108,6 +132,12 @@ const TabletView& ClusterView::get_tablet(TabletId tablet_id) const {
 bool ClusterView::is_server_live(ServerId server_id) const {
   const ServerView& server = get_server(server_id);
   return server.has_full_report && now_ - *server.heartbeat_time < options_.liveness_timeout;
+}
+
+bool ClusterView::is_server_stalled(ServerId server_id) const {
+  const std::optional<MonotonicTime>& start_time = get_server(server_id).stall_start_time;
+  return start_time && now_ - *start_time > options_.repair_grace_period &&
+         is_server_live(server_id);
 }
 
 Duration ClusterView::get_silence_duration(ServerId server_id) const {

@@ -36,11 +36,22 @@ struct TabletView {
   const ReplicaView* find_replica(ServerId server_id) const;
 };
 
+struct PeerObservation {
+  MonotonicTime time;
+  bool is_up = false;
+};
+
 struct ServerView {
   std::optional<MonotonicTime> heartbeat_time;
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   uint64_t wal_position = 0;
+  /// The highest position that its peers have reported.
+  uint64_t witnessed_wal_position = 0;
+  /// What each of its peers has last reported of it.
+  std::map<ServerId, PeerObservation> peer_observations;
+  /// Set while its disk is full or most of its peers cannot reach it.
+  std::optional<MonotonicTime> stall_start_time;
   /// The views of its replicas are complete.
   bool has_full_report = false;
   bool is_disk_full = false;
@@ -76,6 +87,9 @@ class ClusterView {
   /// The time since the server's last heartbeat. It starts again after a time in which no server
   /// was heard, because then this master was paused or cut off, or the whole cluster was down.
   Duration get_silence_duration(ServerId server_id) const;
+  /// True if the server is live, but for the whole grace period has had a full disk or has been cut
+  /// off from most of its live peers.
+  bool is_server_stalled(ServerId server_id) const;
   /// The time since a server last became live.
   Duration get_stable_duration() const { return now_ - arrival_time_; }
   /// Returns the replica on a live server that leads the highest term, or null.
@@ -87,6 +101,9 @@ class ClusterView {
   Timestamp get_timestamp() const { return timestamp_; }
 
  private:
+  void apply_peer_reports(const pb::HeartbeatRequest& request);
+  /// Forgets old observations, and returns true if most of the others say that the server is down.
+  bool check_isolation(ServerView& server) const;
   void apply_report(ServerId server_id, const pb::TabletReport& report);
   /// Keeps a dropped replica, which is reported only once.
   void remove_replica(ServerId server_id, TabletId tablet_id);

@@ -21,8 +21,16 @@ constexpr Duration kPositionUpdateInterval = 900ms;
 constexpr size_t kMaxWaiterCount = 10000;
 
 bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
-  return !update.positions().empty() || !update.memberships().empty() ||
-         !update.placements().empty() || !update.fenced_tablet_ids().empty();
+  return !update.positions().empty() || !update.witnessed_positions().empty() ||
+         !update.memberships().empty() || !update.placements().empty() ||
+         !update.fenced_tablet_ids().empty();
+}
+
+pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
+  pb::IncarnationClaim position;
+  position.set_server_id(server_id.value);
+  position.set_wal_position(wal_position);
+  return position;
 }
 
 void publish_health(MetricRegistry& registry, const pb::TabletHealth& health, size_t live_count,
@@ -122,11 +130,16 @@ void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
   if (term_->view.get_time() < term_->next_position_update_time) return;
   term_->next_position_update_time = term_->view.get_time() + kPositionUpdateInterval;
   for (const auto& [server_id, server] : get_catalog().get_servers()) {
-    const uint64_t wal_position = term_->view.get_server(server_id).wal_position;
-    if (wal_position <= server.claim().wal_position()) continue;
-    pb::IncarnationClaim& position = *update.add_positions();
-    position.set_server_id(server_id.value);
-    position.set_wal_position(wal_position);
+    const ServerView& view = term_->view.get_server(server_id);
+    const uint64_t recorded_position = server.claim().wal_position();
+    if (view.wal_position > recorded_position) {
+      *update.add_positions() = make_position(server_id, view.wal_position);
+    }
+    if (!term_->view.is_server_live(server_id) &&
+        view.witnessed_wal_position >
+            std::max(recorded_position, server.witnessed_wal_position())) {
+      *update.add_witnessed_positions() = make_position(server_id, view.witnessed_wal_position);
+    }
   }
 }
 

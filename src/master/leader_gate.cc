@@ -15,6 +15,7 @@ void LeaderGate::admit_request(Admission admission, CompletionCallback on_done) 
 }
 
 Result<void> LeaderGate::check_admission(Admission admission) {
+  if (admission == Admission::kAnyMaster) return {};
   if (!replica_.is_leader()) {
     return make_error(ErrorCode::kNotLeader, "this master is not the leader");
   }

@@ -13,6 +13,8 @@ using Reply = std::function<void(const Result<Response>&)>;
 
 /// What a handler may assume when it is called. Each level includes the ones before it.
 enum class Admission : uint8_t {
+  /// Nothing: this master may be a follower.
+  kAnyMaster,
   /// This master believes that it leads. The other masters may not have joined yet.
   kBootstrapping,
   /// They have, but no tablet server may have confirmed yet that the catalog is not outdated.

@@ -19,6 +19,7 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
   gate.register_handler(kHeartbeatMethod, kUnverified, *this, &ServerService::process_heartbeat);
   gate.register_handler(kGetClusterStatusMethod, kConfirmedLeader, *this,
                         &ServerService::get_cluster_status);
+  gate.register_handler(kListMastersMethod, kAnyMaster, *this, &ServerService::list_masters);
   gate.register_handler(kSetServerModeMethod, kLeader, *this, &ServerService::set_server_mode);
   gate.register_handler(kRecoverTabletsMethod, kConfirmedLeader, *this,
                         &ServerService::recover_tablets);
@@ -73,6 +74,12 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
     response.set_is_disk_outdated(true);
     return reply(response);
+  }
+  const auto& records = replica_.get_catalog().get_servers();
+  if (const auto record = records.find(server_id); record != records.end()) {
+    response.set_witnessed_wal_position(
+        std::max(record->second.witnessed_wal_position(),
+                 coordinator_.get_view().get_server(server_id).witnessed_wal_position));
   }
   pb::CatalogEntry entry;
   *entry.mutable_register_server() = request;
@@ -155,6 +162,17 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
   *response.mutable_health() = assess_cluster_health(catalog, view);
+  reply(response);
+}
+
+void ServerService::list_masters(const pb::ListMastersRequest&,
+                                 Reply<pb::ListMastersResponse> reply) {
+  pb::ListMastersResponse response;
+  if (const auto status = core_.get_host().get_replica_status(kCatalogTabletId)) {
+    for (const Member& master : status->configuration.members) {
+      response.add_addresses(master.address);
+    }
+  }
   reply(response);
 }
 

@@ -19,6 +19,7 @@ class ServerService {
   void process_heartbeat(const pb::HeartbeatRequest& request, Reply<pb::HeartbeatResponse> reply);
   void get_cluster_status(const pb::GetClusterStatusRequest& request,
                           Reply<pb::GetClusterStatusResponse> reply);
+  void list_masters(const pb::ListMastersRequest& request, Reply<pb::ListMastersResponse> reply);
   void set_server_mode(const pb::SetServerModeRequest& request,
                        Reply<pb::SetServerModeResponse> reply);
   void recover_tablets(const pb::RecoverTabletsRequest& request,

@@ -63,6 +63,19 @@ void MasterClient::add_addresses(const std::vector<Address>& addresses) {
   }
 }
 
+void MasterClient::discover_masters(const Address& address) {
+  if (std::exchange(is_discovering_, true)) return;
+  rpc_client_.send_call(
+      address, kListMastersMethod.id, {}, kInitialAttemptTimeout,
+      [this](const Result<SharedBytes>& bytes) {
+        is_discovering_ = false;
+        if (!bytes) return;
+        const auto response = parse_message<pb::ListMastersResponse>(bytes->get_view());
+        if (!response) return;
+        add_addresses({response->addresses().begin(), response->addresses().end()});
+      });
+}
+
 void MasterClient::start_call(RpcMethod method, std::string request, Duration timeout,
                               Duration server_wait, RpcCallback on_response) {
   const MonotonicTime deadline = environment_.get_loop().get_monotonic_time() + timeout;
@@ -91,6 +104,9 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
     call.may_have_effect |= is_ambiguous(code);
     call.errors[addresses_[address_index]] = response.error().message;
     if (leader_index_ == address_index) leader_index_ = (leader_index_ + 1) % addresses_.size();
+    if (code == ErrorCode::kNotLeader && call.attempt_count + 1 >= addresses_.size()) {
+      discover_masters(addresses_[address_index]);
+    }
     if (code == ErrorCode::kTimedOut && ++call.timeout_count > 1) {
       call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
     }

@@ -46,6 +46,8 @@ inline constexpr ProtobufMethod<pb::RemoveMasterRequest, pb::RemoveMasterRespons
     kRemoveMasterMethod{{209}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::RecoverTabletsRequest, pb::RecoverTabletsResponse>
     kRecoverTabletsMethod{{210}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::ListMastersRequest, pb::ListMastersResponse> kListMastersMethod{
+    {211}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 
@@ -99,11 +101,14 @@ class MasterClient {
                   RpcCallback on_response);
   void send_attempt(uint64_t call_id);
   void finish_attempt(uint64_t call_id, size_t address_index, Result<SharedBytes> response);
+  /// Asks the master at `address` for the others, in the background.
+  void discover_masters(const Address& address);
 
   Environment& environment_;
   RpcClient rpc_client_;
   std::vector<Address> addresses_;
   size_t leader_index_ = 0;
+  bool is_discovering_ = false;
   uint64_t last_call_id_ = 0;
   std::map<uint64_t, std::unique_ptr<Call>> calls_;
 };

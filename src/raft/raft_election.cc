@@ -51,7 +51,11 @@ void RaftGroup::handle_pre_vote_request(ServerId sender, const RaftMessage& mess
   }
   // A leader that campaigns has stopped leading.
   if (leader_id_ == sender && message.term > get_term()) set_leader({});
-  if (leader_id_ || message.term <= get_term()) return;
+  if (message.term <= get_term()) return;
+  if (leader_id_) {
+    refused_pre_vote_ = {sender, {.kind = message.kind, .term = message.term, .id = message.id}};
+    return;
+  }
   if (message.id < get_voting_position()) {
     if (std::holds_alternative<Follower>(role_)) {
       driver_.schedule_election(ElectionTrigger::kCandidateStale);

@@ -97,6 +97,7 @@ void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
 }
 
 void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& message) {
+  refused_pre_vote_.reset();
   if (leader_id_ != sender) {
     role_ = Follower{};
     set_leader(sender);
@@ -172,7 +173,11 @@ void RaftGroup::flush_messages() {
 
 void RaftGroup::handle_peer_down(ServerId server_id) {
   if (is_leader()) clear_deferrals();
-  if (leader_id_ == server_id) set_leader({});
+  if (leader_id_ != server_id) return;
+  set_leader({});
+  if (const auto request = std::exchange(refused_pre_vote_, std::nullopt)) {
+    handle_pre_vote_request(request->first, request->second);
+  }
 }
 
 void RaftGroup::handle_peer_up(ServerId server_id) {

@@ -283,6 +283,9 @@ class RaftGroup {
   std::variant<Follower, Candidate, Leader> role_;
   ServerId leader_id_;
   uint64_t leader_epoch_ = 0;
+  /// The sender and the request of a pre-vote that was refused since the leader's last message. The
+  /// followers notice a silent leader at different ticks, and the last one answers it then.
+  std::optional<std::pair<ServerId, RaftMessage>> refused_pre_vote_;
 
   /// A follower's log is known to match that of the current term's leader through this index.
   LogIndex matched_index_;

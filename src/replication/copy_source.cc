@@ -1,12 +1,12 @@
 #include "replication/copy_source.h"
 
+#include "replication/copy_directory.h"
 #include "replication/replica_copy.pb.h"
 #include "replication/rpc_methods.h"
 
 namespace nyala {
 namespace {
 
-constexpr size_t kMaxSessionCount = 32;
 constexpr uint64_t kSessionExpiryTicks = 60 * kTicksPerFailureTimeout;
 
 Result<std::string> read_chunk(const File& file, uint64_t offset, uint64_t size_bytes) {
@@ -15,6 +15,13 @@ Result<std::string> read_chunk(const File& file, uint64_t offset, uint64_t size_
   RETURN_IF_ERROR(file.read_bytes(offset, chunk));
   const uint64_t checksum = hash_bytes({chunk.data(), chunk.size()});
   std::memcpy(response.data(), &checksum, sizeof checksum);
+  return response;
+}
+
+Result<std::string> hash_chunk(const File& file, uint64_t offset, uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(const uint64_t hash, hash_file_range(file, offset, size_bytes));
+  std::string response;
+  ByteWriter(response).write_fixed(hash);
   return response;
 }
 
@@ -56,8 +63,15 @@ Result<void> CopySource::begin_copy(std::string_view request_bytes, const RpcRes
     return make_error(ErrorCode::kNotFound, "begin_copy: wrong server: expected={} actual={}",
                       request.source_server_id(), context_.options.server_id);
   }
+  const size_t session_count = sessions_.size() + pending_checkpoint_count_;
+  if (session_count >= std::min(request.max_session_count(), kMaxCopySessionCount)) {
+    return make_error(ErrorCode::kResourceExhausted, "too many copies: session_count={}",
+                      session_count);
+  }
+  ++pending_checkpoint_count_;
   create_checkpoint_({request.tablet_id()}, [this, min_index = LogIndex{request.min_index()},
                                              responder](Result<ReplicaCheckpoint> source) {
+    --pending_checkpoint_count_;
     if (!source) return responder.send_error(source.error());
     send_result(responder, open_session(*std::move(source), min_index));
   });
@@ -68,10 +82,6 @@ Result<std::string> CopySource::open_session(ReplicaCheckpoint source, LogIndex 
   if (source.id.index < min_index) {
     return make_error(ErrorCode::kReplicaLagging, "checkpoint is too old: index={} min_index={}",
                       source.id.index, min_index);
-  }
-  if (sessions_.size() >= kMaxSessionCount) {
-    return make_error(ErrorCode::kResourceExhausted, "too many copies: session_count={}",
-                      sessions_.size());
   }
   pb::BeginCopyResponse response;
   response.set_session_id(context_.environment.get_random().draw_uint64());
@@ -99,8 +109,10 @@ Result<void> CopySource::fetch_chunk(std::string_view request_bytes,
   Session& session = found->second;
   session.last_used_tick = context_.tick_count;
   const uint64_t offset = request.offset();
+  const bool omits_bytes = request.omits_bytes();
   const uint64_t size_bytes =
-      std::min(request.max_bytes(), context_.copy_throttle.get_chunk_bytes());
+      std::min(request.max_bytes(),
+               omits_bytes ? kMaxHashedBytes : context_.copy_throttle.get_chunk_bytes());
   const CheckpointFile* file =
       request.file_index() < session.files.size() ? &session.files[request.file_index()] : nullptr;
   if (file == nullptr || offset > file->size_bytes || size_bytes > file->size_bytes - offset) {
@@ -108,12 +120,14 @@ Result<void> CopySource::fetch_chunk(std::string_view request_bytes,
                       "chunk is out of range: file_index={} offset={} size_bytes={}",
                       request.file_index(), offset, size_bytes);
   }
-  sent_bytes_.Increment(static_cast<double>(size_bytes));
+  if (!omits_bytes) sent_bytes_.Increment(static_cast<double>(size_bytes));
   const Duration delay = context_.copy_throttle.reserve_bytes(
-      CopyThrottle::Direction::kSend, size_bytes, context_.loop.get_monotonic_time());
-  context_.loop.start_timer(delay, [this, file = file->file, offset, size_bytes, responder] {
+      CopyThrottle::Direction::kSend, size_bytes / (omits_bytes ? kHashedBytesPerSentByte : 1),
+      context_.loop.get_monotonic_time());
+  context_.loop.start_timer(delay, [=, this, file = file->file] {
     context_.run_blocking(
-        kReplicaFilePriority, [=] { return read_chunk(*file, offset, size_bytes); },
+        kReplicaFilePriority,
+        [=] { return (omits_bytes ? hash_chunk : read_chunk)(*file, offset, size_bytes); },
         std::bind_front(send_result, responder));
   });
   return {};

@@ -42,6 +42,7 @@ class CopySource {
   HostContext& context_;
   const CheckpointProvider create_checkpoint_;
   std::map<uint64_t, Session> sessions_;
+  size_t pending_checkpoint_count_ = 0;
   prometheus::Counter& sent_bytes_;
 };
 

@@ -25,8 +25,10 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
                         .max_commit_delay = context->options.max_commit_delay},
                        std::bind_front(&WalReplay::replay_record, &replay)));
   ASSIGN_OR_RETURN(replicas, replay.finish_replay());
-  context->clock =
-      std::make_unique<ServerClock>(context->loop, *context->wal, replay.get_clock_ceiling());
+  ASSIGN_OR_RETURN(CeilingFile ceiling_file, CeilingFile::open_file(environment.get_file_system(),
+                                                                    context->options.directory));
+  context->clock = std::make_unique<ServerClock>(
+      context->loop, *context->wal, std::move(ceiling_file), replay.get_clock_ceiling());
   return context;
 }
 
@@ -135,7 +137,8 @@ void HostContext::retry_sends() {
 }
 
 std::string HostContext::get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const {
-  return fmt::format("{}/{}-{:016x}", get_replicas_directory(), tablet_id, directory_id.value);
+  return fmt::format("{}/{}", get_replicas_directory(),
+                     make_directory_name(tablet_id, directory_id));
 }
 
 void HostContext::remove_directory(std::string path) {

@@ -76,6 +76,7 @@ class HostContext {
   DirectoryId draw_directory_id() { return {environment.get_random().draw_uint64() | 1}; }
   /// Removes a directory that no record names, on the executor.
   void remove_directory(std::string path);
+  bool is_disk_full() const { return is_storage_full || wal->is_disk_full(); }
   Duration get_tick_period() const { return options.failure_timeout / kTicksPerFailureTimeout; }
 
   Environment& environment;
@@ -91,6 +92,7 @@ class HostContext {
   uint64_t tick_count = 0;
   /// The host is shutting down, and its replicas no longer campaign.
   bool is_resigning = false;
+  bool is_storage_full = false;
   /// A configuration has changed, so the set of peers may have.
   bool are_members_changed = false;
   /// Of the groups that this server led at the last tick, the number in which each peer votes.

@@ -99,9 +99,10 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
     return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
                       size_bytes, kMaxEntryBytes);
   }
-  if (context_.wal->is_disk_full()) {
-    return make_error(ErrorCode::kDiskFull, "the WAL's disk is full: server={}",
-                      context_.options.address);
+  if (context_.is_disk_full() || needs_full_voters()) {
+    return make_error(ErrorCode::kDiskFull,
+                      "the disk of server={} or of the followers of tablet_id={} is full",
+                      context_.options.address, tablet_id_);
   }
   RETURN_IF_ERROR(applier_->check_proposal_capacity());
   const LogPosition position = group_.append_command(std::move(payload));
@@ -282,7 +283,7 @@ void HostedReplica::handle_leader_tick() {
   choose_quorum();
   group_.send_commit_index();
   if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
-  if (context_.wal->is_disk_full() && context_.tick_count >= next_transfer_tick_) {
+  if (context_.is_disk_full() && context_.tick_count >= next_transfer_tick_) {
     next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
     for (const Progress& progress : group_.get_progress()) {
       if (!context_.transport->is_peer_disk_full(progress.server_id) &&
@@ -376,7 +377,25 @@ bool HostedReplica::is_peer_up(ServerId server_id) const {
   return context_.transport->is_peer_up(server_id);
 }
 
+bool HostedReplica::needs_full_voters() const {
+  if (!context_.transport->has_full_peer() || !group_.has_quorum()) return false;
+  const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
+    const ServerId server_id = progress.server_id;
+    return progress.is_voter &&
+           (server_id == context_.options.server_id ||
+            (is_peer_up(server_id) && progress.mode != Progress::Mode::kCopying &&
+             !context_.transport->is_peer_disk_full(server_id)));
+  });
+  return 2 * count <= group_.get_configuration().count_voters();
+}
+
 bool HostedReplica::can_send_entries(ServerId server_id) {
+  // A full server keeps the rest of its WAL for votes and deletions. If it is needed, proposals are
+  // refused, so it gets only the entries that have to commit before reads can continue.
+  if (context_.transport->has_full_peer() && context_.transport->is_peer_disk_full(server_id) &&
+      !needs_full_voters()) {
+    return false;
+  }
   if (context_.transport->has_send_capacity(server_id)) return true;
   if (is_peer_up(server_id)) context_.schedule_send_retry(*this);
   return false;

@@ -36,6 +36,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   ReplicaState get_state() const;
   bool is_running() const { return applier_ && !has_failed_; }
+  bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryId get_directory_id() const { return directory_id_; }
@@ -67,6 +68,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool request_flush_before(WalPosition position);
   /// Appends the replica's record again if the latest one is before `position`.
   void rewrite_record_before(WalPosition position);
+  /// Waits a few seconds at most for a flush of what is applied.
   void create_checkpoint(CheckpointCallback on_done);
 
   // Changes of the replica's data, in replica_lifecycle.cc. They run one at a time, in order.
@@ -100,6 +102,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_leadership_loss() override;
 
   bool is_record_durable() const;
+  /// True if this leader has a majority only with followers whose disks are full.
+  bool needs_full_voters() const;
   Result<void> check_leadership() const;
   void start_campaign();
   void handle_leader_tick();
@@ -112,6 +116,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   LogIndex get_anchored_index() const;
   /// Anchors the entries after `index` for some seconds, until a leader says what it needs.
   void retain_log(LogIndex index);
+  void wait_for_flush(LogIndex index, MonotonicTime deadline, CheckpointCallback on_done);
+  void open_checkpoint(CheckpointCallback on_done);
 
   /// Queues `operation`, which must lead to one call of finish_operation.
   void enqueue_operation(Task operation);

@@ -18,7 +18,8 @@ constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 /// Also bounds the time for which a frame delays the next, and so looks like silence.
 constexpr size_t kMaxQueuedBytes = 4 << 20;
 constexpr size_t kRetainedFrameCapacity = 2 * kMaxQueuedBytes;
-constexpr auto kMaxWallTime = get_physical_time(kMaxTimestamp) / 2;
+/// Bounds the age of a PeerStatus::wal_position that counts as current.
+constexpr Duration kMaxObservationAge = std::chrono::seconds(2);
 
 enum FrameFlag : uint8_t {
   kHearsTarget = 1,
@@ -43,7 +44,7 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
-  int64_t wall_time_microseconds;
+  ClockSample clock_sample;
 };
 
 PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions& options,
@@ -59,8 +60,7 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
                                "Frames sent to Raft peers, pings included.")),
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
                                  "Times that a Raft peer went down.")) {
-  rpc_client_.set_disconnect_callback(
-      [this](const Address& address, const Error&) { handle_disconnect(address); });
+  rpc_client_.set_disconnect_callback(std::bind_front(&PeerTransport::handle_disconnect, this));
 }
 
 void PeerTransport::start_transport(RpcServer& rpc_server) {
@@ -129,20 +129,19 @@ void PeerTransport::send_frames() {
 void PeerTransport::send_frame(Peer& peer) {
   const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
   if (is_ping) peer.frame += options_.address;
-  const FrameHeader header{
-      .format_version = kFrameFormatVersion,
-      .flags =
-          static_cast<uint8_t>(peer.is_heard * kHearsTarget | peer.shares_group * kWantsPings |
+  const FrameHeader header{.format_version = kFrameFormatVersion,
+                           .flags = static_cast<uint8_t>(
+                               peer.is_heard * kHearsTarget | peer.shares_group * kWantsPings |
                                health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
                                health_.is_congested * kCongested | is_ping * kPing),
-      .write_pressure_percent = health_.write_pressure_percent,
-      .session = peer.outgoing_session,
-      .boot_id = boot_id_,
-      .sender = options_.server_id.value,
-      .target = peer.server_id.value,
-      .wal_position = wal_.get_durable_position().value,
-      .timestamp = clock_.get_last_timestamp().value,
-      .wall_time_microseconds = environment_.get_loop().get_wall_time().count()};
+                           .write_pressure_percent = health_.write_pressure_percent,
+                           .session = peer.outgoing_session,
+                           .boot_id = boot_id_,
+                           .sender = options_.server_id.value,
+                           .target = peer.server_id.value,
+                           .wal_position = wal_.get_durable_position().value,
+                           .timestamp = clock_.get_last_timestamp().value,
+                           .clock_sample = peer.clock.make_sample(clock_.read_clocks(), boot_id_)};
   std::memcpy(peer.frame.data(), &header, sizeof header);
   rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
   peer.queued_bytes += peer.frame.size();
@@ -195,6 +194,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.silent_tick_count = 0;
   peer.hears_us = (header.flags & kHearsTarget) != 0;
   peer.wants_pings = (header.flags & kWantsPings) != 0;
+  const bool was_disk_full = peer.health.is_disk_full;
   peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
                  .is_disk_full = (header.flags & kDiskFull) != 0,
                  .is_congested = (header.flags & kCongested) != 0,
@@ -202,11 +202,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
-  const auto wall_time = std::clamp(std::chrono::microseconds(header.wall_time_microseconds),
-                                    std::chrono::microseconds(0), kMaxWallTime);
-  update_clock_offset(peer, wall_time);
-  if (!was_heard) update_clock_reference();
-
+  observe_clock_sample(peer, header.clock_sample);
   if (!was_heard || !peer.hears_us) open_frame(peer);
   const bool was_up = peer.is_up;
   update_peer_state(peer);
@@ -214,21 +210,25 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
     handler_.handle_peer_down(peer.server_id);
     handler_.handle_peer_up(peer.server_id);
   }
+  if (was_disk_full != peer.health.is_disk_full) {
+    was_disk_full ? --full_peer_count_ : ++full_peer_count_;
+    if (peer.is_up) handler_.handle_peer_up(peer.server_id);
+  }
   return true;
 }
 
-// A frame understates the offset by its delay. The frames that follow a silence may have been
-// queued for all of it, and would stop the hybrid clock, so that snapshot leases stamped then
-// expire early.
-void PeerTransport::update_clock_offset(Peer& peer, std::chrono::microseconds wall_time) {
-  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  if (now - std::exchange(peer.last_frame_time, now) > options_.failure_timeout / 2) {
-    peer.backlog_deadline = now + options_.failure_timeout;
-  }
-  const Duration offset = ClockReading{wall_time, now}.get_offset();
-  if (!peer.clock_offset || offset > *peer.clock_offset || now >= peer.backlog_deadline) {
-    peer.clock_offset = offset;
-  }
+void PeerTransport::observe_clock_sample(Peer& peer, const ClockSample& sample) {
+  const ClockReading now = clock_.read_clocks();
+  const bool had_offset = peer.clock.get_offset().has_value();
+  const std::optional<Duration> max_delay = peer.clock.observe_sample(sample, now, boot_id_);
+  if (!max_delay) return;
+  peer.observation_time = now.monotonic_time - *max_delay;
+  if (!had_offset) update_clock_reference();
+}
+
+bool PeerTransport::is_observed(const Peer& peer) const {
+  return peer.observation_time &&
+         environment_.get_loop().get_monotonic_time() - *peer.observation_time < kMaxObservationAge;
 }
 
 void PeerTransport::update_peer_state(Peer& peer) {
@@ -251,9 +251,13 @@ void PeerTransport::update_peer_state(Peer& peer) {
   }
 }
 
-void PeerTransport::handle_disconnect(const Address& address) {
+void PeerTransport::handle_disconnect(const Address& address, bool is_refused) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.address != address) continue;
+    // A server that does not run writes nothing, so its last position is still current.
+    if (is_refused && is_observed(peer)) {
+      peer.observation_time = environment_.get_loop().get_monotonic_time();
+    }
     peer.is_heard = false;
     update_peer_state(peer);
   }
@@ -269,7 +273,7 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
 
 void PeerTransport::handle_tick() {
   for (auto& [server_id, peer] : peers_) {
-    if (++peer.silent_tick_count > kTicksPerFailureTimeout) peer.is_heard = false;
+    if (++peer.silent_tick_count >= kTicksPerFailureTimeout) peer.is_heard = false;
     update_peer_state(peer);
     if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
       reconnect_peer(peer);
@@ -281,8 +285,13 @@ void PeerTransport::handle_tick() {
   }
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return !peer.shares_group && peer.silent_tick_count > kTicksBeforeForgetting &&
-           peer.frame.empty() && peer_index_.erase(peer.server_id) != 0;
+    if (peer.shares_group || peer.silent_tick_count <= kTicksBeforeForgetting ||
+        !peer.frame.empty()) {
+      return false;
+    }
+    full_peer_count_ -= peer.health.is_disk_full;
+    peer_index_.erase(peer.server_id);
+    return true;
   });
   update_clock_reference();
 }
@@ -290,7 +299,7 @@ void PeerTransport::handle_tick() {
 void PeerTransport::update_clock_reference() {
   std::vector<Duration> offsets;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.clock_offset) offsets.push_back(*peer.clock_offset);
+    if (const auto offset = peer.clock.get_offset()) offsets.push_back(*offset);
   }
   clock_.set_peer_offsets(std::move(offsets));
 }
@@ -337,7 +346,8 @@ Address PeerTransport::get_peer_address(ServerId server_id) const {
 std::vector<PeerStatus> PeerTransport::get_peers() const {
   std::vector<PeerStatus> statuses;
   for (const auto& [server_id, peer] : peers_) {
-    statuses.push_back({server_id, peer.address, peer.is_up, peer.wal_position});
+    statuses.push_back({server_id, peer.address, peer.is_up, peer.shares_group, peer.wal_position,
+                        is_observed(peer)});
   }
   return statuses;
 }

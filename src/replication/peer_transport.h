@@ -8,6 +8,7 @@
 
 #include "io/rpc.h"
 #include "raft/raft_message.h"
+#include "replication/peer_clock.h"
 #include "replication/replica_host.h"
 #include "replication/server_clock.h"
 
@@ -42,6 +43,7 @@ class PeerTransport {
     virtual void handle_message(ServerId sender, TabletId tablet_id,
                                 const RaftMessage& message) = 0;
     virtual void handle_peer_down(ServerId server_id) = 0;
+    /// Also called when the disk of a peer that is up becomes or ceases to be full.
     virtual void handle_peer_up(ServerId server_id) = 0;
     /// Asks for a call of send_frames at the end of the loop iteration.
     virtual void schedule_flush() = 0;
@@ -69,6 +71,7 @@ class PeerTransport {
   bool is_peer_up(ServerId server_id) const;
   /// False while the peer is congested or has not received enough of what was sent.
   bool has_send_capacity(ServerId server_id);
+  bool has_full_peer() const { return full_peer_count_ > 0; }
   bool is_peer_disk_full(ServerId server_id) const;
   /// Implements ReplicaHost::get_peer_write_pressure.
   uint8_t get_peer_write_pressure() const;
@@ -100,11 +103,9 @@ class PeerTransport {
     uint64_t boot_id = 0;
     uint32_t incoming_session = 0;
     WalPosition wal_position;
-    MonotonicTime last_frame_time{};
-
-    std::optional<Duration> clock_offset;
-    /// Until this time frames may be delayed ones, and do not lower `clock_offset`.
-    MonotonicTime backlog_deadline{};
+    PeerClock clock;
+    /// The latest time at which `wal_position` is known to have been the peer's position.
+    std::optional<MonotonicTime> observation_time;
 
     /// Increases each time the peer comes up, to tell it that messages may have been lost.
     uint32_t outgoing_session = 0;
@@ -123,8 +124,9 @@ class PeerTransport {
   void handle_frame(const SharedBytes& frame);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
-  void update_clock_offset(Peer& peer, std::chrono::microseconds wall_time);
-  void handle_disconnect(const Address& address);
+  void observe_clock_sample(Peer& peer, const ClockSample& sample);
+  bool is_observed(const Peer& peer) const;
+  void handle_disconnect(const Address& address, bool is_refused);
   void update_peer_state(Peer& peer);
   void update_clock_reference();
   void reconnect_peer(const Peer& peer);
@@ -138,6 +140,7 @@ class PeerTransport {
   const uint64_t boot_id_;
   bool is_started_ = false;
   ServerHealth health_;
+  size_t full_peer_count_ = 0;
   std::map<ServerId, Peer> peers_;
   absl::flat_hash_map<ServerId, Peer*> peer_index_;
   std::vector<Peer*> peers_with_frames_;

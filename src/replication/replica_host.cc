@@ -46,19 +46,16 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
       return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty", parent,
                         names.size());
     }
-    for (const std::string& name : names) {
-      unused_directories_.insert(fmt::format("{}/{}", parent, name));
-    }
+    unused_directory_names_.insert_range(names);
     for (const auto& [tablet_id, replica] : replicas_) {
-      unused_directories_.erase(
-          context_->get_replica_directory(tablet_id, replica->get_directory_id()));
+      unused_directory_names_.erase(make_directory_name(tablet_id, replica->get_directory_id()));
     }
     return {};
   }
 
   void start_replication(Task on_joined) override {
-    for (const std::string& path : std::exchange(unused_directories_, {})) {
-      context_->remove_directory(path);
+    for (const std::string& name : std::exchange(unused_directory_names_, {})) {
+      dispose_of_directory(name);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
     first_record_position_ = context_->clock->rewrite_ceiling();
@@ -156,6 +153,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
+  void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
+  bool is_disk_full() const override { return context_->is_disk_full(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
 
   void observe_server_timestamp(Timestamp timestamp) override {
@@ -211,6 +210,15 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     on_done(make_error(ErrorCode::kNotFound, "this server has no tablet_id={}", tablet_id));
   }
 
+  void dispose_of_directory(const std::string& name) {
+    if (const auto ids = parse_directory_name(name)) {
+      const HostedReplica* replica = find_hosted_replica(ids->first);
+      const bool is_dropped = replica != nullptr && replica->get_state() == ReplicaState::kDropped;
+      if (!is_dropped && copy_target_.adopt_directory(ids->first, ids->second)) return;
+    }
+    context_->remove_directory(fmt::format("{}/{}", context_->get_replicas_directory(), name));
+  }
+
   void join_groups() {
     context_->transport->start_transport(rpc_server_);
     copy_source_.register_handlers(rpc_server_);
@@ -258,7 +266,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const WriteAheadLog& wal = *context_->wal;
     const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
     return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
-            .is_disk_full = wal.is_disk_full(),
+            .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() > kCongestedWalBytes,
             .write_pressure_percent = write_pressure_percent_};
   }
@@ -277,8 +285,13 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     count_followed_groups();
     for (HostedReplica* replica : live_replicas_) replica->handle_tick();
     request_preferred_leaderships();
+    // A host that knows a leader has compared its wall clock with its peers'.
+    if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
+      context_->clock->extend_ceiling_in_place();
+    }
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();
+    copy_target_.handle_tick();
     context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
     copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
     context_->schedule_flush();
@@ -295,7 +308,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void request_preferred_leaderships() {
-    const bool is_healthy = get_health() == ServerHealth{};
+    const ServerHealth health = get_health();
+    const bool is_healthy = !health.is_disk_hung && !health.is_disk_full && !health.is_congested;
     stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;
@@ -317,7 +331,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::vector<HostedReplica*> live_replicas_;
   LogTrimmer log_trimmer_;
   ReadCoordinator read_coordinator_;
-  std::set<std::string> unused_directories_;
+  std::set<std::string> unused_directory_names_;
   WalPosition first_record_position_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;

@@ -131,9 +131,13 @@ struct PeerStatus {
   ServerId server_id;
   Address address;
   bool is_alive = false;
+  bool shares_group = false;
   /// The highest durable position that the peer has reported since this process started. Every
   /// acknowledgement and vote that was received from the peer is covered by it.
   WalPosition wal_position;
+  /// The peer reported `wal_position` within the last two seconds, or has refused every connection
+  /// since then.
+  bool is_position_current = false;
 };
 
 struct ReplicaHostOptions {
@@ -146,7 +150,8 @@ struct ReplicaHostOptions {
   /// learner has caught up. May be null.
   std::function<void(TabletId)> on_status_change;
 
-  /// A peer that is silent for this long has failed. Pings are sent at a quarter of it.
+  /// A peer that is silent for this long, less one tick at most, has failed. Pings are sent at a
+  /// quarter of it.
   Duration failure_timeout = std::chrono::milliseconds(1000);
   /// A server gives up its leaderships when one WAL write has taken this long.
   Duration disk_hang_timeout = std::chrono::seconds(5);
@@ -247,6 +252,11 @@ class ReplicaHost {
 
   /// True while one WAL write has taken longer than disk_hang_timeout.
   virtual bool is_disk_hung() const = 0;
+  /// Reports whether the state machines lack the space to flush.
+  virtual void set_storage_full(bool is_full) = 0;
+  /// True while the WAL or the state machines lack space. The host then refuses proposals, gives up
+  /// its leaderships and gets only the entries that no majority can commit without it.
+  virtual bool is_disk_full() const = 0;
   /// Returns the durable position.
   virtual WalPosition get_wal_position() const = 0;
   /// Returns the servers that share a group with this one or have contacted it, ordered by ID.

@@ -1,7 +1,8 @@
 // Creating, opening, failing, copying and deleting a replica's data.
 //
 // A directory becomes or ceases to be the replica's data when a ReplicaRecord that says so is
-// durable. A directory that no record names is removed at the next start.
+// durable. A directory that no record names is removed after the next start, unless a
+// copy continues with it.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -203,7 +204,10 @@ void HostedReplica::drop_replica(CompletionCallback on_done) {
 }
 
 void HostedReplica::handle_copy_offer(ServerId leader_id, const RaftMessage& offer) {
-  if (is_copying_ || !operations_.is_empty() || group_.can_continue_from(offer.id)) return;
+  if (is_copying_ || !operations_.is_empty() || context_.is_disk_full() ||
+      group_.can_continue_from(offer.id)) {
+    return;
+  }
   const Result<Configuration> configuration = decode_configuration(offer.configuration);
   if (!configuration ||
       (stored_state_ == StoredState::kTombstone && configuration->index < membership_index_)) {

@@ -50,6 +50,13 @@ class SmallLogHosts : public SimulatedHosts {
     return check_ok(get_host(host_index).environment->get_file_system().list_directory(directory));
   }
 
+  bool wait_for_directory_count(size_t host_index, size_t expected_count) {
+    for (size_t seconds = 0; seconds < 120; ++seconds, get_simulation().run_for(1s)) {
+      if (list_files(host_index, "/data/replicas").size() == expected_count) return true;
+    }
+    return false;
+  }
+
   size_t count_wal_files(size_t host_index, std::string_view prefix) {
     return std::ranges::count_if(list_files(host_index, "/data/wal"),
                                  [&](const std::string& name) { return name.starts_with(prefix); });
@@ -123,6 +130,93 @@ TEST(ReplicaCopy, a_slow_copy_ends_despite_writes_resets_and_a_new_leader) {
   EXPECT_EQ(cluster.get_host(3).factory->installed_checkpoint_count, 1);
 }
 
+/// Host 3 has half of a copy from host 1, which takes 24 s in all.
+class InterruptedCopy : public testing::Test {
+ protected:
+  static constexpr size_t kEntryCount = 2000;
+  static constexpr double kCheckpointBytes = kEntryCount * sizeof(AppliedEntry);
+
+  void SetUp() override {
+    cluster_.write_values(kTabletId, kEntryCount);
+    ASSERT_TRUE(cluster_.change_configuration(kTabletId, kAddLearner, cluster_.get_host(3)));
+    ASSERT_TRUE(cluster_.wait_until([&] { return get_sent_bytes(1) >= kCheckpointBytes / 2; }));
+  }
+
+  double get_sent_bytes(size_t host_index) {
+    return cluster_.get_host(host_index).get_counter_value("nyala_copy_sent_bytes_total");
+  }
+
+  void finish_copy() {
+    ASSERT_TRUE(cluster_.change_configuration(kTabletId, kPromoteLearner, cluster_.get_host(3)));
+    EXPECT_TRUE(cluster_.wait_for_directory_count(3, 1));
+  }
+
+  SmallLogHosts cluster_{1, /*copy_bytes_per_second=*/2000};
+};
+
+TEST_F(InterruptedCopy, resumes_after_a_restart_of_the_target) {
+  cluster_.get_host(3).machine->kill_process();
+  check_ok(cluster_.start_host(cluster_.get_host(3)));
+  finish_copy();
+  EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 1.2 * kCheckpointBytes);
+}
+
+TEST_F(InterruptedCopy, resumes_after_a_restart_of_the_source) {
+  cluster_.get_host(1).machine->kill_process();
+  cluster_.get_simulation().run_for(6s);
+  check_ok(cluster_.start_host(cluster_.get_host(1)));
+  finish_copy();
+  EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 0.7 * kCheckpointBytes);
+}
+
+TEST_F(InterruptedCopy, transfers_damaged_bytes_again) {
+  cluster_.get_host(3).machine->kill_process();
+  ASSERT_TRUE(cluster_.get_host(3).machine->corrupt_file("/replicas/2-"));
+  check_ok(cluster_.start_host(cluster_.get_host(3)));
+  finish_copy();
+  EXPECT_EQ(cluster_.get_host(3).factory->installed_checkpoint_count, 1);
+  EXPECT_EQ(get_sent_bytes(0) + get_sent_bytes(2), 0);
+}
+
+TEST_F(InterruptedCopy, uses_another_source_if_the_first_does_not_return) {
+  cluster_.get_host(1).machine->kill_process();
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_sent_bytes(0) + get_sent_bytes(2) > 0; }));
+  finish_copy();
+}
+
+TEST(ReplicaCopy, reaches_its_rate_limit_despite_long_round_trips) {
+  constexpr uint64_t kBytesPerSecond = 128 << 10;
+  constexpr size_t kEntryCount = 20'000;
+  SimulatedHosts cluster(
+      2, {.max_network_delay = 10ms, .max_executor_delay = 10us},
+      {.min_copy_bytes_per_second = kBytesPerSecond, .max_copy_bytes_per_second = kBytesPerSecond});
+  cluster.create_group(kTabletId, {0});
+  SimulatedHost& source = cluster.wait_for_leader(kTabletId);
+  for (size_t index = 0; index < kEntryCount; ++index) {
+    check_ok(cluster.start_write(source, kTabletId));
+  }
+  ASSERT_TRUE(cluster.write_value(kTabletId));
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, cluster.get_host(1)));
+  const auto get_sent_bytes = [&] {
+    return source.get_counter_value("nyala_copy_sent_bytes_total");
+  };
+  ASSERT_TRUE(cluster.wait_until([&] { return get_sent_bytes() > 0; }));
+  cluster.get_simulation().run_for(2s);
+  // The entries were not flushed when the copy began, and still travel as a throttled file.
+  EXPECT_NEAR(get_sent_bytes(), 2 * kBytesPerSecond, kBytesPerSecond / 2);
+}
+
+TEST(ReplicaCopy, concurrent_copies_use_different_sources) {
+  SmallLogHosts cluster(1, /*copy_bytes_per_second=*/2000);
+  for (const TabletId tablet_id : {kTabletId, kOtherTabletId}) cluster.write_values(tablet_id, 300);
+  for (const TabletId tablet_id : {kTabletId, kOtherTabletId}) {
+    ASSERT_TRUE(cluster.change_configuration(tablet_id, kAddLearner, cluster.get_host(3)));
+  }
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  EXPECT_GT(cluster.get_host(1).get_counter_value("nyala_copy_sent_bytes_total"), 0);
+  EXPECT_GT(cluster.get_host(2).get_counter_value("nyala_copy_sent_bytes_total"), 0);
+}
+
 // KUDU-1605.
 TEST(ReplicaCopy, power_loss_at_any_step_leaves_other_replicas_intact_and_no_files_behind) {
   for (size_t operation_count = 1; operation_count <= 25; ++operation_count) {
@@ -135,8 +229,7 @@ TEST(ReplicaCopy, power_loss_at_any_step_leaves_other_replicas_intact_and_no_fil
     cluster.restart_host(1);
     cluster.write_values(kTabletId, 1);
     ASSERT_TRUE(cluster.wait_for_convergence()) << "operation_count=" << operation_count;
-    EXPECT_TRUE(
-        cluster.wait_until([&] { return cluster.list_files(1, "/data/replicas").size() == 2; }));
+    EXPECT_TRUE(cluster.wait_for_directory_count(1, 2));
   }
 }
 
@@ -150,6 +243,7 @@ TEST(ReplicaCopy, a_replica_that_cannot_be_opened_is_rebuilt) {
 
 TEST(ReplicaCopy, a_source_with_damaged_files_is_not_used_again_and_again) {
   SmallLogHosts cluster;
+  cluster.get_host(2).factory->is_flush_blocked = true;  // A flush would replace the file.
   ASSERT_TRUE(cluster.get_host(2).machine->corrupt_file("/replicas/2-"));
   cluster.get_host(1).find_replica(kTabletId)->report_failure({ErrorCode::kCorruption, "injected"});
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_state(1) == ReplicaState::kRunning; }));

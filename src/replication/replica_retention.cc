@@ -3,6 +3,7 @@
 
 #include "common/check.h"
 #include "replication/hosted_replica.h"
+#include "replication/rpc_methods.h"
 
 namespace nyala {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kMaxAnchoredDownTicks = 30 * kTicksPerFailureTimeout;
 
 constexpr uint64_t kLogRetentionTicks = 10 * kTicksPerFailureTimeout;
+constexpr Duration kCheckpointFlushTimeout = kCopyCallTimeout / 2;
+constexpr Duration kFlushPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -59,6 +62,27 @@ void HostedReplica::rewrite_record_before(WalPosition position) {
 }
 
 void HostedReplica::create_checkpoint(CheckpointCallback on_done) {
+  if (!is_running()) return open_checkpoint(std::move(on_done));
+  // What is not flushed would be sent as log entries, which are larger than files, are not
+  // throttled, and cost the target a WAL write and an apply. See journal/failover-stalls.md.
+  const LogIndex index = applier_->get_applied_index();
+  if (state_machine_->get_flushed_index() < index) state_machine_->request_flush();
+  wait_for_flush(index, context_.loop.get_monotonic_time() + kCheckpointFlushTimeout,
+                 std::move(on_done));
+}
+
+void HostedReplica::wait_for_flush(LogIndex index, MonotonicTime deadline,
+                                   CheckpointCallback on_done) {
+  if (!is_running() || state_machine_->get_flushed_index() >= index ||
+      context_.loop.get_monotonic_time() >= deadline) {
+    return open_checkpoint(std::move(on_done));
+  }
+  context_.loop.start_timer(kFlushPollInterval, [=, this, on_done = std::move(on_done)]() mutable {
+    wait_for_flush(index, deadline, std::move(on_done));
+  });
+}
+
+void HostedReplica::open_checkpoint(CheckpointCallback on_done) {
   const auto make_stopped_error = [this] {
     return make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id_);
   };

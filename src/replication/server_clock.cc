@@ -1,17 +1,21 @@
 #include "replication/server_clock.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "replication/wal_records.h"
 
 namespace nyala {
 
-ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, Timestamp recovered_ceiling)
+ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceiling_file,
+                         Timestamp wal_ceiling)
     : loop_(loop),
       wal_(wal),
-      latest_ceiling_(recovered_ceiling),
-      durable_ceiling_(recovered_ceiling) {
-  clock_.observe_timestamp(recovered_ceiling);
+      ceiling_file_(std::move(ceiling_file)),
+      latest_ceiling_(std::max(wal_ceiling, ceiling_file_.get_recovered_ceiling())),
+      durable_ceiling_(latest_ceiling_) {
+  clock_.observe_timestamp(latest_ceiling_);
 }
 
 Timestamp ServerClock::issue_timestamp() {
@@ -27,6 +31,18 @@ void ServerClock::extend_ceiling() {
   pending_ceilings_.push_back({latest_ceiling_, rewrite_ceiling()});
 }
 
+void ServerClock::extend_ceiling_in_place() {
+  const Timestamp ceiling = add_duration(peek_timestamp(), kCeilingMargin);
+  if (ceiling <= latest_ceiling_ || std::exchange(is_writing_ceiling_file_, true)) return;
+  ceiling_file_.write_ceiling(ceiling, [this, ceiling](const Result<void>& written) {
+    // After a failure the file is not used again, and the WAL takes the ceilings.
+    if (!written) return spdlog::warn("cannot write the ceiling file: {}", written.error());
+    is_writing_ceiling_file_ = false;
+    latest_ceiling_ = std::max(latest_ceiling_, ceiling);
+    durable_ceiling_ = std::max(durable_ceiling_, ceiling);
+  });
+}
+
 WalPosition ServerClock::rewrite_ceiling() {
   return wal_.append_record(encode_ceiling_record(latest_ceiling_));
 }
@@ -34,7 +50,7 @@ WalPosition ServerClock::rewrite_ceiling() {
 void ServerClock::retire_durable_ceilings() {
   while (!pending_ceilings_.empty() &&
          pending_ceilings_.front().position < wal_.get_durable_position()) {
-    durable_ceiling_ = pending_ceilings_.front().ceiling;
+    durable_ceiling_ = std::max(durable_ceiling_, pending_ceilings_.front().ceiling);
     pending_ceilings_.pop_front();
   }
 }

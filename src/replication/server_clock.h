@@ -6,6 +6,7 @@
 
 #include "common/hybrid_clock.h"
 #include "io/event_loop.h"
+#include "replication/ceiling_file.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala {
@@ -18,7 +19,7 @@ class ServerClock {
   /// How far ahead of the clock the ceiling is set. It is extended when half of that is left.
   static constexpr Duration kCeilingMargin = std::chrono::milliseconds(500);
 
-  ServerClock(EventLoop& loop, WriteAheadLog& wal, Timestamp recovered_ceiling);
+  ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceiling_file, Timestamp wal_ceiling);
 
   /// Also extends the ceiling, in a record that precedes whatever the caller then appends.
   Timestamp issue_timestamp();
@@ -32,6 +33,9 @@ class ServerClock {
 
   /// Appends a ceiling record if the clock is near the latest one. The caller has it submitted.
   void extend_ceiling();
+  /// Moves the ceiling ahead of the current time without using disk space. While this is called on
+  /// every tick, extend_ceiling appends no record.
+  void extend_ceiling_in_place();
   /// Appends the current ceiling again, so that the segment that holds it can be released.
   WalPosition rewrite_ceiling();
   /// Returns nothing if the durable ceiling covers `timestamp`, and otherwise the position of the
@@ -51,6 +55,8 @@ class ServerClock {
 
   EventLoop& loop_;
   WriteAheadLog& wal_;
+  CeilingFile ceiling_file_;
+  bool is_writing_ceiling_file_ = false;
   HybridClock clock_;
   Timestamp latest_ceiling_;
   Timestamp durable_ceiling_;

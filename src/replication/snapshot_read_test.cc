@@ -158,6 +158,39 @@ TEST_F(SnapshotRead, frames_delayed_by_a_partition_do_not_stop_cluster_time) {
   }
 }
 
+TEST_F(SnapshotRead, delayed_first_frames_do_not_stop_the_clock_of_a_restarted_host) {
+  Simulation& simulation = cluster_.get_simulation();
+  follower_.machine->kill_process();
+  check_ok(cluster_.start_host(follower_));
+  // The peers connect, and their frames wait until the host resumes. They send no later ones.
+  simulation.run_for(600ms);
+  follower_.machine->set_paused(true);
+  simulation.run_for(500ms);
+  for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_paused(true);
+  simulation.run_for(10s);
+  follower_.machine->set_paused(false);
+  simulation.run_for(5s);
+  EXPECT_GT(get_physical_time(follower_.host->read_clock()),
+            follower_.environment->get_loop().get_wall_time() - 100ms);
+}
+
+TEST_F(SnapshotRead, a_timestamp_that_was_closed_on_full_disks_survives_power_loss) {
+  for (SimulatedHost& host : cluster_.get_hosts()) host.host->set_storage_full(true);
+  cluster_.get_simulation().run_for(10s);
+  SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
+  const WalPosition position = leader.host->get_wal_position();
+  const ReadGrant grant = check_ok(cluster_.run_read(leader, kLatest, kTabletId));
+  ASSERT_TRUE(grant.refusals.empty());
+  EXPECT_EQ(leader.host->get_wal_position(), position);
+  for (SimulatedHost& host : cluster_.get_hosts()) {
+    host.machine->cut_power();
+    host.machine->set_wall_clock_offset(-1h);
+  }
+  for (SimulatedHost& host : cluster_.get_hosts()) check_ok(cluster_.start_host(host));
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  EXPECT_GT(get_acknowledged_timestamp(), grant.timestamp);
+}
+
 TEST_F(SnapshotRead, a_crash_loop_does_not_push_cluster_time_ahead) {
   for (size_t round = 0; round < 50; ++round) {
     follower_.machine->kill_process();

@@ -1,6 +1,7 @@
 #include "replication/wal_records.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace nyala {
 namespace {
@@ -44,6 +45,20 @@ ReplicaRecord read_replica_record(ByteReader& reader) {
 }
 
 }  // namespace
+
+std::string make_directory_name(TabletId tablet_id, DirectoryId directory_id) {
+  return fmt::format("{}-{:016x}", tablet_id, directory_id.value);
+}
+
+std::optional<std::pair<TabletId, DirectoryId>> parse_directory_name(std::string_view name) {
+  TabletId tablet_id;
+  DirectoryId directory_id;
+  const std::string_view suffix = name.substr(name.find('-') + 1);
+  std::from_chars(name.begin(), name.end(), tablet_id.value);
+  std::from_chars(suffix.begin(), suffix.end(), directory_id.value, 16);
+  if (make_directory_name(tablet_id, directory_id) != name) return std::nullopt;
+  return std::pair(tablet_id, directory_id);
+}
 
 std::string encode_replica_record(const ReplicaRecord& record) {
   std::string bytes;

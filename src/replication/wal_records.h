@@ -14,6 +14,10 @@ namespace nyala {
 /// Names a replica's directory, together with its tablet ID. Random; zero if there is none.
 using DirectoryId = TaggedInteger<struct DirectoryIdTag>;
 
+std::string make_directory_name(TabletId tablet_id, DirectoryId directory_id);
+/// Returns nothing unless `name` is a result of make_directory_name.
+std::optional<std::pair<TabletId, DirectoryId>> parse_directory_name(std::string_view name);
+
 /// The durable part of ReplicaState. The values are part of the file format.
 enum class StoredState : uint8_t {
   kVacant = 1,  ///< This server has never had the group's data.

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After this long without a master, all of the Raft peers together may accept the claim instead.
+/// After this long without a master, the Raft peers may accept the claim instead.
 constexpr Duration kRegistrationTimeout = 1500ms;
 constexpr Duration kResignTimeout = 3s;
 
@@ -76,6 +76,10 @@ class ClusterMemberImpl final : public ClusterMember {
   void handle_registration(Result<pb::RegisterServerResponse> response) {
     if (!response) return handle_registration_error(response.error());
     if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
+    // Once the host runs, its peers see positions beyond the claim.
+    if (poll_ && claim_.claim().wal_position() < response->witnessed_wal_position()) {
+      return handle_outdated_disk("a Raft peer has reported a later position to the masters");
+    }
     registration_ = Registration::kAccepted;
     cluster_id_ = {response->cluster_id()};
     if (poll_) return evaluate_claim();
@@ -100,10 +104,13 @@ class ClusterMemberImpl final : public ClusterMember {
     if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
     // A majority of the peers is not enough: the missing one may be the only one that was running
-    // when this server last acknowledged a write.
+    // when this server last acknowledged a write. See journal/server-identity.md.
     const size_t peer_count = poll_->get_witness_count();
     const bool do_all_peers_accept = peer_count > 0 && poll_->get_acceptance_count() == peer_count;
-    if (registration_ == Registration::kAccepted || do_all_peers_accept) start_service();
+    if (registration_ == Registration::kAccepted || do_all_peers_accept ||
+        poll_->has_current_witness()) {
+      start_service();
+    }
   }
 
   void handle_outdated_disk(std::string_view verdict) {

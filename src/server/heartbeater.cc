@@ -102,7 +102,9 @@ void Heartbeater::send_heartbeat() {
   if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
     add_statistics(request);
   }
-  request.set_is_disk_full(is_disk_full_);
+  request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
+  request.set_refuses_entries(host.is_disk_full());
+  add_peers(request);
   master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
                            std::bind_front(&Heartbeater::handle_response, this));
 }
@@ -130,6 +132,17 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
     led_tablets_.insert(status.tablet_id);
   } else {
     led_tablets_.erase(status.tablet_id);
+  }
+}
+
+void Heartbeater::add_peers(pb::HeartbeatRequest& request) const {
+  for (const PeerStatus& peer : core_.get_host().get_peers()) {
+    if (!peer.shares_group) continue;
+    pb::PeerReport& report = *request.add_peers();
+    report.set_server_id(peer.server_id.value);
+    report.set_is_up(peer.is_alive);
+    report.set_wal_position(
+        std::max(peer.wal_position.value, core_.get_witness().get_wal_position(peer.server_id)));
   }
 }
 

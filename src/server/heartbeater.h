@@ -30,6 +30,7 @@ class Heartbeater {
   void schedule_heartbeat(Duration delay);
   void send_heartbeat();
   void add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status);
+  void add_peers(pb::HeartbeatRequest& request) const;
   void add_statistics(pb::HeartbeatRequest& request);
   void handle_response(Result<pb::HeartbeatResponse> response);
 

@@ -74,18 +74,23 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   if (!request) return responder.send_error(request.error());
   collect_peer_positions();
   pb::IncarnationClaim& known = claims_[ServerId{request->claim().server_id()}];
-  if (is_claim_outdated(known, request->claim())) return send_response(responder, true);
+  pb::CheckClaimResponse response;
+  response.set_cluster_id(callbacks_.get_cluster_id().value);
+  response.set_is_disk_outdated(is_claim_outdated(known, request->claim()));
+  if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
+  response.set_is_position_current(
+      std::ranges::any_of(callbacks_.get_peers(), [&](const auto& peer) {
+        return peer.server_id.value == request->claim().server_id() && peer.is_position_current;
+      }));
   known = request->claim();
   is_dirty_ = true;
-  waiting_responders_.push_back(std::move(responder));
+  pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
   start_save();
 }
 
-void Witness::send_response(const RpcResponder& responder, bool is_disk_outdated) const {
-  pb::CheckClaimResponse response;
-  response.set_cluster_id(callbacks_.get_cluster_id().value);
-  response.set_is_disk_outdated(is_disk_outdated);
-  responder.send_response(response.SerializeAsString());
+uint64_t Witness::get_wal_position(ServerId server_id) const {
+  const auto known = claims_.find(server_id);
+  return known == claims_.end() ? 0 : known->second.wal_position();
 }
 
 void Witness::collect_peer_positions() {
@@ -113,14 +118,14 @@ void Witness::start_save() {
   state.set_catalog_version(catalog_version_);
   *state.mutable_master_positions() = master_positions_;
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
-  auto finish_save = [this, responders =
-                                std::exchange(waiting_responders_, {})](const Result<void>& saved) {
+  auto finish_save = [this, responses =
+                                std::exchange(pending_responses_, {})](const Result<void>& saved) {
     is_saving_ = false;
     is_dirty_ |= !saved;
-    for (const RpcResponder& responder : responders) {
-      saved ? send_response(responder, false) : responder.send_error(saved.error());
+    for (const auto& [responder, response] : responses) {
+      saved ? responder.send_response(response) : responder.send_error(saved.error());
     }
-    if (!waiting_responders_.empty()) start_save();
+    if (!pending_responses_.empty()) start_save();
   };
   environment_.get_executor().submit_task(
       TaskPriority::kLongScan,
@@ -180,6 +185,7 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
     is_disk_outdated_ = true;
   } else {
     ++acceptance_count_;
+    has_current_witness_ = has_current_witness_ || response->is_position_current();
     if (cluster_id) cluster_id_ = cluster_id;
   }
   report_progress();

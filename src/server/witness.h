@@ -33,6 +33,9 @@ class Witness {
   /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
   Witness(Environment& environment, RpcServer& rpc_server, std::string path, Callbacks callbacks);
 
+  /// Returns the highest position of a peer as of the last save, or 0.
+  uint64_t get_wal_position(ServerId server_id) const;
+
   /// The highest catalog version seen, by which a master detects that its catalog is outdated.
   uint64_t get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(uint64_t catalog_version);
@@ -48,7 +51,6 @@ class Witness {
   void collect_peer_positions();
   void run_periodic_save();
   void start_save();
-  void send_response(const RpcResponder& responder, bool is_disk_outdated) const;
 
   Environment& environment_;
   const std::string path_;
@@ -60,7 +62,7 @@ class Witness {
   bool is_dirty_ = false;
   bool is_saving_ = false;
   /// Accepted claims, which are answered after the next save.
-  std::vector<RpcResponder> waiting_responders_;
+  std::vector<std::pair<RpcResponder, std::string>> pending_responses_;
 };
 
 /// Presents one claim to a set of witnesses, and retries each until it has answered.
@@ -74,6 +76,8 @@ class WitnessPoll {
   bool is_disk_outdated() const { return is_disk_outdated_; }
   size_t get_witness_count() const { return addresses_.size(); }
   size_t get_acceptance_count() const { return acceptance_count_; }
+  /// True if a witness has accepted the claim that watched the last process until it stopped.
+  bool has_current_witness() const { return has_current_witness_; }
   /// The number of witnesses that belong to another cluster.
   size_t get_foreign_count() const { return foreign_count_; }
   /// The cluster of an accepting witness, or 0 if none of them has joined one.
@@ -97,6 +101,7 @@ class WitnessPoll {
   TimerId grace_timer_;
   TimerId progress_timer_;
   bool is_disk_outdated_ = false;
+  bool has_current_witness_ = false;
   size_t acceptance_count_ = 0;
   size_t foreign_count_ = 0;
   ClusterId cluster_id_;

@@ -26,6 +26,7 @@ struct NetworkFabric::Endpoint {
   ConnectionCallbacks callbacks;
   EndpointPointer peer;  ///< Set from establishment until this end closes.
   bool is_closed = false;
+  bool is_refused = false;
   std::vector<SharedBytes> early_frames;  ///< Sent before establishment.
   std::deque<Packet> input;
   size_t input_bytes = 0;
@@ -61,6 +62,7 @@ class NetworkFabric::SimulatedConnection final : public Connection {
   }
 
   PeerRole get_peer_role() const override { return PeerRole::kServer; }
+  bool is_refused() const override { return endpoint_->is_refused; }
 
  private:
   NetworkFabric& fabric_;
@@ -175,6 +177,7 @@ void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime
     scheduler_.schedule_event(client->process, scheduler_.draw_delay(kConnectRetryDelay),
                               [this, client, deadline] { attempt_connect(client, deadline); });
   } else if (is_silent || !listeners_.contains(client->peer_address) || !target.process->is_alive) {
+    client->is_refused = !is_silent;
     close_endpoint(client);
     client->callbacks.on_close(
         {ErrorCode::kUnavailable, "cannot connect to " + client->peer_address});

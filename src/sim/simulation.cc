@@ -42,6 +42,7 @@ struct Hardware {
   SimulatedDisk disk;
   DiskFaults disk_faults;
   Duration wall_clock_offset{};
+  Duration executor_delay{};
 };
 
 class SimulatedProcess final : public Environment, private EventLoop, private Executor {
@@ -106,7 +107,8 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
     const bool is_slow =
         priority >= TaskPriority::kLongScan && scheduler.get_random().draw_bool(0.2);
     start_timer(
-        scheduler.draw_delay(scheduler.get_options().max_executor_delay * (is_slow ? 100 : 1)),
+        scheduler.draw_delay(scheduler.get_options().max_executor_delay * (is_slow ? 100 : 1)) +
+            hardware_.executor_delay,
         std::move(task));
   }
   size_t get_thread_count() const override {
@@ -169,6 +171,7 @@ class Machine final : public SimulatedMachine {
   }
   void set_wall_clock_offset(Duration offset) override { hardware_.wall_clock_offset = offset; }
 
+  void set_executor_delay(Duration delay) override { hardware_.executor_delay = delay; }
   void set_disk_hung(bool is_hung) override { hardware_.disk_faults.is_hung = is_hung; }
   void set_disk_full(bool is_full) override { hardware_.disk_faults.is_full = is_full; }
   bool corrupt_file(std::string_view path_part) override {

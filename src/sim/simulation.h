@@ -45,6 +45,8 @@ class SimulatedMachine {
   virtual void set_paused(bool is_paused) = 0;
   virtual void set_wall_clock_offset(Duration offset) = 0;
 
+  /// Adds `delay` to every executor task, as a saturated CPU or a slow disk does.
+  virtual void set_executor_delay(Duration delay) = 0;
   /// While hung, write_durably does not complete.
   virtual void set_disk_hung(bool is_hung) = 0;
   /// While full, a write that extends a file fails with kDiskFull.

@@ -99,6 +99,7 @@ class TabletServer final : public Server, public TabletService {
  private:
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
+    host_->set_storage_full(scheduler_.is_disk_full());
     exchange_backlog_pressure();
     balance_memory();
     if (release_free_memory_ && budget_.is_reduced()) {

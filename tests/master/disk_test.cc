@@ -162,6 +162,67 @@ TEST_F(DiskTest, an_old_server_and_a_lagging_one_wait_for_the_masters_or_the_int
   EXPECT_TRUE(wait_until_healthy());
 }
 
+TEST_F(DiskTest, the_masters_learn_from_a_peer_what_was_written_while_they_were_down) {
+  start_with_rows(1);
+  kill_masters();
+  get_tserver(0).get_machine().kill_process();
+  const auto image = get_tserver(1).get_machine().save_disk();
+  add_rows();
+  get_tserver(1).get_machine().kill_process();
+  check_ok(get_master(0).start_server());
+  run_for(5s);
+  // The catalog alone now knows that server 1 has acknowledged more than its image holds.
+  get_tserver(2).get_machine().kill_process();
+  get_master(0).get_machine().cut_power();
+  check_ok(get_master(0).start_server());
+  restart_with_disk(get_tserver(1), image);
+  check_ok(get_tserver(0).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+
+  check_ok(get_tserver(2).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(DiskTest, a_peer_that_watched_a_server_stop_lets_it_restart_without_other_witnesses) {
+  start_with_rows(1);
+  const uint64_t server_id = get_server_status(get_tserver(1)).server_id();
+  kill_masters();
+  get_tserver(2).get_machine().cut_power();
+  add_rows();
+  get_tserver(1).get_machine().kill_process();
+  run_for(60s);
+  check_ok(get_tserver(1).start_server());
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+
+  check_ok(get_master(0).start_server());
+  check_ok(get_tserver(2).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(get_tserver(1)).server_id(), server_id);
+}
+
+TEST_F(DiskTest, a_peer_that_was_cut_off_does_not_vouch_for_an_old_image) {
+  start_with_rows(1);
+  kill_masters();
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
+  run_for(1s);
+  const auto image = get_tserver(1).get_machine().save_disk();
+  add_rows();
+  run_for(2s);
+  get_tserver(1).get_machine().cut_power();
+  get_tserver(2).get_machine().cut_power();
+  restart_with_disk(get_tserver(1), image);
+  get_tserver(1).get_machine().kill_process();
+  cluster_->get_simulation().unblock_links();
+  run_for(5s);  // Its connections are refused now, which says nothing about the time before.
+  check_ok(get_tserver(1).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+
+  check_ok(get_tserver(2).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(2);

@@ -28,6 +28,12 @@ class MembershipTest : public MasterTest {
     });
   }
 
+  [[nodiscard]] bool wait_for_empty_server(const SimulatedNode& node) {
+    return wait_for_status([&](const pb::GetClusterStatusResponse&) {
+      return get_server_status(node).replica_count() == 0;
+    });
+  }
+
   static constexpr int64_t kRowCount = 2000;
   TableHandle table_;
 };
@@ -67,6 +73,69 @@ TEST_F(MembershipTest, replaces_a_server_whose_disk_hangs_and_avoids_one_whose_d
   EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 0);
   EXPECT_EQ(get_server_status(get_tserver(1)).replica_count(), 12);
   EXPECT_EQ(count_rows(table_), 2 * kRowCount);
+}
+
+TEST_F(MembershipTest, replaces_the_replicas_of_a_server_that_reaches_only_the_masters) {
+  start_with_rows(1, 5, 20);
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
+  run_for(options_.master.repair_grace_period - 2s);
+  EXPECT_EQ(get_status().health().moving_count(), 0);
+  ASSERT_TRUE(wait_for_empty_server(get_tserver(0)));
+  // The balancer tries the server again, and its learners must not block another repair.
+  run_for(20s);
+  get_tserver(1).get_machine().cut_power();
+  EXPECT_EQ(count_rows(table_), kRowCount);
+  ASSERT_TRUE(wait_for_empty_server(get_tserver(1)));
+
+  cluster_->get_simulation().unblock_links();
+  check_ok(get_tserver(1).start_server());
+  EXPECT_TRUE(wait_until_balanced(4));
+}
+
+TEST_F(MembershipTest, one_broken_link_moves_no_replica) {
+  start_with_rows(1, 5, 20);
+  cluster_->get_simulation().set_link_blocked(get_tserver(0).get_host_name(),
+                                              get_tserver(1).get_host_name(), true);
+  run_for(2 * options_.master.repair_grace_period);
+  EXPECT_EQ(get_count_range(&pb::ServerStatus::replica_count).min, 12);
+  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+}
+
+TEST_F(MembershipTest, a_server_that_cannot_flush_blocks_no_write_and_is_emptied) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_with_rows(1, 4, 20);
+  get_tserver(0).get_machine().set_disk_full(true);
+  ASSERT_TRUE(wait_until([&] { return get_tserver(0).get_metric("nyala_disk_full") == 1; }));
+  const MonotonicTime start_time = get_time();
+  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+  EXPECT_LT(get_time() - start_time, 2s);
+  EXPECT_TRUE(wait_for_empty_server(get_tserver(0)));
+
+  get_tserver(0).get_machine().set_disk_full(false);
+  EXPECT_TRUE(wait_until_balanced(5));
+  EXPECT_EQ(count_rows(table_), 2 * kRowCount);
+}
+
+TEST_F(MembershipTest, reads_and_drops_continue_while_every_disk_is_full) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_with_rows(1, 3, 3);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(true);
+  for (size_t count = 0; count < 1000; ++count, run_for(300ms)) {
+    ASSERT_EQ(count_rows(table_, {.timeout = 2s}), kRowCount);
+  }
+  pb::TableChange change;
+  change.set_table_name("events");
+  change.mutable_drop_table();
+  ASSERT_TRUE(change_table(change));
+  EXPECT_TRUE(wait_until([&] { return get_tserver(0).get_metric("nyala_tablet_replicas") == 0; }));
+}
+
+TEST_F(MembershipTest, a_client_finds_a_leading_master_whose_address_it_lacks) {
+  start_with_rows(3, 3, 1);
+  SimulatedNode& follower = get_master(&find_leading_master() == &get_master(0) ? 1 : 0);
+  MasterClient master_client(cluster_->create_client_environment("other"),
+                             {follower.get_address()});
+  EXPECT_TRUE(master_client.run_call(kListTablesMethod, {}, 1s));
 }
 
 TEST_F(MembershipTest, a_disk_that_moves_to_another_address_keeps_its_replicas) {

@@ -71,6 +71,7 @@ TEST_F(RecoveryTest, one_master_continues_alone_and_gives_up_the_changes_that_it
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 2);
   ASSERT_TRUE(insert_rows(table, 0, 100));
+  run_for(1s);  // A follower that no majority needs gets its entries at the next tick.
   get_master(2).get_machine().kill_process();
   const TableHandle lost_table = create_table("lost", 2);
   get_master(0).get_machine().kill_process();

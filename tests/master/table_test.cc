@@ -175,6 +175,10 @@ TEST_F(TableTest, a_deposed_master_answers_no_read) {
   create_table("events", 1);
   old_leader.get_machine().set_paused(false);
   MasterClient direct(cluster_->create_client_environment("direct"), {old_leader.get_address()});
+  for (const SimulatedNode& master : cluster_->get_masters()) {
+    cluster_->get_simulation().set_link_blocked("direct", master.get_host_name(),
+                                                &master != &old_leader);
+  }
   EXPECT_FALSE(direct.run_call(kListTablesMethod, {}, 10s));
 }
 

@@ -149,10 +149,15 @@ TEST_F(OverloadTest, bounds_the_memory_of_a_follower_that_cannot_flush) {
   options_.tserver.maintenance.poll_interval = 10ms;
   start_cluster();
   SimulatedNode& follower = find_follower();
-  // This load gives the WAL preallocated space, so the follower still receives committed entries.
   write_large_rows(30'000);
-  follower.get_machine().set_disk_full(true);
+  // A full server gets no more entries, so these have to be in its log, and unapplied, before.
+  follower.get_machine().set_executor_delay(2s);
   EXPECT_LT(write_large_rows(50'000), kMinMemoryLimitBytes);
+  follower.get_machine().set_executor_delay({});
+  follower.get_machine().set_disk_full(true);
+  for (size_t count = 0; count < 1000; ++count, run_for(10ms)) {
+    ASSERT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+  }
   EXPECT_GT(follower.get_metric("nyala_apply_suspensions_total"), 0);
 
   follower.get_machine().set_disk_full(false);
