@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kLeaderCallTimeout = 2s;
 /// A call is slow once it has taken this multiple of the median latency.
 constexpr int kSlowCallFactor = 4;
+/// The same for FanOutOptions::has_small_calls, until there is a median.
+constexpr Duration kSlowSmallCallLatency = 250ms;
 /// One reissued call becomes a call to each of the server's peers, and an aggregate's response is
 /// about as large for a few tablets as for many. When responses are large, many late calls mean
 /// that the client's own link is saturated, and reissuing them all would keep it so. See
@@ -40,6 +42,7 @@ void FanOut::start_calls(Callback<void> on_done) {
         lifetime_.guard_callback([this] { finish_fan_out({}); }));
   }
   start_time_ = context_.scheduler.get_time();
+  context_.servers.extend_hedge_budget();
   ticker_.emplace(context_.scheduler, [this] { check_calls(); });
   std::vector<uint32_t> positions(progress_.size());
   std::iota(positions.begin(), positions.end(), 0);
@@ -211,15 +214,20 @@ void FanOut::check_calls() {
   }
 }
 
+bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
+  if (options_.routing == Routing::kLeader) return false;
+  const Duration latency = now - call.start_time;
+  return median_latency_ ? latency > *median_latency_ * kSlowCallFactor
+                         : options_.has_small_calls && latency > kSlowSmallCallLatency;
+}
+
 Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
   RemoteServer& server = *call.server;
   context_.servers.check_server(server);
   const bool is_silent = context_.servers.is_unresponsive(server);
-  const bool is_slow = options_.routing != Routing::kLeader && median_latency_ &&
-                       now - call.start_time > *median_latency_ * kSlowCallFactor;
-  if (!is_silent && !is_slow) return {};
+  if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
   if (options_.routing == Routing::kLeaderOnce) {
-    context_.servers.avoid_server(server);
+    context_.servers.record_hedge(server);
     return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
   }
 
@@ -247,7 +255,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
     }
   }
   if (reissued_positions.empty()) return {};
-  context_.servers.avoid_server(server);
+  context_.servers.record_hedge(server);
   ++reissue_count_;
   context_.statistics.hedged_tablet_count += reissued_positions.size();
   send_calls(reissued_positions, &server);

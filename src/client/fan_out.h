@@ -40,6 +40,9 @@ struct FanOutOptions {
   uint32_t schema_version = 0;
   /// The timestamp that the request names, if any.
   Timestamp snapshot;
+  /// A call does little work, whatever the size of the table. It can then be recognized as slow
+  /// without other calls to compare it with.
+  bool has_small_calls = false;
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
@@ -97,6 +100,7 @@ class FanOut {
   Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
   void schedule_retry(uint32_t position, Duration delay);
   void check_calls();
+  bool is_call_slow(const Call& call, MonotonicTime now) const;
   Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
   std::optional<uint32_t> find_position(TabletId id);
   void finish_fan_out(Result<void> result);

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 /// Hints add replicas; beyond this count the oldest is forgotten.
 constexpr size_t kMaxReplicaCount = 9;
-constexpr Duration kProbeInterval = 75ms;
+constexpr Duration kProbeInterval = 40ms;
 constexpr Duration kRefreshTimeout = 5s;
 /// How long the master holds a repeated request for a table whose new tablets are not placed.
 constexpr Duration kPlacementWait = 200ms;
@@ -173,6 +173,7 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
     tablet.replicas.push_back(&server);
   }
   tablet.leader = &server;
+  tablet.table->has_leader_change = true;
 }
 
 void Router::rotate_leader(RemoteTablet& tablet) {

@@ -61,6 +61,8 @@ struct RemoteTable {
   RoutesHandle routes;
   bool is_dropped = false;
   bool is_refreshing = false;
+  /// A tablet had another leader than expected. A scan that acts on this resets it.
+  bool has_leader_change = false;
   std::optional<MonotonicTime> last_refresh_time;
 };
 

@@ -27,7 +27,8 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .routing = choose_routing(settings),
               .retry_timeout = settings.retry_timeout,
               .schema_version = settings.plan->get_routes()->table->schema.version,
-              .snapshot = settings.timestamp}),
+              .snapshot = settings.timestamp,
+              .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list()}),
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {

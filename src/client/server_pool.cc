@@ -63,6 +63,11 @@ bool ServerPool::is_unresponsive(const RemoteServer& server) const {
   return get_silence_duration(server) > kUnresponsiveSilence;
 }
 
+void ServerPool::record_hedge(RemoteServer& server) {
+  if (!is_unresponsive(server)) hedge_debt_ += kFanOutsPerHedge;
+  avoid_server(server);
+}
+
 void ServerPool::avoid_server(RemoteServer& server) {
   server.avoidance_end_time = scheduler_.get_time() + kAvoidanceDuration;
 }

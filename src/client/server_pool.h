@@ -60,13 +60,24 @@ class ServerPool {
   /// The time for which a ping has been unanswered without any other response.
   Duration get_silence_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
-  /// Makes other replicas preferable for a while.
-  void avoid_server(RemoteServer& server);
+
+  // When every server is overloaded, every call looks slow, and hedging them all would double the
+  // load. So after a first few, only one fan-out in kFanOutsPerHedge may hedge a slow call.
+
+  void extend_hedge_budget() { hedge_debt_ = std::max(hedge_debt_ - 1, 0); }
+  bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
+  /// Avoids `server`. A hedge around a server that is unresponsive is free.
+  void record_hedge(RemoteServer& server);
   bool is_avoided(const RemoteServer& server, MonotonicTime now) const {
     return now < server.avoidance_end_time || is_unresponsive(server);
   }
 
  private:
+  static constexpr int kFanOutsPerHedge = 20;
+  static constexpr int kMaxHedgeBurst = 8;
+
+  /// Makes other replicas preferable for a while.
+  void avoid_server(RemoteServer& server);
   void enforce_silence_limit(RemoteServer& server);
 
   Scheduler& scheduler_;
@@ -74,6 +85,7 @@ class ServerPool {
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;
+  int hedge_debt_ = 0;
   RpcClient rpc_client_;
 };
 

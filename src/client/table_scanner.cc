@@ -141,6 +141,8 @@ void TableScanner::choose_snapshot() {
     has_one_leader &= tablet->leader == tablets_[0]->leader;
   }
   if (has_one_leader) return start_reading(SnapshotMode::kLatest, {});
+  // Leaders move in series, and one outdated leader wastes a whole single-round scan.
+  if (std::exchange(tablets_[0]->table->has_leader_change, false)) return confirm_leaders();
   const std::optional<Timestamp> proposal = context_.clock.propose_timestamp();
   if (!proposal) return confirm_leaders();
   start_reading(SnapshotMode::kLatestAtProposed,

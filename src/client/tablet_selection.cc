@@ -44,7 +44,8 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
   return tablets;
 }
 
-BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan) : routes_(std::move(routes)) {
+BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)
+    : routes_(std::move(routes)), has_key_list_(plan.keys.has_value()) {
   if (!plan.keys || plan.keys->size() <= kMaxBroadcastKeyCount) {
     encoded_plan_ = SharedBytes(encode_scan_plan(plan));
     return;

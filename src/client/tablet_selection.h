@@ -23,12 +23,14 @@ class BoundPlan {
   BoundPlan(RoutesHandle routes, const ScanPlan& plan);
 
   const RoutesHandle& get_routes() const { return routes_; }
+  bool has_key_list() const { return has_key_list_; }
   /// Returns the request for `tablets`. A long key list is reduced to their keys.
   ScanRequest make_request(std::vector<TabletId> tablets, SnapshotMode snapshot_mode,
                            Timestamp timestamp, Duration timeout) const;
 
  private:
   RoutesHandle routes_;
+  bool has_key_list_;
   /// Empty if the keys are divided, which uses the other members.
   SharedBytes encoded_plan_;
   ScanPlan plan_without_keys_;

@@ -1,0 +1,114 @@
+// What a client notices of a failed or slow server. All durations are virtual time.
+#include <algorithm>
+
+#include "client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kServerCount = 8;
+constexpr size_t kTabletCount = 40;
+constexpr int64_t kRowCount = 400;
+
+class FailoverTest : public ClientTest {
+ protected:
+  struct Stalls {
+    Duration with_replica{};
+    /// Of the tablets that have no replica on the failed server.
+    Duration without_replica{};
+  };
+
+  void SetUp() override {
+    cluster_options_.tserver_count = kServerCount;
+    start_cluster(make_count_table(kTabletCount));
+    increment_rows(0, kRowCount);
+    get_simulation().run_for(5s);
+  }
+
+  /// Writes to every tablet every 20 ms, and injects the fault into the leader of tablet 0.
+  Stalls measure_stalls(const std::function<void(SimulatedMachine&)>& inject_fault) {
+    SimulatedNode& node = find_leader(0);
+    const TableHandle routes = client_->get_current_routes(table_);
+    std::vector<WriteBatch> batches;
+    for (size_t index = 0; index < kTabletCount; ++index) {
+      batches.push_back(make_increments(find_key(index), find_key(index) + 1));
+    }
+    get_simulation().schedule_task(500ms, [&] { inject_fault(node.get_machine()); });
+    Stalls stalls;
+    for (size_t round = 0; round < 125; ++round, get_simulation().run_for(20ms)) {
+      for (size_t index = 0; index < kTabletCount; ++index) {
+        Duration& stall = std::ranges::contains(routes->tablets[index].replicas, node.get_address())
+                              ? stalls.with_replica
+                              : stalls.without_replica;
+        auto on_result = [&, start_time = get_time()](const WriteResult& result) {
+          EXPECT_FALSE(result.error);
+          stall = std::max(stall, get_time() - start_time);
+        };
+        check_ok(session_->submit_write(table_, {&batches[index], 1}, {}, on_result));
+      }
+    }
+    wait_until([&] { return session_->get_unfinished_count() == 0; });
+    return stalls;
+  }
+
+  Duration measure_scan(ScanPlan plan, ScanOptions options = {}) {
+    const MonotonicTime start_time = get_time();
+    check_ok(collect_rows(std::move(plan), std::move(options)));
+    return get_time() - start_time;
+  }
+
+  ScanPlan make_point_plan() const {
+    ScanPlan plan = make_plan();
+    append_key_column(plan.keys.emplace().emplace_back(), find_key(0));
+    return plan;
+  }
+
+  const ScanPlan count_plan_{.aggregates = {{}}, .is_aggregation = true};
+};
+
+TEST_F(FailoverTest, a_crash_stalls_only_its_tablets_and_only_briefly) {
+  const Stalls stalls = measure_stalls([](SimulatedMachine& machine) { machine.kill_process(); });
+  EXPECT_LT(stalls.with_replica, 50ms);
+  EXPECT_LT(stalls.without_replica, 20ms);
+}
+
+TEST_F(FailoverTest, a_silent_failure_stalls_only_its_tablets_for_about_a_second) {
+  const Stalls stalls = measure_stalls([](SimulatedMachine& machine) { machine.cut_power(); });
+  EXPECT_LT(stalls.with_replica, 1100ms);
+  EXPECT_LT(stalls.without_replica, 20ms);
+}
+
+TEST_F(FailoverTest, scans_confirm_their_leaders_first_while_leaderships_move) {
+  SimulatedNode& node = find_leader(0);
+  node.get_machine().kill_process();
+  get_simulation().run_for(5s);
+  measure_scan(count_plan_);
+  get_simulation().run_for(5s);
+  check_ok(node.start_server());
+  const uint64_t failure_count = client_->get_statistics().single_round_failure_count;
+  for (size_t count = 0; count < 30; ++count, get_simulation().run_for(150ms)) {
+    measure_scan(count_plan_);
+  }
+  EXPECT_EQ(client_->get_statistics().single_round_failure_count - failure_count, 1);
+}
+
+TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
+  SimulatedMachine& machine = find_leader(0).get_machine();
+  machine.set_executor_delay(3s);
+  for (const ScanPlan& plan : {count_plan_, make_plan(), make_point_plan()}) {
+    restart_client();
+    EXPECT_LT(measure_scan(plan), 400ms);
+    EXPECT_LT(measure_scan(plan), 100ms);
+  }
+}
+
+TEST_F(FailoverTest, few_reads_are_hedged_when_every_server_is_slow) {
+  constexpr size_t kReadCount = 200;
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(400ms);
+  for (size_t count = 0; count < kReadCount; ++count) measure_scan(make_point_plan());
+  const ClientStatistics statistics = client_->get_statistics();
+  EXPECT_LT(statistics.single_round_failure_count + statistics.hedged_tablet_count, kReadCount / 5);
+}
+
+}  // namespace
+}  // namespace nyala
