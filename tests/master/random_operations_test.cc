@@ -1,4 +1,5 @@
 // Catalog changes and administration at random, while masters and tablet servers fail.
+#include <algorithm>
 #include <cstdlib>
 #include <map>
 
@@ -38,6 +39,12 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     });
   }
 
+  ptrdiff_t count_active_servers() {
+    return std::ranges::count_if(cluster_->get_tservers(), [&](const SimulatedNode& node) {
+      return get_server_status(node).mode() == pb::SERVER_MODE_ACTIVE;
+    });
+  }
+
   /// Repair needs an active server as its target.
   void activate_servers() {
     for (const SimulatedNode& node : cluster_->get_tservers())
@@ -47,7 +54,7 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
   /// Only from a healthy cluster, so that no majority is lost.
   void wipe_node(SimulatedNode& node) {
     ASSERT_TRUE(cluster_->wait_until_ready());
-    activate_servers();
+    if (count_active_servers() < 3) activate_servers();
     ASSERT_TRUE(wait_until_healthy());
     restart_with_disk(node, nullptr);
     ASSERT_TRUE(cluster_->wait_until_ready());
