@@ -10,6 +10,7 @@ from pathlib import Path
 
 from history.checker import find_violations, summarize_history
 from history.record import load_history
+from history.schema import DEFAULT_HISTORY_WINDOW_SECONDS
 
 _MAX_PRINTED_VIOLATIONS_PER_CHECK = 5
 
@@ -30,6 +31,8 @@ def run_record(arguments: argparse.Namespace) -> int:
             preloaded_row_count=arguments.preloaded_rows,
             delay_seconds=arguments.delay,
             outage_timeout_seconds=arguments.outage_timeout,
+            history_window_seconds=arguments.history_window,
+            changes_catalog=arguments.change_catalog,
         ),
     )
     signal.signal(signal.SIGTERM, lambda *_: recorder.should_stop.set())
@@ -73,6 +76,15 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--delay", type=float, default=0.01, help="seconds between operations")
     record.add_argument(
         "--outage-timeout", type=float, default=180, help="seconds, for setup and the final reads"
+    )
+    record.add_argument(
+        "--history-window",
+        type=int,
+        default=DEFAULT_HISTORY_WINDOW_SECONDS,
+        help="seconds; needs --dsn",
+    )
+    record.add_argument(
+        "--change-catalog", action="store_true", help="also run DDL continuously; needs --dsn"
     )
 
     check = commands.add_parser("check", help="exit with 1 if a history violates a guarantee")

@@ -15,7 +15,15 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from history.record import History, Outcome, Read, Write
-from history.schema import COLUMNS, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT, Row, make_padding
+from history.removals import Removals
+from history.schema import (
+    COLUMNS,
+    PARTITIONED_KEY_BASE,
+    TIMESTAMP_UNITS_PER_SECOND,
+    WRITER_COUNT,
+    Row,
+    make_padding,
+)
 
 
 class Check(StrEnum):
@@ -27,6 +35,7 @@ class Check(StrEnum):
     SNAPSHOT = "snapshot"
     MAJORITY = "majority"
     ROW_SET = "row_set"
+    REMOVAL = "removal"
     RETENTION = "retention"
     COVERAGE = "coverage"
 
@@ -47,8 +56,8 @@ type _Member = tuple[Operation, bool]
 type _Group = list[_Member]
 
 _INITIAL_STATE: State = (0,) * WRITER_COUNT
-# The default history window is 60 s. The margin covers tablets whose clocks are ahead of a read's.
-_MIN_RETAINED_TIMESTAMP_AGE = 55 * TIMESTAMP_UNITS_PER_SECOND
+# Covers tablets whose clocks are ahead of a read's.
+_RETENTION_MARGIN_SECONDS = 5
 
 
 def describe_operation(operation: Operation) -> str:
@@ -263,7 +272,7 @@ def _find_row_problem(row: Row, read: Read, row_histories: dict[int, _RowHistory
 
 
 def _distribute_read(
-    read: Read, row_histories: dict[int, _RowHistory], sorted_keys: list[int]
+    read: Read, row_histories: dict[int, _RowHistory], sorted_keys: list[int], removals: Removals
 ) -> Iterator[Violation]:
     """Adds `read` to the history of each row that it covers, and checks its set of rows."""
     problems = []
@@ -280,7 +289,9 @@ def _distribute_read(
         lower, upper = (
             bisect.bisect_left(sorted_keys, k) for k in (read.lower_key, read.upper_key)
         )
-        for key in itertools.filterfalse(returned_keys.__contains__, sorted_keys[lower:upper]):
+        absent_keys = [key for key in sorted_keys[lower:upper] if key not in returned_keys]
+        removable_keys = removals.find_removable_keys(read, absent_keys)
+        for key in itertools.filterfalse(removable_keys.__contains__, absent_keys):
             if key < 0:
                 problems.append(f"key={key} is missing")
             else:
@@ -297,8 +308,12 @@ def _check_rows(history: History) -> Iterator[Violation]:
     for write in history.writes:
         for key, outcome in zip(write.keys, write.outcomes, strict=True):
             row_histories[key].cells[write.writer_index].add_write(write, outcome)
+    removals = Removals(history)
     for read in history.reads:
-        yield from _distribute_read(read, row_histories, sorted_keys)
+        yield from _distribute_read(read, row_histories, sorted_keys, removals)
+    for operation, removal in removals.find_stale_operations(history.reads):
+        message = f"{describe_operation(operation)} used rows after {removal.change} removed them"
+        yield Violation(Check.REMOVAL, message)
     for row_history in row_histories.values():
         yield from row_history.find_violations()
 
@@ -320,12 +335,17 @@ def _check_retention(history: History) -> Iterator[Violation]:
         if read.is_latest and read.timestamp and read.upper_key - read.lower_key > 1
     ]
     latest_reads.sort()
-    for read in history.reads:
+    retained_seconds = history.header.history_window_seconds - _RETENTION_MARGIN_SECONDS
+    # A removal ends the earlier snapshots of the partitioned table.
+    for read in (read for read in history.reads if read.lower_key < PARTITIONED_KEY_BASE):
         is_too_old = read.error is not None and read.error.startswith(("72000", "SNAPSHOT_TOO_OLD"))
         if is_too_old and read.timestamp is not None:
             index = bisect.bisect(latest_reads, (read.end, 0))
             for _, current_timestamp in latest_reads[index : index + 1]:
-                if current_timestamp - read.timestamp < _MIN_RETAINED_TIMESTAMP_AGE:
+                if (
+                    current_timestamp - read.timestamp
+                    < retained_seconds * TIMESTAMP_UNITS_PER_SECOND
+                ):
                     message = f"{describe_operation(read)} was refused before {current_timestamp}"
                     yield Violation(Check.RETENTION, f"{message}: {read.error}")
 
@@ -354,6 +374,9 @@ def summarize_history(history: History) -> str:
             counts[f"reads, {'latest' if read.is_latest else 'past'}"] += 1
             counts["read rows"] += len(read.rows)
     counts.update(f"faults, {fault.name}" for fault in history.faults)
+    for change in history.catalog_changes:
+        outcome = "applied" if change.error is None else change.error.split(":")[0]
+        counts[f"catalog changes, {change.kind}, {outcome}"] += 1
     operations: list[Operation] = [*history.writes, *history.reads]
     for operation in operations:
         if operation.error is not None:

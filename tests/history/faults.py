@@ -11,6 +11,7 @@ import shutil
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 from cluster_control import Cluster, wait_until
 
@@ -67,6 +68,18 @@ class FaultDriver:
         with self._pause_nodes(self._shuffle_nodes(self._tservers)[1:]):
             self._workload.wait_for_write_result()
 
+    def isolate_deposed_leaders(self) -> None:
+        """Resumes a server that has missed an election, while no peer can tell it so."""
+        for deposed_server in self._shuffle_nodes(self._tservers)[:3]:
+            with contextlib.ExitStack() as first_pause:
+                first_pause.enter_context(self._pause_nodes([deposed_server]))
+                self._workload.wait_for_success(["native_writer", "sql_writer"])
+                with self._pause_nodes([node for node in self._tservers if node != deposed_server]):
+                    first_pause.close()
+                    for _ in range(2):
+                        self._workload.wait_for_write_result()
+            self._workload.wait_for_success()
+
     def kill_every_process(self) -> None:
         """The cluster must resume while one master and one tablet server are still down."""
         self._create_table()
@@ -110,24 +123,53 @@ class FaultDriver:
                 self._cluster.wipe_node(gateway)
             self._workload.wait_for_success(NATIVE_CLIENTS)
 
-    def restart_gracefully(self) -> None:
-        for node in [*self._masters, *self._tservers]:
-            with self._record_fault("restart", [node]):
-                self._cluster.stop_nodes(node)
-                self._cluster.start_nodes(node)
+    def restart_gateways(self) -> None:
+        for gateway in self._gateways:
+            self._restart_node(gateway)
+            self._workload.wait_for_success()
+
+    def restart_servers(self) -> None:
+        for server in [*self._masters, *self._tservers]:
+            self._restart_node(server)
+
+    def restart_in_maintenance(self) -> None:
+        server = self._random.choice(self._tservers)
+        address = self._cluster.get_node(server)["address"]
+        with self._record_fault("maintenance", [server]):
+            self._cluster.run_command("server", "maintenance", address)
+            self._cluster.stop_nodes(server)
+            self._workload.wait_for_success()
+            self._cluster.start_nodes(server)
+            self._cluster.run_command("server", "activate", address)
 
     def replace_server(self) -> None:
-        """Adds a tablet server and decommissions another."""
+        """Adds a tablet server, waits until it leads a tablet, and decommissions another."""
         old_server = self._random.choice(self._tservers)
-        known_servers = self._cluster.list_node_names("tserver")
         with self._record_fault("replace", [old_server]):
-            # Nodes that were decommissioned earlier start again too.
-            self._cluster.start_cluster(tservers=len(known_servers) + 1)
-            address = self._cluster.get_node(old_server)["address"]
-            self._cluster.run_command("server", "decommission", address)
-        self._tservers.remove(old_server)
-        self._tservers += set(self._cluster.list_node_names("tserver")) - set(known_servers)
-        self._cluster.stop_nodes(*set(known_servers) - set(self._tservers))
+            new_server = self._add_node("tserver")
+            new_address = self._cluster.get_node(new_server)["address"]
+            wait_until(
+                lambda: any(
+                    server["address"] == new_address and server["leader_count"] > 0
+                    for server in self._get_cluster_status().get("servers", [])
+                )
+            )
+            old_address = self._cluster.get_node(old_server)["address"]
+            self._cluster.run_command("server", "decommission", old_address)
+            self._cluster.stop_nodes(old_server)
+        self._tservers[self._tservers.index(old_server)] = new_server
+
+    def replace_master(self) -> None:
+        """Must be the last fault, because a local cluster keeps the old master's address."""
+        old_master, other_master, _ = self._shuffle_nodes(self._masters)
+        command = ["master", "remove", self._cluster.get_node(old_master)["address"]]
+        with self._record_fault("replace", [old_master]):
+            self._add_node("master")
+            self._cluster.stop_nodes(old_master)
+            wait_until(lambda: self._cluster.run_command(*command, check=False).returncode == 0)
+        # The majority now includes the new master.
+        self._cluster.kill_nodes(other_master)
+        self._cluster.run_command("check")
 
     def wipe_tserver_disk(self) -> None:
         self._lose_disk(self._tservers, has_image=False)
@@ -166,10 +208,8 @@ class FaultDriver:
         """Requires that replicas agree, and that every acknowledged CREATE TABLE has survived."""
 
         def is_healthy() -> bool:
-            result = self._cluster.run_command("status", "--json", check=False)
-            if not result.stdout:
+            if not (health := self._get_cluster_status().get("health")):
                 return False
-            health = json.loads(result.stdout)["health"]
             return not any(count for name, count in health.items() if name != "tablet_count")
 
         wait_until(is_healthy)
@@ -179,6 +219,25 @@ class FaultDriver:
                 for table in self._created_tables:
                     if (rows := connection.execute(f"TABLE {table}").fetchall()) != [(1,)]:
                         raise AssertionError(f"{table} has rows={rows}, expected [(1,)]")
+
+    def _get_cluster_status(self) -> dict[str, Any]:
+        """Empty while the masters do not answer."""
+        return json.loads(self._cluster.run_command("status", "--json", check=False).stdout or "{}")
+
+    def _restart_node(self, node: str) -> None:
+        with self._record_fault("restart", [node]):
+            self._cluster.stop_nodes(node)
+            self._cluster.start_nodes(node)
+
+    def _add_node(self, role: str) -> str:
+        """Starts a new node with this role, and returns its name."""
+        nodes = self._cluster.get_status()["nodes"]
+        node_count = sum(node["role"] == role for node in nodes)
+        self._cluster.start_cluster(**{f"{role}s": node_count + 1})
+        # That has also started the servers that were decommissioned.
+        if retired_nodes := [node["name"] for node in nodes if node["pid"] is None]:
+            self._cluster.stop_nodes(*retired_nodes)
+        return f"{role}-{node_count}"
 
     def _lose_disk(
         self, nodes: list[str], *, has_image: bool, absent_witnesses: Sequence[str] = ()
@@ -258,14 +317,17 @@ class FaultDriver:
             self._cluster.resume_nodes(*nodes)
 
 
-# No client with default timeouts may fail during these.
+# No client with default timeouts may fail during the first two lists.
+OPERATIONS = [
+    FaultDriver.restart_servers,
+    FaultDriver.restart_in_maintenance,
+    FaultDriver.replace_server,
+]
 MINORITY_FAULTS = [
     FaultDriver.kill_minority,
     FaultDriver.pause_minority,
     FaultDriver.kill_each_master,
     FaultDriver.kill_all_masters_and_minority,
-    FaultDriver.restart_gracefully,
-    FaultDriver.replace_server,
     FaultDriver.corrupt_tserver_files,
     FaultDriver.wipe_master_disk,
     FaultDriver.restore_master_disk,
@@ -273,6 +335,7 @@ MINORITY_FAULTS = [
 OUTAGE_FAULTS = [
     FaultDriver.kill_majority,
     FaultDriver.pause_majority,
+    FaultDriver.isolate_deposed_leaders,
     FaultDriver.kill_every_process,
     FaultDriver.kill_during_recovery,
     FaultDriver.wipe_gateways,

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from pathlib import Path
 
-from history.schema import Row
+from history.schema import DEFAULT_HISTORY_WINDOW_SECONDS, Row
 
 FORMAT_VERSION = 1
 
@@ -28,6 +28,7 @@ class Header:
     seed: int
     preloaded_row_count: int
     clients: list[str]
+    history_window_seconds: int = DEFAULT_HISTORY_WINDOW_SECONDS
     format_version: int = FORMAT_VERSION
 
 
@@ -73,6 +74,22 @@ class Read:
 
 
 @dataclass
+class CatalogChange:
+    """A DDL statement, which removes the rows in [lower_key, upper_key) if it takes effect."""
+
+    kind: str
+    start: int
+    end: int
+    lower_key: int
+    upper_key: int
+    # With an error, the outcome is unknown.
+    error: str | None = None
+
+    def covers_key(self, key: int) -> bool:
+        return self.lower_key <= key < self.upper_key
+
+
+@dataclass
 class Fault:
     """An interval throughout which the fault was in effect."""
 
@@ -84,9 +101,11 @@ class Fault:
     is_majority_down: bool = False
 
 
-type Event = Header | Write | Read | Fault
+type Event = Header | Write | Read | CatalogChange | Fault
 
-_EVENT_TYPES = {event_type.__name__: event_type for event_type in (Header, Write, Read, Fault)}
+_EVENT_TYPES = {
+    event_type.__name__: event_type for event_type in (Header, Write, Read, CatalogChange, Fault)
+}
 
 
 def append_event(path: Path, event: Event) -> None:
@@ -125,6 +144,7 @@ class History:
     writes: list[Write]
     reads: list[Read]
     faults: list[Fault]
+    catalog_changes: list[CatalogChange] = field(default_factory=list)
 
 
 def load_history(path: Path) -> History:
@@ -139,4 +159,5 @@ def load_history(path: Path) -> History:
         list(writes.values()),
         [event for event in events if isinstance(event, Read)],
         [event for event in events if isinstance(event, Fault)],
+        [event for event in events if isinstance(event, CatalogChange)],
     )

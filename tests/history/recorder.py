@@ -5,7 +5,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -13,16 +13,26 @@ from types import ModuleType
 import nyala
 
 from history import native_session, sql_session
+from history.catalog_changer import CatalogChanger
 from history.native_session import NativeSession, ProducerSession
 from history.record import Header, Outcome, Read, Write, append_event
-from history.schema import MAX_AMOUNT, OWNED_KEY_BASE, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT
+from history.schema import (
+    DEFAULT_HISTORY_WINDOW_SECONDS,
+    MAX_AMOUNT,
+    MIN_KEY,
+    OWNED_KEY_BASE,
+    PARTITIONED_KEY_BASE,
+    TIMESTAMP_UNITS_PER_SECOND,
+    WRITER_COUNT,
+)
 from history.session import Session, Target
 from history.sql_session import SqlSession
 
 # Most operations use a small window of keys, which advances so that new rows are inserted.
 _WINDOW_KEY_COUNT = 24
 _WINDOW_KEYS_PER_SECOND = 4
-_MAX_KEY = 2**31
+# The mean delay between two steps of the catalog changer.
+_CATALOG_DELAY_SECONDS = 0.25
 _RETRY_DELAY_SECONDS = 0.1
 _DEFAULT_TIMEOUT_SECONDS = 30
 
@@ -38,6 +48,9 @@ class RecorderOptions:
     delay_seconds: float
     # The limit for creating the table, for the clients to stop, and for each final read.
     outage_timeout_seconds: float
+    # These two need a gateway.
+    history_window_seconds: int
+    changes_catalog: bool
 
 
 @dataclass(frozen=True)
@@ -54,6 +67,8 @@ class _Client:
     methods: list[str]
     # Returns false after a failure.
     run_operation: Callable[[_Call], bool]
+    # Replaces the default delay between two operations.
+    delay_seconds: float | None = None
 
 
 @dataclass
@@ -94,14 +109,23 @@ class Recorder:
         # Each timestamp that the cluster has returned, with the window's lower key at that time.
         self._observed_timestamps: list[tuple[int, int]] = []
         self._failed_clients: list[str] = []
+        self._changer = CatalogChanger(target)
 
     def record_history(self) -> None:
         """Runs until the duration ends or `should_stop` is set, and then reads the whole table."""
         options = self._options
-        self._create_table()
+        self._create_tables()
         clients = self._make_clients()
+        if options.changes_catalog:
+            clients |= self._make_catalog_clients()
         options.output_path.write_bytes(b"")
-        header = Header(self._target.table, options.seed, options.preloaded_row_count, [*clients])
+        header = Header(
+            self._target.table,
+            options.seed,
+            options.preloaded_row_count,
+            [*clients],
+            options.history_window_seconds,
+        )
         append_event(options.output_path, header)
         print(f"recording table {self._target.table}", file=sys.stderr)
         threads = [
@@ -124,7 +148,7 @@ class Recorder:
                 f"blocked clients: {blocked_clients}; failed: {self._failed_clients}"
             )
 
-    def _create_table(self) -> None:
+    def _create_tables(self) -> None:
         options = self._options
         deadline = time.monotonic() + options.outage_timeout_seconds
         while not self._preload_timestamp:
@@ -136,6 +160,16 @@ class Recorder:
                 if time.monotonic() > deadline:
                     raise
                 print(f"cannot create the table yet: {error}", file=sys.stderr)
+                time.sleep(1)
+        statements = [self._changer.get_creation_statement()] if options.changes_catalog else []
+        if (seconds := options.history_window_seconds) != DEFAULT_HISTORY_WINDOW_SECONDS:
+            statements.append(
+                f"ALTER TABLE {self._target.table} SET (history_window = '{seconds}s')"
+            )
+        for statement in statements:
+            while message := self._changer.session.execute_statement(statement):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{statement}: {message}")
                 time.sleep(1)
 
     def _open_native(self, timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS) -> NativeSession:
@@ -175,10 +209,37 @@ class Recorder:
                 clients[f"{prefix}_{role}"] = _Client(open_session(), methods, run_operation)
         return clients
 
+    def _make_catalog_clients(self) -> dict[str, _Client]:
+        """The changer, and the clients of the partitioned table."""
+        target = replace(self._target, table=self._changer.partitioned_table)
+        clients = {
+            "catalog_changer": _Client(
+                self._changer.session, ["ddl"], self._change_catalog, _CATALOG_DELAY_SECONDS
+            )
+        }
+        for prefix, module, open_session in (
+            ("native", native_session, partial(NativeSession, target, _DEFAULT_TIMEOUT_SECONDS)),
+            ("sql", sql_session, partial(SqlSession, target)),
+        ):
+            for role, methods, run_operation in (
+                ("writer", module.WRITE_METHODS, self._write_partitioned),
+                (
+                    "reader",
+                    module.LATEST_READ_METHODS + module.STREAM_METHODS,
+                    self._read_partitioned,
+                ),
+                ("past_reader", module.PAST_READ_METHODS, self._read_partitioned_past),
+            ):
+                clients[f"{prefix}_partitioned_{role}"] = _Client(
+                    open_session(), methods, run_operation, 2 * self._options.delay_seconds
+                )
+        return clients
+
     def _run_client(self, name: str, client: _Client) -> None:
         generator = random.Random(f"{self._options.seed} {name}")
+        delay_seconds = client.delay_seconds or self._options.delay_seconds
         try:
-            while not self.should_stop.wait(generator.uniform(0, 2 * self._options.delay_seconds)):
+            while not self.should_stop.wait(generator.uniform(0, 2 * delay_seconds)):
                 call = _Call(name, client.session, generator.choice(client.methods), generator)
                 if not (client.session.connect() and client.run_operation(call)):
                     self.should_stop.wait(_RETRY_DELAY_SECONDS)
@@ -215,17 +276,32 @@ class Recorder:
         method, keys = self._choose_write(writer, call)
         if not keys:
             return True
+        write = self._execute_write(call, method, writer.index, keys)
+        writer.update_keys(write)
+        return write.error is None
+
+    def _write_partitioned(self, call: _Call) -> bool:
+        """A failure needs no delay, because some keys are outside every range on purpose."""
+        if (key := self._changer.allocate_key(call.generator)) is not None:
+            self._execute_write(call, call.method, 0, [key])
+        return True
+
+    def _execute_write(self, call: _Call, method: str, writer_index: int, keys: list[int]) -> Write:
         amount = call.generator.randrange(1, MAX_AMOUNT)
         outcomes = [Outcome.UNKNOWN] * len(keys)
         start = time.monotonic_ns()
-        write = Write(call.client, method, start, writer.index, keys, amount, outcomes)
+        write = Write(call.client, method, start, writer_index, keys, amount, outcomes)
         append_event(self._options.output_path, write)
         call.session.execute_write(write)
         write.end = time.monotonic_ns()
         append_event(self._options.output_path, write)
-        writer.update_keys(write)
         self._observe_timestamp(write.commit_timestamp)
-        return write.error is None
+        return write
+
+    def _change_catalog(self, _: _Call) -> bool:
+        for change in self._changer.make_next_changes():
+            append_event(self._options.output_path, change)
+        return True
 
     def _read_latest(self, key_count: int, call: _Call) -> bool:
         writer_index = call.generator.randrange(WRITER_COUNT)
@@ -248,13 +324,29 @@ class Recorder:
         return self._execute_read(call.session, read)
 
     def _read_stream(self, call: _Call) -> bool:
-        read = Read(call.client, call.method, time.monotonic_ns(), -_MAX_KEY, _MAX_KEY)
+        read = Read(call.client, call.method, time.monotonic_ns(), MIN_KEY, PARTITIONED_KEY_BASE)
+        return self._execute_read(call.session, read)
+
+    def _read_partitioned(self, call: _Call) -> bool:
+        keys = self._changer.get_used_keys()
+        read = Read(call.client, call.method, time.monotonic_ns(), keys.start, keys.stop)
+        return self._execute_read(call.session, read)
+
+    def _read_partitioned_past(self, call: _Call) -> bool:
+        if not self._observed_timestamps:
+            return False
+        timestamp, _ = _choose_recent_item(call.generator, self._observed_timestamps)
+        keys = self._changer.get_used_keys()
+        start = time.monotonic_ns()
+        read = Read(call.client, call.method, start, keys.start, keys.stop, False, timestamp)
         return self._execute_read(call.session, read)
 
     def _read_final_state(self, client: str, session: Session, method: str) -> None:
         deadline = time.monotonic() + self._options.outage_timeout_seconds
         while time.monotonic() < deadline:
-            read = Read(client, method, time.monotonic_ns(), -_MAX_KEY, _MAX_KEY, is_final=True)
+            read = Read(
+                client, method, time.monotonic_ns(), MIN_KEY, PARTITIONED_KEY_BASE, is_final=True
+            )
             if session.connect() and self._execute_read(session, read):
                 return
             time.sleep(1)

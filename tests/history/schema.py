@@ -7,6 +7,9 @@ column is the sum of a prefix of its writes to the row, and the value determines
 Rows with negative keys are loaded before the history starts. Their padding makes a row stream
 larger than a client's read-ahead, so that a fault interrupts it. A row from OWNED_KEY_BASE up has
 one writer, which may delete it as its last write to it.
+
+Keys from PARTITIONED_KEY_BASE up belong to a second table with the same columns, which is truncated
+and whose ranges are added and dropped. Each of them is written once.
 """
 
 import hashlib
@@ -17,7 +20,12 @@ INCREMENTED_COLUMNS = [*WRITER_COLUMNS, "total"]
 COLUMNS = ["id", *INCREMENTED_COLUMNS, "last_amount"]
 PADDING_BYTES = 32 * 1024
 MAX_AMOUNT = 2**36
+MIN_KEY = -(2**31)
 OWNED_KEY_BASE = 2**30
+PARTITIONED_KEY_BASE = 2**31
+MAX_KEY = 2**32
+RANGE_KEY_COUNT = 128
+DEFAULT_HISTORY_WINDOW_SECONDS = 60
 TIMESTAMP_UNITS_PER_SECOND = 1024 * 10**6
 
 # The values of COLUMNS. A row from a stream also has the CRC-32 of its padding.

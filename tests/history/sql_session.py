@@ -92,6 +92,16 @@ class SqlSession:
             read.error = _describe_error(error)
             self._end_failed_transaction()
 
+    def execute_statement(self, statement: str) -> str | None:
+        """Connects if necessary, and returns the error, if any."""
+        if not self.connect():
+            return "CONNECTION: no gateway accepts connections"
+        try:
+            self._connection.execute(statement)
+        except psycopg.Error as error:
+            return _describe_error(error)
+        return None
+
     def _write_rows(self, write: Write) -> Outcome:
         rows = [tuple(make_write_row(key, write.writer_index, write.amount)) for key in write.keys]
         increments = ", ".join(

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cluster_control import Cluster
 
-from history.faults import MINORITY_FAULTS, OUTAGE_FAULTS, FaultDriver
+from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.workload import run_workload
 
 
@@ -21,15 +21,18 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
         "memory_limit": generator.choice(["256MiB", "1GiB"]),
         "master_flag": f"--repair-grace-seconds={generator.choice([3, 30])}",
     }
-    print(f"seed={seed} {options}", flush=True)
+    # The shorter window makes the servers discard history, and the streams depend on leases.
+    flags = [f"--seed={seed}", f"--history-window={generator.choice([10, 60])}"]
+    flags += generator.choice([[], ["--change-catalog"]])
+    print(flags, options, flush=True)
     directory.mkdir(parents=True)
     cluster = Cluster(directory)
     try:
         cluster.start_cluster(**options)
-        with run_workload(cluster, directory / "history.jsonl", f"--seed={seed}") as workload:
+        with run_workload(cluster, directory / "history.jsonl", *flags) as workload:
             driver = FaultDriver(cluster, workload, seed, generator.choice([0, 2, 8]))
             deadline = time.monotonic() + duration_seconds
-            faults = [*MINORITY_FAULTS, *OUTAGE_FAULTS]
+            faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, FaultDriver.restart_gateways]
             generator.shuffle(faults)
             for inject_fault in itertools.cycle(faults):
                 if time.monotonic() > deadline:
@@ -37,6 +40,8 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
                 print(time.strftime("%T"), inject_fault.__name__, flush=True)
                 inject_fault(driver)
                 workload.wait_for_success()
+            driver.replace_master()
+            workload.wait_for_success()
         driver.check_convergence()
     finally:
         cluster.stop_cluster()

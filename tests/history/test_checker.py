@@ -6,6 +6,7 @@ import pytest
 
 from history.checker import Check, find_violations
 from history.record import (
+    CatalogChange,
     Fault,
     Header,
     History,
@@ -15,7 +16,14 @@ from history.record import (
     append_event,
     load_history,
 )
-from history.schema import OWNED_KEY_BASE, TIMESTAMP_UNITS_PER_SECOND, WRITER_COUNT, make_padding
+from history.schema import (
+    MAX_KEY,
+    OWNED_KEY_BASE,
+    PARTITIONED_KEY_BASE,
+    TIMESTAMP_UNITS_PER_SECOND,
+    WRITER_COUNT,
+    make_padding,
+)
 
 PRELOADED_KEY = -1
 
@@ -54,9 +62,11 @@ def make_stream(rows, **fields):
     return make_read(900, rows, lower_key=PRELOADED_KEY, **fields)
 
 
-def make_history(writes, reads, final_rows, faults=()):
+def make_history(writes, reads, final_rows, faults=(), changes=()):
     final_read = make_read(1000, final_rows, is_final=True)
-    return History(Header("table", 1, 1, []), writes, [*reads, final_read], list(faults))
+    return History(
+        Header("table", 1, 1, []), writes, [*reads, final_read], list(faults), list(changes)
+    )
 
 
 def find_failed_checks(*arguments, **options):
@@ -211,6 +221,60 @@ def test_rejects_the_refusal_of_a_snapshot_in_the_history_window(age_seconds, ex
         make_read(60, [SECOND_ROW], timestamp=age_seconds * TIMESTAMP_UNITS_PER_SECOND),
     ]
     assert find_failed_checks(WRITES, reads, [SECOND_ROW]) == expected
+
+
+REMOVED_KEYS = [PARTITIONED_KEY_BASE, PARTITIONED_KEY_BASE + 1]
+LATER_KEY = PARTITIONED_KEY_BASE + 2
+
+
+def make_partitioned_read(start, keys, **fields):
+    rows = [make_row(1, last_amount=1, key=key) for key in keys]
+    return make_read(start, rows, lower_key=PARTITIONED_KEY_BASE, upper_key=MAX_KEY, **fields)
+
+
+def make_removal(kind="truncate", start=40, error=None):
+    return CatalogChange(kind, start, start + 10, PARTITIONED_KEY_BASE, MAX_KEY, error)
+
+
+def check_removals(reads, changes):
+    """Two rows are written before time 40, and LATER_KEY at time 70."""
+    writes = [
+        make_write(start, 1, keys=(key,))
+        for start, key in zip([10, 20, 70], [*REMOVED_KEYS, LATER_KEY], strict=True)
+    ]
+    return find_failed_checks(writes, reads, [], changes=changes)
+
+
+@pytest.mark.parametrize(
+    ("read", "expected"),
+    [
+        (make_partitioned_read(30, REMOVED_KEYS), set()),
+        (make_partitioned_read(30, []), {Check.LINEARIZABILITY}),
+        (make_partitioned_read(42, REMOVED_KEYS), set()),
+        (make_partitioned_read(42, []), set()),
+        (make_partitioned_read(42, REMOVED_KEYS[:1]), {Check.LINEARIZABILITY}),
+        (make_partitioned_read(55, REMOVED_KEYS), {Check.REMOVAL}),
+        (make_partitioned_read(80, [LATER_KEY]), set()),
+        (make_partitioned_read(80, []), {Check.LINEARIZABILITY}),
+        (make_partitioned_read(80, REMOVED_KEYS, is_latest=False, timestamp=21), set()),
+        (make_partitioned_read(80, [], is_latest=False, timestamp=21), {Check.SNAPSHOT}),
+    ],
+)
+def test_a_truncation_removes_exactly_the_earlier_rows_at_one_instant(read, expected):
+    assert check_removals([read], [make_removal()]) == expected
+
+
+def test_rejects_a_write_to_a_dropped_range():
+    assert check_removals([], [make_removal("drop_range")]) == {Check.REMOVAL}
+
+
+def test_an_unknown_removal_may_apply_until_the_next_truncation():
+    unknown_removal = make_removal(error="40003")
+    reads = [make_partitioned_read(80, [])]
+    assert check_removals([make_partitioned_read(55, REMOVED_KEYS)], [unknown_removal]) == set()
+    assert check_removals(reads, [unknown_removal]) == set()
+    changes = [unknown_removal, make_removal(start=55)]
+    assert check_removals(reads, changes) == {Check.LINEARIZABILITY}
 
 
 def test_rejects_a_history_that_proves_nothing():

@@ -1,50 +1,100 @@
-"""Records and checks a history on real processes under each fault."""
+"""Records and checks histories on real processes, under faults and administrative operations.
+
+Starting a cluster and loading it takes longer than most faults, so several faults share a run.
+"""
+
+import contextlib
 
 import pytest
 
+from history.backup import back_up_table, restore_table
+from history.catalog_changer import CHANGE_KINDS
 from history.checker import find_violations
-from history.faults import MINORITY_FAULTS, OUTAGE_FAULTS, FaultDriver
+from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.record import load_history
-from history.workload import DEFAULT_CLIENTS, run_workload
+from history.workload import DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
 
 
-def name_fault(inject_fault):
-    return inject_fault.__name__
+def name_faults(faults):
+    return "-".join(inject_fault.__name__ for inject_fault in faults)
+
+
+def is_conflict(operation):
+    """A REPEATABLE READ transaction fails if another writer changed one of its rows."""
+    return operation.method == "repeatable_block" and "could not serialize" in operation.error
+
+
+def list_failed_requests(history):
+    latest_reads = [read for read in history.reads if read.is_latest]
+    return [
+        (operation.client, operation.method, operation.error)
+        for operation in latest_reads + history.writes
+        if operation.client in DEFAULT_CLIENTS and operation.error and not is_conflict(operation)
+    ]
+
+
+def inject_faults(driver, workload, faults):
+    for inject_fault in faults:
+        inject_fault(driver)
+        workload.wait_for_success()
+        driver.check_convergence()
 
 
 @pytest.fixture
 def record_history(create_cluster, tmp_path):
-    def run_fault(inject_fault):
-        cluster = create_cluster()
+    @contextlib.contextmanager
+    def run_checked_workload(*flags, allows_failures, **cluster_options):
+        cluster = create_cluster(**cluster_options)
         record_path = tmp_path / "history.jsonl"
-        with run_workload(cluster, record_path, "--seed=1") as workload:
+        with run_workload(cluster, record_path, "--seed=1", *flags) as workload:
             driver = FaultDriver(cluster, workload, seed=1)
-            inject_fault(driver)
-            workload.wait_for_success()
+            yield cluster, workload, driver
         driver.check_convergence()
-        return load_history(record_path)
+        history = load_history(record_path)
+        assert find_violations(history) == []
+        if not allows_failures:
+            assert list_failed_requests(history) == []
 
-    return run_fault
-
-
-def is_conflict(write):
-    """A REPEATABLE READ transaction fails if another writer changed one of its rows."""
-    return write.method == "repeatable_block" and "could not serialize" in write.error
+    return run_checked_workload
 
 
-@pytest.mark.parametrize("inject_fault", MINORITY_FAULTS, ids=name_fault)
-def test_a_minority_fault_fails_no_request(record_history, inject_fault):
-    history = record_history(inject_fault)
-    assert find_violations(history) == []
-    failed_reads = [read for read in history.reads if read.error and read.is_latest]
-    failed_writes = [write for write in history.writes if write.error and not is_conflict(write)]
-    assert [
-        (operation.client, operation.method, operation.error)
-        for operation in failed_reads + failed_writes
-        if operation.client in DEFAULT_CLIENTS
-    ] == []
+@pytest.mark.parametrize("faults", [MINORITY_FAULTS[::2], MINORITY_FAULTS[1::2]], ids=name_faults)
+def test_a_minority_fault_fails_no_request(record_history, faults):
+    with record_history(allows_failures=False) as (_, workload, driver):
+        inject_faults(driver, workload, faults)
 
 
-@pytest.mark.parametrize("inject_fault", OUTAGE_FAULTS, ids=name_fault)
-def test_an_outage_violates_no_guarantee(record_history, inject_fault):
-    assert find_violations(record_history(inject_fault)) == []
+@pytest.mark.parametrize("faults", [OUTAGE_FAULTS[index::3] for index in range(3)], ids=name_faults)
+def test_an_outage_violates_no_guarantee(record_history, faults):
+    with record_history(allows_failures=True) as (_, workload, driver):
+        inject_faults(driver, workload, faults)
+
+
+def test_membership_changes_and_a_rolling_restart_fail_no_request(record_history):
+    with record_history(allows_failures=False) as (_, workload, driver):
+        inject_faults(driver, workload, [*OPERATIONS, FaultDriver.replace_master])
+
+
+def test_a_backup_and_its_restored_tables_are_one_snapshot(
+    record_history, create_cluster, tmp_path
+):
+    """The table goes to a smaller cluster, and under another name back to the loaded one."""
+    small_cluster = create_cluster(masters=1, tservers=1)
+    with record_history(allows_failures=False) as (cluster, workload, _):
+        table = workload.get_table_name()
+        backup = back_up_table(cluster, table, tmp_path / "first")
+        workload.append_event(backup)
+        workload.append_event(restore_table(small_cluster, table, tmp_path / "first", backup))
+        with small_cluster.open_connection() as connection:
+            connection.execute(f"ALTER TABLE {table} RENAME TO restored")
+        small_cluster.run_command("backup", tmp_path / "second", "restored")
+        workload.append_event(restore_table(cluster, "restored", tmp_path / "second", backup))
+
+
+def test_catalog_changes_violate_no_guarantee(record_history):
+    flags = ["--change-catalog", "--history-window=10"]
+    with record_history(*flags, allows_failures=True, gateways=2) as (_, workload, driver):
+        for inject_fault in (FaultDriver.pause_minority, FaultDriver.restart_gateways):
+            inject_fault(driver)
+            workload.wait_for_catalog_changes(CHANGE_KINDS)
+            workload.wait_for_success([*DEFAULT_CLIENTS, *PARTITIONED_CLIENTS])

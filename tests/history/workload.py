@@ -10,12 +10,17 @@ from pathlib import Path
 
 from cluster_control import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, wait_until
 
-from history.record import Event, EventReader, Read, Write, append_event
+from history.record import CatalogChange, Event, EventReader, Header, Read, Write, append_event
 
 _ROLES = ["writer", "row_reader", "range_reader", "past_reader", "stream_reader"]
 # The clients with default timeouts.
 NATIVE_CLIENTS = [f"native_{role}" for role in _ROLES]
 DEFAULT_CLIENTS = [*NATIVE_CLIENTS, *(f"sql_{role}" for role in _ROLES)]
+PARTITIONED_CLIENTS = [
+    f"{interface}_partitioned_{role}"
+    for interface in ("native", "sql")
+    for role in ("writer", "reader", "past_reader")
+]
 
 
 class Workload:
@@ -27,6 +32,11 @@ class Workload:
     def append_event(self, event: Event) -> None:
         append_event(self._record_path, event)
 
+    def get_table_name(self) -> str:
+        header = next(EventReader(self._record_path).read_new_events())
+        assert isinstance(header, Header)
+        return header.table
+
     def wait_for_success(self, clients: Iterable[str] = DEFAULT_CLIENTS) -> None:
         """Returns once each client has completed an operation that began after this call."""
         self._wait_for_operations(clients, lambda operation: operation.error is None)
@@ -35,25 +45,31 @@ class Workload:
         """Returns once a write that began after this call has ended, with any outcome."""
         self._wait_for_operations(["native_writer_1s"], lambda _: True)
 
+    def wait_for_catalog_changes(self, kinds: Iterable[str]) -> None:
+        """Returns once a change of each kind, begun after this call, has been acknowledged."""
+        self._wait_for_operations(kinds, lambda change: change.error is None)
+
     def _wait_for_operations(
-        self, clients: Iterable[str], is_accepted: Callable[[Read | Write], bool]
+        self, names: Iterable[str], is_accepted: Callable[[Read | Write | CatalogChange], bool]
     ) -> None:
+        """`names` are clients, or kinds of catalog changes."""
         start = time.monotonic_ns()
-        pending_clients = set(clients)
+        pending_names = set(names)
 
         def is_finished() -> bool:
             if (exit_code := self._process.poll()) is not None:
                 raise RuntimeError(f"the recorder exited with {exit_code}")
             for event in self._reader.read_new_events():
-                if isinstance(event, Read | Write) and event.end and event.start > start:
-                    if is_accepted(event):
-                        pending_clients.discard(event.client)
-            return not pending_clients
+                if isinstance(event, Read | Write | CatalogChange) and event.start > start:
+                    if event.end and is_accepted(event):
+                        is_change = isinstance(event, CatalogChange)
+                        pending_names.discard(event.kind if is_change else event.client)
+            return not pending_names
 
         try:
             wait_until(is_finished)
         except TimeoutError as error:
-            raise TimeoutError(f"no progress of {sorted(pending_clients)}") from error
+            raise TimeoutError(f"no progress of {sorted(pending_names)}") from error
 
 
 @contextlib.contextmanager
