@@ -8,7 +8,7 @@ BUILD := build/$(PRESET)
 
 build:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
-	$(RUN) cmake --build $(BUILD) --parallel $(JOBS)
+	$(RUN) cmake --build $(BUILD) --parallel $(JOBS) $(TARGETS)
 
 unit-test: build
 	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
@@ -16,6 +16,7 @@ unit-test: build
 test: unit-test
 	NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
+demo: TARGETS := --target nyala nyala_gateway
 demo: build
 	$(RUN) $(BUILD)/bin/nyala demo --dir build/demo
 
@@ -25,6 +26,7 @@ lint: build
 format:
 	$(RUN) scripts/lint --fix
 
+package: TARGETS := --target nyala nyala_gateway nyala_client_shared _native
 package: build
 	$(RUN) scripts/package $(BUILD)
 

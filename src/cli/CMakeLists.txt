@@ -5,3 +5,4 @@ add_dependencies(nyala nyala-interchange nyala-master nyala-tserver)
 target_link_libraries(nyala_cli PRIVATE absl::strings OpenSSL::Crypto)
 set_source_files_properties(postgres_runtime.cc PROPERTIES
                             COMPILE_DEFINITIONS NYALA_TOOLCHAIN_PREFIX="${CMAKE_PREFIX_PATH}")
+set_source_files_properties(nyala_main.cc PROPERTIES COMPILE_DEFINITIONS NYALA_VERSION="${PROJECT_VERSION}")

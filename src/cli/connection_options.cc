@@ -2,9 +2,22 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/cluster_layout.h"
+#include <algorithm>
+
+#include "cli/local_cluster.h"
+#include "server/http_endpoint.h"
 
 namespace nyala {
+namespace {
+
+/// Another user, or a process in a container, cannot find the node's process ID.
+bool is_running(const NodeStatus& node) {
+  return node.pid ||
+         (node.role == NodeRole::kMaster &&
+          fetch_page(node.http_address, "/health", std::chrono::seconds(5)).status != 0);
+}
+
+}  // namespace
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   CLI::Option* directory =
@@ -14,6 +27,9 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
                   "Addresses of the masters, as HOST:PORT,...")
       ->delimiter(',')
       ->allow_extra_args(false)
+      ->check([](const std::string& address) {
+        return address.contains(':') ? "" : fmt::format("expected HOST:PORT, not {}", address);
+      })
       ->excludes(directory);
   command
       .add_option("--credentials", options.endpoint.credentials_directory,
@@ -27,8 +43,13 @@ Result<ClusterEndpoint> resolve_endpoint(const ConnectionOptions& options) {
                       "select a cluster with --dir DIRECTORY or --masters HOST:PORT,...");
   }
   if (options.cluster_directory.empty()) return options.endpoint;
-  ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load_layout(options.cluster_directory));
-  ClusterEndpoint endpoint = layout.get_endpoint();
+  ASSIGN_OR_RETURN(const auto status, get_local_cluster_status(options.cluster_directory));
+  if (std::ranges::none_of(status.nodes, is_running)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the cluster is stopped: start it with `nyala cluster start --dir {}`",
+                      options.cluster_directory);
+  }
+  ClusterEndpoint endpoint = status.endpoint;
   if (!options.endpoint.credentials_directory.empty()) {
     endpoint.credentials_directory = options.endpoint.credentials_directory;
   }

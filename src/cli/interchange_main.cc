@@ -154,10 +154,14 @@ void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<ExportOptions>();
   CLI::App& command =
       add_command(app, "export", [=](const CommandContext& context) -> Result<std::string> {
-        ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(*table_name));
         ASSIGN_OR_RETURN(const auto summaries, context.client.list_tables());
-        const auto summary = std::ranges::find(summaries, table->id, &TableSummary::id);
-        if (summary != summaries.end()) options->estimated_row_count = summary->row_count;
+        const auto summary = std::ranges::find(summaries, *table_name, &TableSummary::name);
+        if (summary == summaries.end()) {
+          return make_error(ErrorCode::kNotFound, "table \"{}\" does not exist: see `nyala tables`",
+                            *table_name);
+        }
+        options->estimated_row_count = summary->row_count;
+        ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(summary->id));
         ASSIGN_OR_RETURN(const uint64_t row_count, export_table(context.client, context.file_system,
                                                                 table, *options, context.observer));
         return fmt::format("Exported {} rows to {}", row_count, options->path);

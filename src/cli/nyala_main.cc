@@ -5,7 +5,8 @@
 
 int main(int argc, char** argv) {
   CLI::App app("Nyala, a replicated columnar table store", "nyala");
-  app.require_subcommand(1);
+  app.set_version_flag("--version", "nyala " NYALA_VERSION);
+  app.require_subcommand(0, 1);
   nyala::add_cluster_command(app);
   nyala::add_gateway_command(app);
   nyala::add_admin_commands(app);
@@ -15,5 +16,7 @@ int main(int argc, char** argv) {
   nyala::add_check_command(app);
   nyala::add_interchange_commands(app, argv);
   CLI11_PARSE(app, argc, argv);
-  return 0;
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return 1;
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <grp.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -200,8 +201,8 @@ Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extensio
 }
 
 /// Runs between fork and exec, so it calls only async-signal-safe functions.
-[[noreturn]] void execute_in_child(const PostgresCommand& command, char* const* arguments,
-                                   char* const* environment) {
+[[noreturn]] void execute_in_child(const PostgresRuntime& runtime, const PostgresCommand& command,
+                                   char* const* arguments, char* const* environment) {
   if (command.is_daemon) {
     setsid();
     if (const pid_t pid = fork(); pid != 0) _exit(pid < 0 ? 1 : 0);
@@ -214,6 +215,9 @@ Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extensio
   for (rlim_t descriptor = 3; descriptor < std::min<rlim_t>(file_limit.rlim_cur, 65536);) {
     close(static_cast<int>(descriptor++));
   }
+  // systemd-tmpfiles deletes old files below /var/tmp, except in a locked directory. The program
+  // inherits the descriptor, and so the lock.
+  flock(open(runtime.prefix.c_str(), O_RDONLY | O_DIRECTORY), LOCK_SH | LOCK_NB);
   // A backend holds one socket per tablet server in addition to PostgreSQL's own files.
   file_limit.rlim_cur = file_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &file_limit);
@@ -295,7 +299,8 @@ Result<void> run_postgres_command(const PostgresRuntime& runtime, const Postgres
   const std::vector<char*> environment_pointers = make_pointer_array(environment);
 
   const pid_t pid = fork();
-  if (pid == 0) execute_in_child(command, argument_pointers.data(), environment_pointers.data());
+  if (pid == 0)
+    execute_in_child(runtime, command, argument_pointers.data(), environment_pointers.data());
   int status = -1;
   while (pid > 0 && waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
   if (status == 0) return {};

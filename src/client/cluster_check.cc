@@ -184,7 +184,8 @@ Result<std::vector<TableCheck>> check_cluster(Environment& environment,
   const auto get_name = [](const auto& entry) { return entry.table().name(); };
   for (const std::string& name : table_names) {
     if (!std::ranges::contains(catalog.tables(), name, get_name)) {
-      return make_error(ErrorCode::kNotFound, "there is no table named {}", name);
+      return make_error(ErrorCode::kNotFound, "table \"{}\" does not exist: see `nyala tables`",
+                        name);
     }
   }
   std::vector<TableCheck> checks;

@@ -6,6 +6,7 @@
 #include <arrow/compute/cast.h>
 #include <arrow/extension/uuid.h>
 #include <arrow/util/bitmap_generate.h>
+#include <fmt/ranges.h>
 
 #include "common/value_validator.h"
 
@@ -210,7 +211,9 @@ int64_t find_first_uncastable_row(const arrow::Array& array,
 }  // namespace
 
 Error convert_status(const arrow::Status& status) {
-  return {status.IsIOError() ? ErrorCode::kIoError : ErrorCode::kInvalidArgument, status.message()};
+  return {
+      status.IsIOError() ? ErrorCode::kIoError : ErrorCode::kInvalidArgument,
+      status.detail() ? status.message() + ": " + status.detail()->ToString() : status.message()};
 }
 
 std::shared_ptr<arrow::DataType> get_arrow_type(Type type) {
@@ -275,8 +278,9 @@ Result<Schema> make_table_schema(const arrow::Schema& fields,
   for (const std::string& name : key_names) {
     const ColumnSchema* column = schema.find_column(name);
     if (column == nullptr)
-      return make_error(ErrorCode::kInvalidArgument, "key column \"{}\" is not among the columns",
-                        name);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "key column \"{}\" is not among the columns {}", name,
+                        fields.field_names());
     schema.key_columns.push_back(column->id);
   }
   RETURN_IF_ERROR(validate_schema(schema));

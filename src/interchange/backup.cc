@@ -38,7 +38,8 @@ Result<TableSelection> select_tables(BlockingClient& client, std::span<const std
   const auto get_name = [](const TableEntry& entry) { return entry.table().name(); };
   for (const std::string& name : names) {
     if (!std::ranges::contains(response.tables(), name, get_name))
-      return make_error(ErrorCode::kInvalidArgument, "table \"{}\" does not exist", name);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table \"{}\" does not exist: see `nyala tables`", name);
   }
   TableSelection selection{.catalog_version = response.catalog_version()};
   for (const TableEntry& entry : response.tables()) {

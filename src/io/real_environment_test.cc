@@ -1,12 +1,17 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
 #include <filesystem>
 
 #include "common/check.h"
+#include "common/random.h"
 #include "io/credentials.h"
 #include "io/free_address.h"
 #include "io/rpc.h"
+#include "io/socket_stream.h"
 
 namespace nyala {
 namespace {
@@ -79,6 +84,48 @@ TEST_F(RealEnvironmentTest, delivers_frames_of_every_size_in_order) {
   requests.insert(requests.end(), 5000, "small");
   EXPECT_TRUE(call_server("", kEcho, requests) == requests);
   EXPECT_EQ(call_server("", RpcMethod{99}, {"a"})[0], "UNAVAILABLE");
+}
+
+TEST_F(RealEnvironmentTest, keeps_serving_after_mutated_byte_streams) {
+  start_server("");
+  const auto [host, port] = check_ok(split_address(address_));
+  const auto wait_until = [&](const std::function<bool()>& is_done) {
+    while (!server_environment_->get_loop().run_until(is_done, 100us)) continue;
+  };
+  asio::io_context context;
+  Random random(1);
+  for (int attempt = 0; attempt < 500; ++attempt) {
+    asio::ip::tcp::socket socket(context);
+    socket.connect({asio::ip::make_address(host), port});
+    socket.non_blocking(true);
+    // The server's greeting is also a valid one of a client.
+    std::string stream(8, '\0');
+    wait_until([&] { return socket.available() >= stream.size(); });
+    socket.read_some(asio::buffer(stream));
+    ByteWriter writer(stream);
+    for (uint64_t call_id = 1; call_id <= 3; ++call_id) {
+      writer.write_fixed<uint32_t>(15);
+      writer.write_fixed<uint8_t>(1);  // A request.
+      writer.write_fixed(kEcho.value);
+      writer.write_fixed(call_id);
+      writer.write_raw("body");
+    }
+    const std::string valid_stream = stream;
+    for (uint64_t count = random.draw_below(4); count > 0; --count)
+      stream[random.draw_below(stream.size())] ^= static_cast<char>(1 << random.draw_below(8));
+    asio::write(socket, asio::buffer(stream));
+    if (stream == valid_stream) wait_until([&] { return socket.available() > 0; });
+    socket.shutdown(asio::socket_base::shutdown_send);
+
+    std::string response(256, '\0');
+    asio::error_code error;
+    wait_until([&] {
+      if (!error || error == asio::error::would_block)
+        socket.read_some(asio::buffer(response), error);
+      return error && error != asio::error::would_block;
+    });
+  }
+  EXPECT_EQ(call_server("", kEcho, {"a"})[0], "a");
 }
 
 TEST_F(RealEnvironmentTest, enforces_authority_and_role) {

@@ -335,8 +335,8 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
     }
   }
   if (selected.empty()) {
-    return make_error(ErrorCode::kNotFound, "no tablet server has the address {}",
-                      request.address());
+    return make_error(ErrorCode::kNotFound,
+                      "no tablet server has the address {}: see `nyala status`", request.address());
   }
   for (const auto& [table_id, table] : tables_) {
     if (request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&

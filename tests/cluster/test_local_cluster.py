@@ -135,6 +135,9 @@ def test_invalid_requests_say_what_to_do(create_cluster, tmp_path):
     cluster = create_cluster(masters=1, tservers=2, gateways=0)
     assert "cannot shrink" in get_error(cluster.directory, "cluster", "start", "--tservers=1")
     assert "tserver-1" in get_error(cluster.directory, "cluster", "stop", "--node=tserver-9")
+    cluster.stop_cluster()
+    assert "nyala cluster start --dir" in get_error(cluster.directory, "tables")
+    assert "HOST:PORT" in run_nyala("tables", "--masters=localhost", check=False).stderr
     layout = json.loads((cluster.directory / "cluster.json").read_text())
     (tmp_path / "cluster.json").write_text(json.dumps({**layout, "format_version": 99}))
     assert "upgrade Nyala" in get_error(tmp_path, "cluster", "start")

@@ -1,0 +1,39 @@
+"""The sizes in docs/limits.md: the limit is accepted, and more is refused without any effect."""
+
+import nyala
+import pyarrow as pa
+import pytest
+from interchange.table_helpers import make_table_name
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def client(cluster):
+    return nyala.connect(cluster.directory)
+
+
+def test_the_largest_row_is_stored_and_larger_ones_are_refused(client):
+    schema = pa.schema(dict.fromkeys("kabc", pa.string()))
+    table = client.create_table(make_table_name(), schema, "k", tablet_count=1)
+    largest_row = {"k": "k" * 16_000, "a": "a" * 16 * MIB, "b": "b" * 16 * MIB, "c": ""}
+    for excess in ({"k": "k" * 16_385}, {"a": "a" * (16 * MIB + 1), "b": ""}, {"c": "c"}):
+        with pytest.raises(nyala.Error) as raised:
+            table.upsert([dict.fromkeys("kabc", "small"), largest_row | excess])
+        assert raised.value.code == "LIMIT_EXCEEDED"
+    table.upsert([largest_row])
+    is_equal = table.scan().read_all().to_pylist() == [largest_row]
+    assert is_equal
+
+
+@pytest.mark.parametrize(("column_count", "key_count"), [(1001, 32), (1000, 33)])
+def test_a_table_with_too_many_columns_is_refused(client, column_count, key_count):
+    name = make_table_name()
+    names = [f"c{index}" for index in range(column_count)]
+    with pytest.raises(nyala.Error, match="the limits are 1000 and 32"):
+        client.create_table(name, pa.schema(dict.fromkeys(names, pa.int64())), names[:key_count])
+    schema = pa.schema(dict.fromkeys(names[:1000], pa.int64()))
+    row = dict.fromkeys(schema.names, 7)
+    table = client.create_table(name, schema, names[:32], tablet_count=1)
+    table.insert([row])
+    assert table.get_rows([row]).to_pylist() == [row]
