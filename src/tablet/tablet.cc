@@ -16,7 +16,8 @@ constexpr size_t kMaxTaskBytes = 256 << 10;
 constexpr size_t kEntryOverheadBytes = 32;
 
 size_t get_apply_cost(const LogEntry& entry) {
-  return entry.payload.get_size() + kEntryOverheadBytes;
+  return (entry.kind == EntryKind::kCommand ? get_uncompressed_size(entry.payload.get_view()) : 0) +
+         kEntryOverheadBytes;
 }
 
 bool is_small_batch(std::span<const LogEntry> entries, size_t max_bytes) {

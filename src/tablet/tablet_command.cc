@@ -1,7 +1,12 @@
 #include "tablet/tablet_command.h"
 
+#include "storage/compression.h"
+
 namespace nyala {
 namespace {
+
+/// The first byte of a compressed payload, which wraps another one.
+constexpr char kCompressedKind = 64;
 
 void write_fields(ByteWriter& writer, const WriteCommand& command) {
   write_identity(writer, command.identity);
@@ -56,8 +61,27 @@ SharedBytes encode_command(const TabletCommand& command) {
   return SharedBytes(std::move(payload));
 }
 
-Result<TabletCommand> decode_command(std::string_view payload) {
+SharedBytes compress_payload(std::string_view payload) {
+  std::string compressed(1, kCompressedKind);
+  ByteWriter writer(compressed);
+  writer.write_varint(payload.size());
+  storage::write_compressed(writer, payload, storage::Compression::kZstd);
+  return SharedBytes(std::move(compressed));
+}
+
+size_t get_uncompressed_size(std::string_view payload) {
+  return payload.starts_with(kCompressedKind) ? ByteReader(payload.substr(1)).read_varint()
+                                              : payload.size();
+}
+
+Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch) {
   ByteReader reader(payload);
+  if (payload.starts_with(kCompressedKind)) {
+    ByteReader wrapper(payload.substr(1));
+    const uint64_t size = wrapper.read_varint();
+    reader = ByteReader(storage::read_compressed(wrapper, scratch));
+    if (wrapper.has_failed() || reader.get_remaining().size() != size) reader.mark_failed();
+  }
   Result<TabletCommand> command = read_command(reader);
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruption, "decode_command: malformed payload: size={}",

@@ -40,7 +40,11 @@ inline constexpr size_t kMaxWriteHeaderBytes = 56;
 
 void append_command(std::string& output, const TabletCommand& command);
 SharedBytes encode_command(const TabletCommand& command);
-/// The result refers to `payload`. Errors: kCorruption, kUnsupported.
-Result<TabletCommand> decode_command(std::string_view payload);
+/// Returns a payload that decodes as `payload` does, and is smaller if compression helps.
+SharedBytes compress_payload(std::string_view payload);
+/// Returns the size of `payload` before compression.
+size_t get_uncompressed_size(std::string_view payload);
+/// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
+Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
 
 }  // namespace nyala

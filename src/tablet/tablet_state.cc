@@ -69,8 +69,9 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
   retry_records_.remove_expired_records(entry.timestamp);
 
+  std::string scratch;
   Result<TabletCommand> command = entry.kind == EntryKind::kCommand
-                                      ? decode_command(entry.payload.get_view())
+                                      ? decode_command(entry.payload.get_view(), scratch)
                                       : AdvanceTimeCommand{};
   if (!command) return add_context(command.error(), fmt::format("index={}", entry.index));
   result = TabletWriteResult{WriteStatus::kApplied};

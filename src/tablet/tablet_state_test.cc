@@ -150,18 +150,32 @@ TEST(TabletDescriptor, refuses_a_key_of_another_tablet) {
 
 TEST(TabletCommand, accepts_a_mutation_only_if_it_is_a_valid_command) {
   Random random(1);
-  const std::vector<TabletCommand> commands{WriteCommand{{ClientId{1}, 5, 4, 4}, 1, "operations"},
+  const std::string operations(100, 'x');
+  const std::vector<TabletCommand> commands{WriteCommand{{ClientId{1}, 5, 4, 4}, 1, operations},
                                             AlterCommand{make_descriptor()},
                                             LeaseCommand{1, Timestamp{9}, 1s}};
   for (int iteration = 0; iteration < 20'000; ++iteration) {
     std::string payload;
     append_command(payload, commands[random.draw_below(commands.size())]);
+    if (random.draw_bool(0.5)) payload = std::string(compress_payload(payload).get_view());
     payload[random.draw_below(payload.size())] = static_cast<char>(random.draw_uint64());
     if (random.draw_bool(0.3)) payload.resize(random.draw_below(payload.size()));
-    if (const Result<TabletCommand> command = decode_command(payload)) {
-      EXPECT_TRUE(decode_command(encode_command(*command).get_view()));
+    std::string scratch;
+    if (const Result<TabletCommand> command = decode_command(payload, scratch)) {
+      EXPECT_TRUE(decode_command(encode_command(*command).get_view(), scratch));
     }
   }
+}
+
+TEST(TabletCommand, a_compressed_payload_decodes_as_the_original) {
+  const std::string operations(10'000, 'x');
+  const SharedBytes payload = encode_command(WriteCommand{{ClientId{1}, 5, 4, 4}, 1, operations});
+  const SharedBytes compressed = compress_payload(payload.get_view());
+  EXPECT_LT(compressed.get_size(), 100);
+  EXPECT_EQ(get_uncompressed_size(compressed.get_view()), payload.get_size());
+  std::string scratch;
+  EXPECT_EQ(encode_command(decode_command(compressed.get_view(), scratch).value()).get_view(),
+            payload.get_view());
 }
 
 }  // namespace

@@ -12,17 +12,6 @@ TabletWriteResult make_failed_result(TabletError failure) {
   return {.status = WriteStatus::kFailed, .failure = std::move(failure)};
 }
 
-Result<void> validate_write(const TabletDescriptor& descriptor, const TabletWrite& write) {
-  const bool is_newer = write.schema_version > descriptor.schema.version;
-  if (is_newer || write.schema_version < descriptor.min_write_version) {
-    return make_error(is_newer ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,
-                      "tablet {} has schema version {} and the write has version {}",
-                      write.tablet_id, descriptor.schema.version, write.schema_version);
-  }
-  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view()));
-  return {};
-}
-
 }  // namespace
 
 /// The commands of one request. It responds when each has a result, or at the timeout, so that a
@@ -121,7 +110,8 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
       registry_(registry),
       scheduler_(scheduler),
       budget_(budget),
-      metrics_(metrics) {
+      metrics_(metrics),
+      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_writes, this)) {
   rpc_server.register_handler(kWriteMethod, PeerRole::kReadWrite,
                               std::bind_front(&WriteService::handle_write, this));
   rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
@@ -138,14 +128,8 @@ void WriteService::handle_write(const SharedBytes& encoded, RpcResponder respond
   if (const Result<void> admitted = admit_write(write); !admitted) {
     return reject_write(write, admitted.error());
   }
-  const Duration delay = write.admission_time - write.arrival_time;
-  if (throttled_writes_.empty()) {
-    if (delay == Duration::zero()) return propose_writes(std::move(write));
-    environment_.get_loop().start_timer(delay, [this] { release_throttled_writes(); });
-  }
-  metrics_.throttled_writes.Increment();
-  throttled_bytes_ += write.size_bytes;
-  throttled_writes_.push_back(std::move(write));
+  if (write.admission_time > write.arrival_time) metrics_.throttled_writes.Increment();
+  queue_.add_write(std::move(write));
 }
 
 Result<void> WriteService::admit_write(ReceivedWrite& write) {
@@ -156,7 +140,7 @@ Result<void> WriteService::admit_write(ReceivedWrite& write) {
                               ? 0.8 + environment_.get_random().draw_fraction() / 4
                               : registry_.get_admission_pressure();
   const std::optional<MonotonicTime> admission_time =
-      throttled_bytes_ < budget_.get_throttled_write_bytes()
+      queue_.get_queued_bytes() < budget_.get_throttled_write_bytes()
           ? throttle_.admit_request(write.size_bytes, pressure, write.arrival_time)
           : std::nullopt;
   if (!admission_time) {
@@ -183,19 +167,6 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
   write.responder.send_response(encode_message(response));
 }
 
-void WriteService::release_throttled_writes() {
-  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  while (!throttled_writes_.empty() && throttled_writes_.front().admission_time <= now) {
-    ReceivedWrite write = std::move(throttled_writes_.front());
-    throttled_writes_.pop_front();
-    throttled_bytes_ -= write.size_bytes;
-    propose_writes(std::move(write));
-  }
-  if (throttled_writes_.empty()) return;
-  environment_.get_loop().start_timer(throttled_writes_.front().admission_time - now,
-                                      [this] { release_throttled_writes(); });
-}
-
 void WriteService::propose_writes(ReceivedWrite write) {
   auto send_response = [this, responder = std::move(write.responder),
                         arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
@@ -209,22 +180,25 @@ void WriteService::propose_writes(ReceivedWrite write) {
   const std::vector<TabletWrite>& writes = write.request.writes;
   const auto batch = std::make_shared<CommandBatch>(*this, writes.size(), std::move(send_response));
 
-  // One allocation holds every payload. It never grows, so the slices stay valid.
+  const auto is_prepared = [&](size_t index) {
+    return !write.payloads.empty() && write.payloads[index];
+  };
+  // One allocation holds the other payloads. It never grows, so the slices stay valid.
   const auto payloads = std::make_shared<std::string>();
   size_t payload_bytes = 0;
-  for (const TabletWrite& tablet_write : writes) {
-    payload_bytes += kMaxWriteHeaderBytes + tablet_write.operations.get_size();
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (!is_prepared(index))
+      payload_bytes += kMaxWriteHeaderBytes + writes[index].operations.get_size();
   }
   payloads->reserve(payload_bytes);
-  for (const TabletWrite& tablet_write : writes) {
+  for (size_t index = 0; index < writes.size(); ++index) {
     const auto make_payload = [&](const TabletDescriptor& descriptor) -> Result<SharedBytes> {
-      RETURN_IF_ERROR(validate_write(descriptor, tablet_write));
+      if (is_prepared(index)) return *std::move(write.payloads[index]);
       const size_t offset = payloads->size();
-      append_command(*payloads, WriteCommand{tablet_write.identity, descriptor.schema.version,
-                                             tablet_write.operations.get_view()});
+      RETURN_IF_ERROR(append_payload(*payloads, descriptor, writes[index]));
       return SharedBytes(payloads, std::string_view(*payloads).substr(offset));
     };
-    batch->propose_command(tablet_write.tablet_id, make_payload);
+    batch->propose_command(writes[index].tablet_id, make_payload);
   }
   batch->wait_for_results(write.request.timeout - (write.admission_time - write.arrival_time));
 }

@@ -1,11 +1,10 @@
 // The requests that append to tablet logs: writes and snapshot leases.
 #pragma once
 
-#include <deque>
-
 #include "protocol/tserver_protocol.h"
 #include "tserver/maintenance_scheduler.h"
 #include "tserver/tablet_registry.h"
+#include "tserver/write_queue.h"
 #include "tserver/write_throttle.h"
 
 namespace nyala {
@@ -19,24 +18,15 @@ class WriteService {
                TabletRegistry& registry, const MaintenanceScheduler& scheduler,
                const MemoryBudget& budget, TabletServerMetrics& metrics);
 
-  size_t get_throttled_bytes() const { return throttled_bytes_; }
+  size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:
   class CommandBatch;
-
-  struct ReceivedWrite {
-    WriteRequest request;
-    RpcResponder responder;
-    size_t size_bytes = 0;
-    MonotonicTime arrival_time;
-    MonotonicTime admission_time;
-  };
 
   void handle_write(const SharedBytes& encoded, RpcResponder responder);
   /// Sets the admission time, or returns why the request is rejected.
   Result<void> admit_write(ReceivedWrite& write);
   void reject_write(const ReceivedWrite& write, const Error& error);
-  void release_throttled_writes();
   void propose_writes(ReceivedWrite write);
   void handle_lease(const SharedBytes& encoded, RpcResponder responder);
 
@@ -48,9 +38,7 @@ class WriteService {
   TabletServerMetrics& metrics_;
 
   WriteThrottle throttle_;
-  /// In arrival order. A timer runs for the first one.
-  std::deque<ReceivedWrite> throttled_writes_;
-  size_t throttled_bytes_ = 0;
+  WriteQueue queue_;
 };
 
 }  // namespace nyala
