@@ -3,12 +3,15 @@ PRESET ?= release
 JOBS ?= $(shell nproc)
 RUN := scripts/with-toolchain
 BUILD := build/$(PRESET)
+COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: build test unit-test demo lint format package clean
+.PHONY: configure build test unit-test demo lint format package clean
 
-build:
+configure:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
-	$(RUN) cmake --build $(BUILD) --parallel $(JOBS) $(TARGETS)
+
+build: configure
+	$(COMPILE)
 
 unit-test: build
 	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
@@ -16,8 +19,8 @@ unit-test: build
 test: unit-test
 	NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-demo: TARGETS := --target nyala nyala_gateway
-demo: build
+demo: configure
+	$(COMPILE) --target nyala nyala_gateway
 	$(RUN) $(BUILD)/bin/nyala demo --dir build/demo
 
 lint: build
@@ -26,8 +29,8 @@ lint: build
 format:
 	$(RUN) scripts/lint --fix
 
-package: TARGETS := --target nyala nyala_gateway nyala_client_shared _native
-package: build
+package: configure
+	$(COMPILE) --target nyala nyala_gateway nyala_client_shared _native
 	$(RUN) scripts/package $(BUILD)
 
 clean:
