@@ -98,8 +98,8 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
                                ? std::min(kLeaderCallTimeout, options_.retry_timeout)
                                : ServerPool::kMaxCallDuration;
   for (auto entry = calls_.lower_bound(first_call_id); entry != calls_.end(); ++entry) {
-    const Call& call = entry->second;
-    context_.servers.send_call(
+    Call& call = entry->second;
+    call.rpc_id = context_.servers.send_call(
         *call.server, options_.method, encode_request(call.positions, timeout),
         lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
           finish_call(call_id, bytes);
@@ -250,7 +250,9 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
     // A tablet that is slow on a second replica too has more work, which a third would not change.
     if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
     const RemoteServer& alternative = choose_server(position, &server, now);
-    if (&alternative != &server && !context_.servers.is_unresponsive(alternative)) {
+    // Overloaded servers are silent in turns, and would otherwise get the same tablet many times.
+    if (!context_.servers.is_unresponsive(alternative) &&
+        !has_pending_call(alternative, position)) {
       reissued_positions.push_back(position);
     }
   }
@@ -260,6 +262,13 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   context_.statistics.hedged_tablet_count += reissued_positions.size();
   send_calls(reissued_positions, &server);
   return {};
+}
+
+bool FanOut::has_pending_call(const RemoteServer& server, uint32_t position) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    return call.server == &server && std::ranges::binary_search(call.positions, position);
+  });
 }
 
 std::optional<uint32_t> FanOut::find_position(TabletId id) {
@@ -300,7 +309,13 @@ std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions
   return ids;
 }
 
+void FanOut::cancel_calls() {
+  for (const auto& [call_id, call] : calls_)
+    context_.servers.cancel_call(*call.server, call.rpc_id);
+}
+
 void FanOut::finish_fan_out(Result<void> result) {
+  cancel_calls();
   ticker_.reset();
   retry_timer_.cancel_timer();
   std::exchange(on_done_, nullptr)(std::move(result));

@@ -46,11 +46,12 @@ struct FanOutOptions {
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
-/// once for each tablet before the fan-out succeeds. Destroying it cancels it.
+/// once for each tablet before the fan-out succeeds. Finishing or destroying it cancels its
+/// pending calls, so that the servers stop their work.
 class FanOut {
  public:
   FanOut(Context& context, TabletSet tablets, FanOutOptions options);
-  virtual ~FanOut() = default;
+  virtual ~FanOut() { cancel_calls(); }
 
   /// `on_done` never runs inside this call, and may destroy the fan-out.
   void start_calls(Callback<void> on_done);
@@ -90,6 +91,7 @@ class FanOut {
     RemoteServer* server = nullptr;
     MonotonicTime start_time;
     std::vector<uint32_t> positions;
+    RpcCallId rpc_id;
   };
 
   RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded, MonotonicTime now);
@@ -103,6 +105,8 @@ class FanOut {
   bool is_call_slow(const Call& call, MonotonicTime now) const;
   Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
   std::optional<uint32_t> find_position(TabletId id);
+  bool has_pending_call(const RemoteServer& server, uint32_t position) const;
+  void cancel_calls();
   void finish_fan_out(Result<void> result);
 
   TabletSet tablets_;

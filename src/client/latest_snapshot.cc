@@ -32,7 +32,8 @@ Snapshot LeaderConfirmation::make_snapshot() const {
 
 std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
                                                Duration timeout) {
-  return encode_message(LatestSnapshotRequest{timeout, get_tablet_ids(positions)});
+  return encode_message(
+      LatestSnapshotRequest{timeout, get_tablet_ids(positions), /*is_for_query=*/true});
 }
 
 Result<std::vector<TabletError>> LeaderConfirmation::handle_response(

@@ -20,10 +20,10 @@ RemoteServer& ServerPool::get_server(const Address& address) {
   return *server;
 }
 
-void ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
-                           RpcCallback on_response) {
+RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                                RpcCallback on_response) {
   ++call_count_;
-  rpc_client_.send_call(
+  return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
       [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
         if (response) {

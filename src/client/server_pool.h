@@ -44,8 +44,12 @@ class ServerPool {
   size_t get_server_count() const { return servers_.size(); }
   uint64_t get_call_count() const { return call_count_; }
 
-  void send_call(RemoteServer& server, RpcMethod method, std::string_view request,
-                 RpcCallback on_response);
+  RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                      RpcCallback on_response);
+  /// See RpcClient::cancel_call.
+  void cancel_call(const RemoteServer& server, RpcCallId call_id) {
+    rpc_client_.cancel_call(server.address, call_id);
+  }
   /// Decodes a response and observes its clock.
   template <class Response>
   Result<Response> decode_response(const Result<SharedBytes>& bytes) {

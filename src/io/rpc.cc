@@ -11,7 +11,7 @@
 namespace nyala {
 namespace {
 
-enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError };
+enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel };
 
 struct [[gnu::packed]] FrameHeader {
   FrameKind kind;
@@ -51,10 +51,11 @@ class RpcClient::Impl {
     }
   }
 
-  void send_call(const Address& address, RpcMethod method, std::string_view request,
-                 Duration timeout, RpcCallback on_response) {
+  RpcCallId send_call(const Address& address, RpcMethod method, std::string_view request,
+                      Duration timeout, RpcCallback on_response) {
     if (request.size() > kMaxMessageBytes) {
-      return post_failure(std::move(on_response), make_size_error(request.size()));
+      post_failure(std::move(on_response), make_size_error(request.size()));
+      return {};
     }
     Channel& channel = get_channel(address);
     const uint64_t call_id = ++last_call_id_;
@@ -65,6 +66,17 @@ class RpcClient::Impl {
     });
     channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
     send_rpc_frame(*channel.connection, {FrameKind::kRequest, method.value, call_id}, request);
+    return {call_id};
+  }
+
+  void cancel_call(const Address& address, uint64_t call_id) {
+    const auto found = channels_.find(address);
+    if (found == channels_.end()) return;
+    Channel& channel = *found->second;
+    const auto node = channel.calls.extract(call_id);
+    if (node.empty()) return;
+    loop_.cancel_timer(node.mapped().timer);
+    send_rpc_frame(*channel.connection, {FrameKind::kCancel, 0, call_id}, {});
   }
 
   void send_message(const Address& address, RpcMethod method, std::string_view message) {
@@ -158,9 +170,13 @@ class RpcClient::Impl {
 RpcClient::RpcClient(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
 RpcClient::~RpcClient() = default;
 
-void RpcClient::send_call(const Address& address, RpcMethod method, std::string_view request,
-                          Duration timeout, RpcCallback on_response) {
-  impl_->send_call(address, method, request, timeout, std::move(on_response));
+RpcCallId RpcClient::send_call(const Address& address, RpcMethod method, std::string_view request,
+                               Duration timeout, RpcCallback on_response) {
+  return impl_->send_call(address, method, request, timeout, std::move(on_response));
+}
+
+void RpcClient::cancel_call(const Address& address, RpcCallId call_id) {
+  impl_->cancel_call(address, call_id.value);
 }
 
 void RpcClient::send_message(const Address& address, RpcMethod method, std::string_view message) {
@@ -185,11 +201,20 @@ void RpcClient::set_disconnect_callback(
 class RpcSession {
  public:
   std::unique_ptr<Connection> connection;
+  /// The owners of the tokens from track_call, by call ID.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
 };
+
+std::weak_ptr<void> RpcResponder::track_call() const {
+  const auto session = session_.lock();
+  if (!session || call_id_ == 0) return {};
+  return session->tracked_calls[call_id_] = std::make_shared<bool>();
+}
 
 void RpcResponder::send_response(std::string_view response) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
+  session->tracked_calls.erase(call_id_);
   if (response.size() > kMaxMessageBytes) return send_error(make_size_error(response.size()));
   send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_}, response);
 }
@@ -197,6 +222,7 @@ void RpcResponder::send_response(std::string_view response) const {
 void RpcResponder::send_error(const Error& error) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
+  session->tracked_calls.erase(call_id_);
   send_rpc_frame(*session->connection, {FrameKind::kError, 0, call_id_},
                  static_cast<char>(error.code) + error.message);
 }
@@ -228,6 +254,10 @@ class RpcServer::Impl {
  private:
   void handle_frame(uint64_t session_id, SharedBytes frame) {
     const FrameHeader header = split_header(frame);
+    if (header.kind == FrameKind::kCancel) {
+      sessions_.at(session_id)->tracked_calls.erase(uint64_t{header.call_id});
+      return;
+    }
     if (header.kind != FrameKind::kRequest) {
       sessions_.erase(session_id);
       return;

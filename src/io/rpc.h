@@ -13,9 +13,11 @@ namespace nyala {
 /// master 200-299.
 using RpcMethod = TaggedInteger<struct RpcMethodTag, uint16_t>;
 
-/// Runs exactly once, never inside send_call, unless the RpcClient is destroyed first. Errors: the
-/// handler's, kUnavailable and kPermissionDenied (no effect), kConnectionLost and kTimedOut.
+/// Runs exactly once, never inside send_call, unless the call is cancelled or the RpcClient is
+/// destroyed first. Errors: the handler's, kUnavailable and kPermissionDenied (no effect),
+/// kConnectionLost and kTimedOut.
 using RpcCallback = std::move_only_function<void(Result<SharedBytes>)>;
+using RpcCallId = TaggedInteger<struct RpcCallIdTag, uint64_t>;
 
 /// Keeps one connection per address, opened on demand. Use a second RpcClient for bulk traffic.
 class RpcClient {
@@ -23,8 +25,11 @@ class RpcClient {
   explicit RpcClient(Environment& environment);
   ~RpcClient();
 
-  void send_call(const Address& address, RpcMethod method, std::string_view request,
-                 Duration timeout, RpcCallback on_response);
+  RpcCallId send_call(const Address& address, RpcMethod method, std::string_view request,
+                      Duration timeout, RpcCallback on_response);
+  /// Drops the callback of a pending call and tells the server, which may then stop its work. A
+  /// call that has already failed still reports its error.
+  void cancel_call(const Address& address, RpcCallId call_id);
   /// Messages arrive in order, but any may be lost when a connection fails.
   void send_message(const Address& address, RpcMethod method, std::string_view message);
   /// Returns the bytes that `address` has not yet accepted, for flow control.
@@ -52,8 +57,10 @@ class RpcResponder {
 
   void send_response(std::string_view response) const;
   void send_error(const Error& error) const;
-  /// False once the caller has disconnected, so that its work can be abandoned.
-  bool is_connected() const { return !session_.expired(); }
+  /// Returns a token that any thread may test. It expires when the caller cancels the call or
+  /// disconnects, and with the response. Call this in the handler, before a cancellation can
+  /// arrive.
+  std::weak_ptr<void> track_call() const;
 
  private:
   std::weak_ptr<RpcSession> session_;

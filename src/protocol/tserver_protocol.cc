@@ -40,7 +40,7 @@ void visit_fields(auto& codec, MessageOf<WriteResponse> auto& value) {
   codec.code_fields(value.server_clock, value.results);
 }
 void visit_fields(auto& codec, MessageOf<LatestSnapshotRequest> auto& value) {
-  codec.code_fields(value.timeout, value.tablets);
+  codec.code_fields(value.timeout, value.tablets, value.is_for_query);
 }
 void visit_fields(auto& codec, MessageOf<LatestSnapshotResponse> auto& value) {
   codec.code_fields(value.server_clock, value.confirmed_tablets, value.errors);

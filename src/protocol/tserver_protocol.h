@@ -126,6 +126,8 @@ struct WriteResponse {
 struct LatestSnapshotRequest {
   Duration timeout{};
   std::vector<TabletId> tablets;
+  /// Scans will follow, so an overloaded server delays the request before `timeout` starts.
+  bool is_for_query = false;
 };
 
 struct LatestSnapshotResponse {

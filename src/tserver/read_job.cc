@@ -16,6 +16,8 @@ constexpr size_t kSmallJobBytes = 256 << 10;
 
 void ReadJob::start_job(OutcomeCallback on_done) {
   on_done_ = std::move(on_done);
+  // A refusal must not wait in the queue of an overloaded executor.
+  if (input_.targets.empty()) return finish_job();
   add_worker(nullptr);
 }
 
@@ -25,10 +27,8 @@ void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
 }
 
 void ReadJob::submit_worker(WorkerState state) {
-  const TaskPriority priority =
-      get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
   resources_.environment.get_executor().submit_task(
-      priority, [self = shared_from_this(), state = std::move(state)] mutable {
+      get_priority(), [self = shared_from_this(), state = std::move(state)] mutable {
         self->run_worker(std::move(state));
       });
 }
@@ -65,8 +65,8 @@ void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> las
 
 Result<bool> ReadJob::run_step(WorkerState& state) {
   if (has_failed_) return true;
-  if (!input_.responder.is_connected()) {
-    return make_error(ErrorCode::kCancelled, "the client has disconnected");
+  if (is_cancelled()) {
+    return make_error(ErrorCode::kCancelled, "the client has cancelled the read or disconnected");
   }
   if (resources_.environment.get_loop().get_monotonic_time() >= input_.deadline) {
     return make_error(ErrorCode::kTimedOut, "the read did not finish within its timeout");

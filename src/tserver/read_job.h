@@ -40,7 +40,8 @@ struct ReadTarget {
 };
 
 struct ReadInput {
-  RpcResponder responder;
+  /// From RpcResponder::track_call.
+  std::weak_ptr<void> call_token;
   MonotonicTime deadline;
   Timestamp server_clock;
   Timestamp snapshot;
@@ -80,11 +81,19 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 
   ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority)
-      : resources_(resources), input_(std::move(input)), initial_priority_(initial_priority) {}
+      : resources_(resources),
+        call_token_(input.call_token),
+        input_(std::move(input)),
+        initial_priority_(initial_priority) {}
   virtual ~ReadJob() = default;
 
   /// `on_done` runs on the event loop.
   void start_job(OutcomeCallback on_done);
+  /// These two are thread-safe. The priority is that of the job's next task.
+  TaskPriority get_priority() const {
+    return get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
+  }
+  bool is_cancelled() const { return call_token_.expired(); }
 
  protected:
   /// Runs first, on the executor. Returns the first worker, which continues in the same task.
@@ -123,6 +132,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void finish_job();
 
   ReadResources& resources_;
+  /// A copy, because input_ is moved out when the job ends.
+  const std::weak_ptr<void> call_token_;
   ReadInput input_;
   const TaskPriority initial_priority_;
   OutcomeCallback on_done_;

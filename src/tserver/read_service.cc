@@ -46,7 +46,10 @@ std::string_view describe_refusal(ErrorCode code) {
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          TabletRegistry& registry, const MemoryBudget& budget,
                          TabletServerMetrics& metrics)
-    : host_(host), registry_(registry), resources_{environment, metrics, budget.get_scan_bytes()} {
+    : host_(host),
+      registry_(registry),
+      resources_{environment, metrics, budget.get_scan_bytes()},
+      admission_(environment, metrics) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };
@@ -57,9 +60,16 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
 }
 
 void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder) {
-  const Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
+  Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
   if (!request) return responder.send_error(request.error());
-  auto send_response = [this, tablet_ids = request->tablets,
+  if (!request->is_for_query) return confirm_leadership(*request, std::move(responder));
+  admission_.admit_query([this, request = *std::move(request), responder = std::move(responder)] {
+    confirm_leadership(request, responder);
+  });
+}
+
+void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder) {
+  auto send_response = [this, tablet_ids = request.tablets,
                         responder = std::move(responder)](Result<ReadGrant> grant) mutable {
     if (!grant) return responder.send_error(grant.error());
     const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
@@ -68,7 +78,7 @@ void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponde
     responder.send_response(encode_message(
         LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant->refusals)}));
   };
-  host_.confirm_leadership(request->tablets, std::min(request->timeout, kMaxSnapshotWait),
+  host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
                            std::move(send_response));
 }
 
@@ -106,6 +116,7 @@ void ReadService::handle_checksum(const SharedBytes& encoded, RpcResponder respo
 
 void ReadService::start_read(Read read) {
   ++started_count_;
+  read.call_token = read.responder.track_call();
   read.arrival_time = resources_.environment.get_loop().get_monotonic_time();
   resources_.metrics.running_scans.Set(static_cast<double>(++running_count_));
   if (running_count_ > kMaxReadCount) {
@@ -125,6 +136,10 @@ void ReadService::start_read(Read read) {
     host_.wait_until_safe(request.tablets, request.timestamp, timeout, std::move(on_grant));
     return;
   }
+  // A read of one tablet at the server's own timestamp is usually a cheap point read.
+  const bool is_exempt =
+      request.snapshot_mode == SnapshotMode::kLatest && request.tablets.size() == 1;
+  if (!is_exempt && admission_.must_wait()) return on_grant(refuse_snapshot(request));
   // The host chooses the timestamp if the proposal is zero, so a proposal of zero must not pass.
   const Timestamp proposal = request.snapshot_mode == SnapshotMode::kLatest
                                  ? Timestamp{}
@@ -132,15 +147,19 @@ void ReadService::start_read(Read read) {
   host_.wait_until_latest(request.tablets, proposal, timeout, std::move(on_grant));
 }
 
+ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
+  ReadGrant grant{.timestamp = host_.read_clock()};
+  for (const TabletId tablet_id : request.tablets) {
+    grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
+  }
+  return grant;
+}
+
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
   read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
   resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
   if (!grant && read->request.snapshot_mode == SnapshotMode::kLatestAtProposed) {
-    // The client's estimate of cluster time is too high, and it has to ask for the snapshot.
-    grant = ReadGrant{.timestamp = host_.read_clock()};
-    for (const TabletId tablet_id : read->request.tablets) {
-      grant->refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
-    }
+    grant = refuse_snapshot(read->request);  // The client's estimate of cluster time is too high.
   }
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
@@ -149,7 +168,7 @@ void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> gra
 }
 
 Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& grant) {
-  ReadInput input{.responder = read.responder,
+  ReadInput input{.call_token = read.call_token,
                   .deadline = read.arrival_time + read.request.timeout,
                   .server_clock = host_.read_clock(),
                   .snapshot = grant.timestamp,
@@ -178,6 +197,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
 
 void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
+  admission_.track_job(job);
   job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
     log_outcome(*read, outcome);
     if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);

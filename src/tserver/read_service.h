@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "tserver/query_admission.h"
 #include "tserver/read_job.h"
 #include "tserver/tablet_registry.h"
 
@@ -32,6 +33,7 @@ class ReadService {
     bool has_plan = true;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
+    std::weak_ptr<void> call_token;
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
   };
@@ -41,7 +43,10 @@ class ReadService {
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
 
+  void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
   void start_read(Read read);
+  /// Makes the client ask for the snapshot in a request of its own.
+  ReadGrant refuse_snapshot(const ScanRequest& request) const;
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);
@@ -53,6 +58,7 @@ class ReadService {
   ReplicaHost& host_;
   TabletRegistry& registry_;
   ReadResources resources_;
+  QueryAdmission admission_;
   size_t running_count_ = 0;
   uint64_t started_count_ = 0;
 };

@@ -21,6 +21,7 @@ struct TabletServerMetrics {
   prometheus::Counter& scan_cpu_seconds;
   prometheus::Counter& cancelled_scans;
   prometheus::Counter& rejected_scans;
+  prometheus::Counter& delayed_queries;
   prometheus::Gauge& running_scans;
   prometheus::Histogram& scan_latency;
   prometheus::Histogram& safe_time_wait;

@@ -102,6 +102,20 @@ TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
   }
 }
 
+TEST_F(FailoverTest, a_tablet_is_not_reissued_to_a_replica_that_is_still_reading_it) {
+  const Snapshot snapshot{increment_rows(0, 1)};
+  auto& servers = cluster_->get_tservers();
+  for (SimulatedNode& node : servers) node.get_machine().set_executor_delay(20s);
+  const auto scanner = client_->open_scanner(table_, make_point_plan(), {snapshot});
+  for (size_t turn = 0; turn < 3 * servers.size(); ++turn) {
+    const std::string& host_name = servers[turn % servers.size()].get_host_name();
+    get_simulation().set_link_blocked(host_name, "client", true);
+    get_simulation().run_for(600ms);
+    get_simulation().set_link_blocked(host_name, "client", false);
+  }
+  EXPECT_EQ(client_->get_statistics().hedged_tablet_count, 2);
+}
+
 TEST_F(FailoverTest, few_reads_are_hedged_when_every_server_is_slow) {
   constexpr size_t kReadCount = 200;
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(400ms);

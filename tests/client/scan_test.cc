@@ -299,6 +299,23 @@ TEST_F(ClientScanTest, cancels_a_scan) {
             ErrorCode::kCancelled);
 }
 
+TEST_F(ClientScanTest, stops_the_work_of_the_servers_when_a_scanner_is_destroyed) {
+  cluster_options_.simulation.max_executor_delay = 50ms;
+  start_with_rows();
+  const auto sum_metric = [&](std::string_view name) {
+    double sum = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers()) sum += node.get_metric(name);
+    return sum;
+  };
+  auto scanner = client_->open_scanner(table_, {.aggregates = {{}}, .is_aggregation = true},
+                                       {Snapshot{load_timestamp_}});
+  wait_until([&] { return sum_metric("nyala_running_scans") > 0; });
+  scanner.reset();
+  get_simulation().run_for(1s);
+  EXPECT_GT(sum_metric("nyala_cancelled_scans_total"), 0);
+  EXPECT_EQ(sum_metric("nyala_scanned_rows_total"), 0);
+}
+
 TEST_F(ClientScanTest, uses_a_latest_snapshot_only_on_confirmed_tablets) {
   start_with_rows();
   ScanPlan plan = make_plan();

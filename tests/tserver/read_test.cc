@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "exec/expression_builder.h"
+#include "tserver/query_admission.h"
 #include "tserver_fixture.h"
 
 namespace nyala {
@@ -254,6 +255,33 @@ TEST_F(ReadTest, serves_a_range_partition_as_empty_before_its_first_write) {
   EXPECT_EQ(scan_totals(find_leader(), first_write - 1), (Totals{0, 0}));
   EXPECT_TRUE(send_lease(first_write - 1, 60s).empty());
   EXPECT_TRUE(stream_keys(make_row_plan(), first_write - 1, 1000).empty());
+}
+
+TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
+  start_cluster();
+  const Timestamp timestamp = write_keys(0, 10);
+  SimulatedNode& leader = find_leader();
+  leader.get_machine().set_executor_delay(1s);
+  for (size_t count = 0; count < QueryAdmission::kOverloadJobCount; ++count) {
+    send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
+                            [](const auto&) {});
+  }
+  run_for(QueryAdmission::kSlowJobDuration + 10ms);
+  std::optional<Timestamp> delayed_snapshot;
+  send_call<LatestSnapshotResponse>(
+      leader, kLatestSnapshotMethod, LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
+      [&](const auto& response) { delayed_snapshot = response.value().server_clock; });
+  ScanRequest proposal = make_scan(make_totals_plan(), latest_snapshot_);
+  proposal.snapshot_mode = SnapshotMode::kLatestAtProposed;
+  EXPECT_EQ(scan_totals(leader, proposal).error().code, ErrorCode::kSnapshotNotConfirmed);
+  const auto probe = run_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,
+                                                      LatestSnapshotRequest{1s, tablets_});
+  EXPECT_EQ(leader.get_metric("nyala_delayed_queries_total"), 1);
+
+  ASSERT_TRUE(wait_until([&] { return delayed_snapshot.has_value(); }));
+  EXPECT_LT(leader.get_metric("nyala_running_scans"), QueryAdmission::kOverloadJobCount);
+  EXPECT_GT(*delayed_snapshot, add_duration(probe.value().server_clock, 100ms));
+  EXPECT_EQ(scan_totals(leader, proposal), (Totals{10, 10}));
 }
 
 TEST_F(ReadTest, abandons_a_scan_whose_client_has_disconnected) {
