@@ -12,14 +12,6 @@ template <class Integer>
 constexpr IntegerRange kRangeOf{std::numeric_limits<Integer>::min(),
                                 std::numeric_limits<Integer>::max()};
 
-constexpr auto kPowersOfTen = [] {
-  std::array<Int128, kMaxDecimalPrecision + 1> powers{};
-  for (int exponent = 0; exponent <= kMaxDecimalPrecision; ++exponent) {
-    powers[exponent] = get_power_of_ten(exponent);
-  }
-  return powers;
-}();
-
 }  // namespace
 
 bool is_valid_type(Type type) {
@@ -52,7 +44,7 @@ IntegerRange get_integer_range(Type type) {
     case TypeKind::kDate:
       return kRangeOf<int32_t>;
     case TypeKind::kDecimal:
-      return {1 - kPowersOfTen.at(type.precision), kPowersOfTen.at(type.precision) - 1};
+      return {1 - get_power_of_ten(type.precision), get_power_of_ten(type.precision) - 1};
     default:
       return kRangeOf<int64_t>;
   }

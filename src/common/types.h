@@ -1,6 +1,7 @@
 // Column types and single values.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -73,9 +74,12 @@ std::string format_as(Type type);
 
 /// Requires 0 <= exponent <= kMaxDecimalPrecision.
 constexpr Int128 get_power_of_ten(int exponent) {
-  Int128 power = 1;
-  for (int digit = 0; digit < exponent; ++digit) power *= 10;
-  return power;
+  static constexpr auto kPowers = [] {
+    std::array<Int128, kMaxDecimalPrecision + 1> powers{1};
+    for (size_t index = 1; index < powers.size(); ++index) powers[index] = 10 * powers[index - 1];
+    return powers;
+  }();
+  return kPowers[exponent];
 }
 
 /// The inclusive range of a type whose physical type is kInt64 or kInt128.

@@ -60,10 +60,11 @@ class Accumulator {
   virtual size_t get_size_bytes() const = 0;
 };
 
-/// Sums, minimums and maximums do not record whether a group has a value; their caller does.
+/// Those whose result can be NULL do not record whether a group has a value; their caller does.
 std::unique_ptr<Accumulator> make_count_accumulator();
 std::unique_ptr<Accumulator> make_sum_accumulator(Type argument_type);
 std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max);
+std::unique_ptr<Accumulator> make_variance_accumulator();
 std::unique_ptr<Accumulator> make_distinct_accumulator(Type argument_type,
                                                        size_t memory_limit_bytes);
 

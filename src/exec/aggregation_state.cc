@@ -18,6 +18,8 @@ std::unique_ptr<Accumulator> make_accumulator(AggregateKind kind, Type argument_
       return make_count_accumulator();
     case AggregateKind::kSum:
       return make_sum_accumulator(argument_type);
+    case AggregateKind::kSquaredDeviation:
+      return make_variance_accumulator();
     case AggregateKind::kCountDistinct:
       return make_distinct_accumulator(argument_type, memory_limit_bytes);
     default:

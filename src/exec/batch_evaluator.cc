@@ -26,19 +26,30 @@ Result<void> BatchEvaluator::start_block(BlockCursor& cursor, size_t row_count) 
   if (!dense_columns_.empty()) cursor.prefetch_columns(dense_columns_);
   dense_columns_.erase(dense_columns_.begin(), dense_columns_.end());
   ++block_number_;
+  block_row_count_ = row_count;
+  copy_index_ = 0;
+  ASSIGN_OR_RETURN(visible_rows_, cursor.read_visible_rows());
+  select_visible_rows();
+  return {};
+}
+
+void BatchEvaluator::start_next_copy() {
+  ++copy_index_;
+  select_visible_rows();
+}
+
+void BatchEvaluator::select_visible_rows() {
   ++batch_number_;
   arena_.release_arrays();
   is_compacted_ = false;
   block_row_list_ = {};
-  block_rows_ = RowSet::make_full(row_count);
+  block_rows_ = RowSet::make_full(block_row_count_);
   selected_rows_ = block_rows_;
-  selected_count_ = row_count;
-  ASSIGN_OR_RETURN(const uint64_t* visible_rows, cursor.read_visible_rows());
-  if (visible_rows != nullptr) {
-    selected_rows_.keep_rows(visible_rows);
+  selected_count_ = block_row_count_;
+  if (visible_rows_ != nullptr) {
+    selected_rows_.keep_rows(visible_rows_);
     selected_count_ = selected_rows_.count_rows();
   }
-  return {};
 }
 
 void BatchEvaluator::select_rows(const RowSet& rows) {
@@ -98,12 +109,14 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
   const Expression& column = *plan_.nodes[node].expression;
   NodeState& state = states_[node];
   if (state.block_number != block_number_) {
-    ASSIGN_OR_RETURN(state.block_vector, cursor_->read_column(column.column, block_row_list_));
+    // Another copy of the block may select other rows.
+    const auto rows = plan_.source.copy_count == 1 ? block_row_list_ : std::span<const uint16_t>();
+    ASSIGN_OR_RETURN(state.block_vector, cursor_->read_column(column.column, rows));
     state.block_number = block_number_;
     if (block_row_list_.empty()) dense_columns_.push_back(column.column);
   }
   const Vector& vector = state.block_vector;
-  Operand values = import_vector(vector, column.type, block_rows_.get_batch_size(), arena_);
+  Operand values = import_vector(vector, column.type, block_row_count_, arena_);
   if (!block_row_list_.empty()) {
     values = gather_rows(values, block_row_list_, arena_);
   } else if (is_compacted_) {
@@ -130,6 +143,8 @@ Result<Operand> BatchEvaluator::compute_node(NodeIndex node, const RowSet& rows)
       constant.dictionary.id = get_first_dictionary_id(node);
       return constant;
     }
+    case kCopyIndex:
+      return make_integer_constant(copy_index_);
     case kCase:
     case kCoalesce:
       return compute_choice(node, rows);
@@ -159,6 +174,10 @@ Result<Operand> BatchEvaluator::compute_strict_operation(NodeIndex index, const 
   if (expression.kind == kRangeLookup) {
     ASSIGN_OR_RETURN(result, node.lookup_table->look_up_ranges(left, valid_rows, arena_));
     if (!result.is_constant()) return result;
+  } else if (node.text_function) {
+    const TextFunction::Batch batch{valid_rows, states_[index].dictionary_id, arena_,
+                                    memory_limit_bytes_};
+    ASSIGN_OR_RETURN(result, node.text_function->compute_rows(left, right, batch));
   } else if (node.returns_bin_index) {
     ASSIGN_OR_RETURN(result, compute_bin_indexes(expression, left, valid_rows, arena_));
   } else {

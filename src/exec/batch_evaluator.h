@@ -27,6 +27,8 @@ class BatchEvaluator {
 
   /// Selects the visible rows of the current block of `cursor`.
   Result<void> start_block(BlockCursor& cursor, size_t row_count);
+  /// Selects them again, with the next kCopyIndex. Invalidates the operands.
+  void start_next_copy();
 
   const RowSet& get_selected_rows() const { return selected_rows_; }
   size_t get_selected_count() const { return selected_count_; }
@@ -59,8 +61,10 @@ class BatchEvaluator {
     DictionaryCache<uint8_t> flag_cache;
     DictionaryCache<uint32_t> code_cache;
     BranchMerger branch_merger;
+    DerivedDictionaryId dictionary_id;
   };
 
+  void select_visible_rows();
   bool is_sparse() const;
   Result<Operand> load_column(NodeIndex node);
   Result<Operand> compute_node(NodeIndex node, const RowSet& rows);
@@ -81,6 +85,9 @@ class BatchEvaluator {
   BlockCursor* cursor_ = nullptr;
   /// The columns that were read for more than a sparse selection, in the current block.
   absl::InlinedVector<ColumnId, 8> dense_columns_;
+  const uint64_t* visible_rows_ = nullptr;
+  size_t block_row_count_ = 0;
+  int64_t copy_index_ = 0;
   uint64_t block_number_ = 0;
   uint64_t batch_number_ = 0;
   RowSet selected_rows_;

@@ -14,7 +14,7 @@ using enum ExpressionKind;
 
 bool can_operation_fail(ExpressionKind kind) {
   return (kind >= kAdd && kind <= kCast) || kind == kDateBin || kind == kRangeLookup ||
-         kind == kMonthBin || kind == kMonthNumber;
+         kind == kMonthBin || kind == kMonthNumber || kind == kAddMonths;
 }
 
 class NodeBuilder {
@@ -43,6 +43,9 @@ class NodeBuilder {
     } else if (expression.kind == kLike) {
       node.like_pattern = std::make_unique<LikePattern>(std::get<std::string>(expression.values[0]),
                                                         std::span(expression.values).subspan(1));
+    } else if (is_text_function(expression.kind)) {
+      node.text_function =
+          std::make_unique<TextFunction>(expression, get_first_dictionary_id(index));
     }
     nodes_.push_back(std::move(node));
     return index;

@@ -10,6 +10,7 @@
 #include "exec/like_pattern.h"
 #include "exec/lookup_table.h"
 #include "exec/scan_plan.h"
+#include "exec/text_function.h"
 
 namespace nyala {
 namespace exec {
@@ -27,6 +28,7 @@ struct Node {
   bool can_fail = false;
   std::unique_ptr<const LookupTable> lookup_table;
   std::unique_ptr<const LikePattern> like_pattern;
+  std::unique_ptr<const TextFunction> text_function;
 };
 
 struct CompiledAggregate {

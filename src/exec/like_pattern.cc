@@ -4,17 +4,10 @@
 #include <ranges>
 #include <span>
 
+#include "exec/utf8.h"
+
 namespace nyala::exec {
 namespace {
-
-bool is_ascii(char byte) { return (byte & 0x80) == 0; }
-bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
-
-/// Requires non-empty `text`.
-void remove_first_character(std::string_view& text) {
-  do text.remove_prefix(1);
-  while (!text.empty() && is_continuation_byte(text.front()));
-}
 
 /// Returns false, leaving `text` unspecified, if `literals` do not match at its start.
 bool remove_matching_prefix(std::span<const std::string> literals, std::string_view& text) {
@@ -106,9 +99,7 @@ std::string_view LikePattern::replace_characters(std::string_view text, std::str
       text.remove_prefix(1);
       continue;
     }
-    std::string_view character = text;
-    remove_first_character(text);
-    character.remove_suffix(text.size());
+    const std::string_view character = remove_first_character(text);
     const auto replacement = replacements_.find(character);
     buffer.append(replacement != replacements_.end() ? replacement->second : character);
   }

@@ -104,6 +104,7 @@ std::string encode_scan_plan(const ScanPlan& plan) {
   }
   write_optional_expression(writer, plan.group_filter);
   writer.write_fixed<uint8_t>(plan.allows_group_pruning);
+  writer.write_varint(plan.copy_count);
   return encoded;
 }
 
@@ -131,6 +132,7 @@ Result<ScanPlan> decode_scan_plan(std::string_view encoded) {
   if (read_flag(reader)) plan.max_group_count = reader.read_varint();
   plan.group_filter = read_optional_expression(reader);
   plan.allows_group_pruning = read_flag(reader);
+  plan.copy_count = read_uint32(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "

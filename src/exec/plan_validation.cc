@@ -9,6 +9,7 @@
 #include "common/limits.h"
 #include "exec/top_groups.h"
 #include "exec/type_categories.h"
+#include "exec/utf8.h"
 
 namespace nyala {
 namespace {
@@ -22,6 +23,8 @@ constexpr int64_t kMaxBinMonthCount = 12'000;
 bool is_boolean(Type type) { return type.kind == TypeKind::kBoolean; }
 bool is_date(Type type) { return type.kind == TypeKind::kDate; }
 bool is_interval(Type type) { return type.kind == TypeKind::kInterval; }
+bool is_unlimited_text(Type type) { return is_subtype({TypeKind::kText}, type); }
+bool can_hold_int32(Type type) { return is_subtype({TypeKind::kInt32}, type); }
 
 bool has_physical_type(const Value& value, Type type) {
   return value.index() == 1U + std::to_underlying(get_physical_type(type));
@@ -62,7 +65,8 @@ bool is_valid_arithmetic(ExpressionKind kind, Type left, Type right, Type result
     return kind != kModulo && is_subtype(left, result) && is_subtype(right, result);
   }
   if (is_decimal(result)) {
-    if (kind == kDivide || !is_exact(left) || !is_exact(right)) return false;
+    if (!is_exact(left) || !is_exact(right)) return false;
+    if (kind == kDivide) return true;
     if (kind == kMultiply) return result.scale == left.scale + right.scale;
     return left.scale == result.scale && right.scale == result.scale;
   }
@@ -100,6 +104,23 @@ bool is_valid_lookup(const Expression& expression) {
           std::ranges::adjacent_find(keys, std::greater_equal<>()) == keys.end());
 }
 
+bool is_valid_text_function(const Expression& expression) {
+  const Type operand = expression.arguments[0].type;
+  const std::vector<Value>& values = expression.values;
+  if (expression.kind == kLength) {
+    return values.empty() && is_text(operand) && can_hold_int32(expression.type);
+  }
+  if (!is_unlimited_text(expression.type)) return false;
+  if (expression.kind == kFormatInteger) return values.empty() && is_integer(operand);
+  const Type value_type{expression.kind == kSubstring ? TypeKind::kInt64 : TypeKind::kText};
+  const auto is_parameter = [&](const Value& value) {
+    return !is_null(value) && is_valid_value(value, value_type);
+  };
+  return is_text(operand) && values.size() == 2 && std::ranges::all_of(values, is_parameter) &&
+         (expression.kind == kSubstring || count_characters(std::get<std::string>(values[0])) ==
+                                               count_characters(std::get<std::string>(values[1])));
+}
+
 bool is_valid_unary_operation(const Expression& expression) {
   const Type type = expression.type;
   const Type operand = expression.arguments[0].type;
@@ -133,7 +154,15 @@ bool is_valid_unary_operation(const Expression& expression) {
       return is_timestamp(type) && is_timestamp(operand) && values.size() == 1 &&
              is_int64_between(values[0], 1, kMaxBinMonthCount);
     case kMonthNumber:
-      return values.empty() && is_timestamp(operand) && is_subtype({TypeKind::kInt32}, type);
+      return values.empty() && is_timestamp(operand) && can_hold_int32(type);
+    case kAddMonths:
+      return is_timestamp(type) && is_timestamp(operand) && values.size() == 1 &&
+             is_int64_between(values[0], INT32_MIN, INT32_MAX);
+    case kLength:
+    case kSubstring:
+    case kReplaceCharacters:
+    case kFormatInteger:
+      return is_valid_text_function(expression);
     case kLookup:
     case kRangeLookup:
       return is_valid_lookup(expression);
@@ -182,6 +211,14 @@ bool is_valid_node(const Expression& expression) {
       return arguments.size() == 2 && !has_values &&
              is_valid_arithmetic(expression.kind, arguments[0].type, arguments[1].type,
                                  expression.type);
+    case kQuotientScale:
+      return arguments.size() == 2 && !has_values && can_hold_int32(expression.type) &&
+             std::ranges::all_of(arguments, is_exact, &Expression::type);
+    case kConcatenate:
+      return arguments.size() == 2 && !has_values && is_unlimited_text(expression.type) &&
+             std::ranges::all_of(arguments, is_text, &Expression::type);
+    case kCopyIndex:
+      return arguments.empty() && !has_values && can_hold_int32(expression.type);
     case kCase:
     case kCoalesce:
       return !has_values && is_valid_selection(expression);
@@ -239,6 +276,7 @@ bool is_valid_aggregate(const Aggregate& aggregate) {
   if (aggregate.kind == AggregateKind::kSum) {
     return is_exact(aggregate.argument->type) || is_float(aggregate.argument->type);
   }
+  if (aggregate.kind == AggregateKind::kSquaredDeviation) return is_float(aggregate.argument->type);
   return aggregate.kind >= AggregateKind::kCount && aggregate.kind <= AggregateKind::kCountDistinct;
 }
 
@@ -257,6 +295,9 @@ std::string_view find_structure_defect(const ScanPlan& plan) {
   }
   if (plan.group_filter && !(plan.is_aggregation && is_boolean(plan.group_filter->type))) {
     return "group_filter is not boolean, or lacks is_aggregation";
+  }
+  if (plan.copy_count == 0 || plan.copy_count > (plan.is_aggregation ? kMaxCopyCount : 1)) {
+    return "copy_count is out of range";
   }
   if (plan.allows_group_pruning && !is_prunable_plan(plan)) return "the groups cannot be pruned";
   if (plan.keys &&
@@ -326,6 +367,8 @@ Type get_aggregate_type(const Aggregate& aggregate) {
     case AggregateKind::kMin:
     case AggregateKind::kMax:
       return aggregate.argument->type;
+    case AggregateKind::kSquaredDeviation:
+      return {TypeKind::kFloat64};
     default:
       return {TypeKind::kInt64};
   }

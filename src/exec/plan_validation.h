@@ -12,7 +12,7 @@
 //                      types); interval with interval; the date and timestamp forms of scan_plan.h
 //                      (kAdd in either order)
 //   kMultiply          integers; floating point; exact operands (any physical types) to a decimal
-//   kDivide            integers; floating point
+//   kDivide            integers; floating point; exact operands to a decimal
 //   kModulo            integers; decimals of the scale of `type`
 //   kNegate            exact, floating point, interval
 //   kCast              between exact and floating point types; between date and timestamps (as in
@@ -24,7 +24,11 @@
 //   kLookup            keys of the operand's physical type; results valid for `type`
 //   kRangeLookup       the same, with at least one key and a kInt64 physical type
 //   kMonthBin          a timestamp operand and 1 to 12,000 months
-//   kSum               an exact or floating point argument; the other aggregates take any type
+//   kAddMonths         a timestamp operand and a 32-bit month count
+//   Text functions     text or varchar operands, and a text result; kLength returns an integer of
+//                      at least 32 bits, as do kQuotientScale and kCopyIndex
+//   kSum               an exact or floating point argument
+//   kSquaredDeviation  a floating point argument; the other aggregates take any type
 //
 // A decimal result with more digits than its type's precision is a kNumericOverflow error.
 #pragma once

@@ -28,7 +28,7 @@ TEST(PlanValidationTest, refuses_ill_typed_expressions) {
       make_predicate(kLike, {make_null(kText)}, {"escape\\"}),
       make_constant({TypeKind::kInt16}, 40'000L),
       make_operation(kMultiply, kMoney, {make_null(kMoney), make_null(kMoney)}),
-      make_operation(kDivide, kMoney, {make_null(kMoney), make_null(kMoney)}),
+      make_operation(kDivide, kMoney, {make_null(kMoney), make_null({TypeKind::kFloat64})}),
       make_operation(kCast, kBigint, {make_null(kText)}),
       make_operation(kCoalesce, {TypeKind::kInt16}, {make_null(kBigint)}),
       make_operation(kCase, kBigint, {make_null(kBooleanType), make_null(kBigint)}),

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "exec/decimal_division.h"
 #include "exec/time_bins.h"
 #include "exec/type_categories.h"
 
@@ -78,6 +79,21 @@ Result<Int128> shift_decimal_point(Int128 value, int exponent, Type type) {
   return check_range((value + (value < 0 ? -power : power) / 2) / power, type);
 }
 
+/// kQuotientScale, or kDivide with a decimal result.
+Result<Int128> divide_exact(const Expression& expression, Int128 left, Int128 right) {
+  const Decimal dividend{left, expression.arguments[0].type.scale};
+  const Decimal divisor{right, expression.arguments[1].type.scale};
+  const int scale = choose_quotient_scale(dividend, divisor);
+  if (expression.kind == kQuotientScale) return scale;
+  if (right == 0) return make_division_error();
+  if (left == 0) return 0;
+  const Type type = expression.type;
+  const auto quotient =
+      scale <= type.scale ? divide_decimals(dividend, divisor, scale) : std::nullopt;
+  if (!quotient) return make_overflow_error(type);
+  return multiply_exact(*quotient, get_power_of_ten(type.scale - scale), type);
+}
+
 Result<Int128> cast_exact(Int128 value, Type source, Type target) {
   if (const int sign = get_infinity_sign(value, source)) return make_infinity(sign, target);
   if (target.kind == TypeKind::kBoolean) return value != 0 ? 1 : 0;
@@ -128,7 +144,16 @@ Result<Int128> compute_exact(const Expression& expression, Int128 left, Int128 r
       return add_exact(expression, left, right);
     case kMultiply:
       return multiply_exact(left, right, type);
+    case kQuotientScale:
+      return divide_exact(expression, left, right);
+    case kAddMonths: {
+      if (const int sign = get_infinity_sign(left, type)) return make_infinity(sign, type);
+      const auto month_count = static_cast<int32_t>(std::get<int64_t>(expression.values[0]));
+      return check_range(add_months(static_cast<int64_t>(left), month_count), type);
+    }
     case kDivide:
+      if (is_decimal(type)) return divide_exact(expression, left, right);
+      [[fallthrough]];
     case kModulo:
       if (right == 0) return make_division_error();
       return check_range(expression.kind == kDivide ? left / right : left % right, type);

@@ -90,6 +90,14 @@ class ScanExecutor::Implementation {
     ++counters_.scanned_block_count;
     counters_.scanned_row_count += row_count;
     RETURN_IF_ERROR(evaluator_.start_block(cursor, row_count));
+    for (uint32_t copy_index = 1; copy_index < plan_->source.copy_count; ++copy_index) {
+      RETURN_IF_ERROR(consume_selected_rows(cursor));
+      evaluator_.start_next_copy();
+    }
+    return consume_selected_rows(cursor);
+  }
+
+  Result<void> consume_selected_rows(BlockCursor& cursor) {
     for (const NodeIndex conjunct : block_conjuncts_) {
       if (evaluator_.get_selected_count() == 0) break;
       evaluator_.compact_sparse_batch();

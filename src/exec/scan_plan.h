@@ -34,7 +34,9 @@ enum class ExpressionKind : uint8_t {
   kAdd,  ///< Also timestamp + interval and date + integer; the range checked is that of `type`.
   kSubtract,  ///< Also timestamp - timestamp, timestamp - interval, date - date, date - integer.
   kMultiply,  ///< For decimals, the scale of `type` is the sum of the operands' scales.
-  kDivide,    ///< Integers (truncating) and floating point.
+  /// Integers truncate. A decimal quotient of any exact operands is rounded to kQuotientScale
+  /// digits, and overflows if it is not 0 and the scale of `type` is less.
+  kDivide,
   kModulo,
   kNegate,
   kCast,      ///< arguments[0] to `type`. See plan_validation.h.
@@ -54,6 +56,19 @@ enum class ExpressionKind : uint8_t {
   /// The astronomical year of a timestamp * 12 + month - 1. An infinity is kDatetimeOverflow.
   kMonthNumber,
   kFloor,  ///< Floating point.
+  /// The fractional digits that PostgreSQL gives the numeric quotient of the two exact arguments.
+  kQuotientScale,
+  /// A timestamp plus values[0] months. A day that the month lacks becomes its last.
+  kAddMonths,
+  kLength,  ///< The characters of a text.
+  /// The characters from position values[0] to before values[1]. Positions start at 0, and negative
+  /// ones count from the end.
+  kSubstring,
+  /// Replaces each character that is in the text values[0] by the one at its position in values[1].
+  kReplaceCharacters,
+  kConcatenate,    ///< Two texts.
+  kFormatInteger,  ///< The decimal digits, as text.
+  kCopyIndex,      ///< See ScanPlan::copy_count. It has no arguments.
 };
 
 struct Expression {
@@ -73,6 +88,8 @@ enum class AggregateKind : uint8_t {
   kMin,
   kMax,
   kCountDistinct,  ///< Exact. Returns kInt64.
+  /// The sum of the squared differences of floating-point values from their mean. Returns kFloat64.
+  kSquaredDeviation,
 };
 
 struct Aggregate {
@@ -88,6 +105,8 @@ struct SortKey {
   bool is_descending = false;
   bool has_nulls_first = false;
 };
+
+inline constexpr uint32_t kMaxCopyCount = 32;
 
 /// Evaluation order: filter, projection or aggregation, group filter, sort, limit. The client
 /// merges the partial results of the servers, so its caller receives final rows.
@@ -111,6 +130,9 @@ struct ScanPlan {
   /// Lets the servers drop groups that are unlikely to be in the result. The client library sets
   /// it by itself. Requires is_prunable_plan, and ScanMerger::plan_next_round.
   bool allows_group_pruning = false;
+  /// The table is read as if it had each row this many times, with a kCopyIndex from 0 up, so that
+  /// a row can join several. At most kMaxCopyCount, and 1 without is_aggregation.
+  uint32_t copy_count = 1;
 };
 
 }  // namespace nyala

@@ -1,8 +1,10 @@
 // Memory for the intermediate values of one block.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "exec/block_cursor.h"
@@ -26,10 +28,26 @@ class ScratchArena {
     return std::exchange(next_, next_ + size_bytes);
   }
 
+  /// Returns room for one string, next to the previous one, without alignment or padding.
+  char* allocate_characters(size_t count) {
+    if (count >= free_character_count_) {
+      constexpr size_t kMinCharacterCount = 4096;
+      free_character_count_ = std::max(count + 1, kMinCharacterCount);
+      next_character_ = allocate_array<char>(free_character_count_);
+    }
+    free_character_count_ -= count;
+    return std::exchange(next_character_, next_character_ + count);
+  }
+  /// Frees the last allocate_characters from `end` on.
+  void return_characters(char* end) {
+    free_character_count_ += std::exchange(next_character_, end) - end;
+  }
+
   /// Invalidates every array, and keeps the memory for reuse.
   void release_arrays() {
     used_chunk_count_ = 0;
     remaining_bytes_ = 0;
+    free_character_count_ = 0;
   }
 
   size_t get_size_bytes() const { return size_bytes_; }
@@ -47,6 +65,8 @@ class ScratchArena {
   std::byte* next_ = nullptr;
   size_t remaining_bytes_ = 0;
   size_t size_bytes_ = 0;
+  char* next_character_ = nullptr;
+  size_t free_character_count_ = 0;
 };
 
 }  // namespace nyala::exec

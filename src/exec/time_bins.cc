@@ -2,6 +2,8 @@
 
 #include <absl/time/civil_time.h>
 
+#include <algorithm>
+
 namespace nyala::exec {
 namespace {
 
@@ -9,6 +11,14 @@ constexpr int64_t kMonthsPerYear = 12;
 constexpr absl::CivilDay kEpoch(1970, 1, 1);
 
 }  // namespace
+
+Int128 add_months(int64_t timestamp, int32_t month_count) {
+  const absl::CivilDay day = kEpoch + divide_rounding_down(timestamp, kMicrosecondsPerDay);
+  const absl::CivilMonth month = absl::CivilMonth(day) + month_count;
+  const absl::CivilDay last_day = absl::CivilDay(month + 1) - 1;
+  const absl::CivilDay result = std::min(absl::CivilDay(month) + (day.day() - 1), last_day);
+  return timestamp + Int128{result - day} * kMicrosecondsPerDay;
+}
 
 TimeBins::TimeBins(const Expression& expression) {
   const auto get_parameter = [&](size_t index) {

@@ -19,6 +19,9 @@ constexpr Integer divide_rounding_down(Integer dividend, int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
 
+/// kAddMonths of a finite timestamp. The result may be out of range.
+Int128 add_months(int64_t timestamp, int32_t month_count);
+
 /// Numbers the bins consecutively. Group keys use that index, because it is dense.
 class TimeBins {
  public:

@@ -178,8 +178,13 @@ std::optional<Operand> try_compute_integers(const Expression& expression, const 
     case kCast:
       return try_cast(left, left_type, expression.type, batch);
     case kDivide:
+      if (is_decimal(expression.type)) return std::nullopt;
+      [[fallthrough]];
     case kModulo:
       return try_divide_truncating(expression, left, right, batch);
+    case kQuotientScale:
+    case kAddMonths:
+      return std::nullopt;
     default:
       return try_combine(expression.kind, left, right, expression.type, batch);
   }

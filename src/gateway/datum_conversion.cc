@@ -46,14 +46,6 @@ constexpr uint16_t kNumericShortNegative = 0x2000;
 constexpr uint16_t kNumericShortWeightMask = 0x7F;
 constexpr int kNumericShortScaleShift = 7;
 
-constexpr auto kPowersOfTen = [] {
-  std::array<Int128, kMaxDecimalPrecision + 1> powers{};
-  for (size_t exponent = 0; exponent < powers.size(); ++exponent) {
-    powers[exponent] = get_power_of_ten(static_cast<int>(exponent));
-  }
-  return powers;
-}();
-
 std::string_view get_varlena_bytes(Datum datum) {
   const varlena* value = PG_DETOAST_DATUM_PACKED(datum);
   return {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
@@ -81,15 +73,15 @@ std::optional<ValueView> convert_numeric(Type type, Datum datum) {
     if (digit == 0) continue;
     if (exponent >= type.precision || exponent <= -kNumericBaseDigits) return std::nullopt;
     if (exponent >= 0) {
-      if (digit >= kPowersOfTen[type.precision - exponent]) return std::nullopt;
-      magnitude += digit * kPowersOfTen[exponent];
+      if (digit >= get_power_of_ten(type.precision - exponent)) return std::nullopt;
+      magnitude += digit * get_power_of_ten(exponent);
     } else {
-      const auto divisor = static_cast<int>(kPowersOfTen[-exponent]);
+      const auto divisor = static_cast<int>(get_power_of_ten(-exponent));
       if (digit % divisor != 0) return std::nullopt;
       magnitude += digit / divisor;
     }
   }
-  if (magnitude >= kPowersOfTen[type.precision]) return std::nullopt;
+  if (magnitude >= get_power_of_ten(type.precision)) return std::nullopt;
   const Int128 value = is_negative ? -magnitude : magnitude;
   if (get_physical_type(type) == PhysicalType::kInt128) return ValueView(value);
   return ValueView(static_cast<int64_t>(value));
@@ -309,8 +301,8 @@ Datum make_numeric_datum(Int128 unscaled_value, int scale) {
   std::array<int16_t, kMaxDecimalPrecision / kNumericBaseDigits + 3> digits;
   auto* first = digits.end();
   if (const int partial_digits = scale % kNumericBaseDigits; partial_digits != 0) {
-    *--first = static_cast<int16_t>(split_digit(kPowersOfTen[partial_digits]) *
-                                    kPowersOfTen[kNumericBaseDigits - partial_digits]);
+    *--first = static_cast<int16_t>(split_digit(get_power_of_ten(partial_digits)) *
+                                    get_power_of_ten(kNumericBaseDigits - partial_digits));
   }
   while (magnitude != 0) *--first = split_digit(kNumericBase);
   const int fraction_length = (scale + kNumericBaseDigits - 1) / kNumericBaseDigits;

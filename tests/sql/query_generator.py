@@ -30,6 +30,8 @@ GRAMMAR = {
             "<decimal> * <decimal>",
             "<decimal> % 1.5",
             "price / 7",
+            "<decimal> / nullif(<decimal>, 0)",
+            "<integer> / 60.0",
             "-(<decimal>)",
             "abs(<decimal>)",
             "round(<decimal>, 1)",
@@ -55,7 +57,18 @@ GRAMMAR = {
     ),
     "text": (
         ["label", "code", "'a'::text", "'é'::text", "NULL::text"],
-        ["lower(<text>)"],
+        [
+            "lower(<text>)",
+            "upper(<text>)",
+            "<text> || <text>",
+            "concat(<text>, '-', <integer>)",
+            "substring(<text>, <count>, 2)",
+            "substr(<text>, <count>)",
+            "left(<text>, <count>)",
+            "right(<text>, <count>)",
+            "(<integer>)::text",
+            "reverse(<text>)",
+        ],
     ),
     "date": (
         ["day", "'2024-03-10'::date"],
@@ -68,6 +81,7 @@ GRAMMAR = {
             "<instant> AT TIME ZONE 'Europe/Dublin'",
             "date_trunc('<unit>', <local>)",
             "<date> + interval '90 minutes'",
+            "<date> + interval '1 year 1 month'",
         ],
     ),
     "instant": (
@@ -76,6 +90,7 @@ GRAMMAR = {
             "date_trunc('<unit>', <instant>)",
             "date_bin('7 hours', <instant>, '2000-01-01')",
             "<instant> - interval '1 day 30 minutes'",
+            "<instant> - interval '8 months 1 day'",
             "(<local>)::timestamptz",
             "(<date>)::timestamptz",
         ],
@@ -115,6 +130,8 @@ GRAMMAR = {
 }
 VALUE_KINDS = list(GRAMMAR)
 KEYWORDS = {
+    "count": ["-2", "0", "1", "2", "5"],
+    "spread": ["stddev", "stddev_pop", "variance", "var_pop"],
     "comparison": ["=", "<>", "<", "<=", ">", ">="],
     "unit": ["minute", "hour", "day", "week", "month", "quarter", "year"],
     "field": ["minute", "hour", "dow", "day", "doy", "month", "year"],
@@ -130,6 +147,8 @@ AGGREGATES = [
     "count(<decimal>)",
     "count(DISTINCT <integer>)",
     "count(DISTINCT <text>)",
+    "<spread>(<integer>)",
+    "<spread>(<decimal>)",
     "bool_or(<boolean>)",
     "bool_and(<boolean>)",
     *(
@@ -153,6 +172,15 @@ SOURCES = [
     "samples s",
     "samples s JOIN depots d ON d.depot_id = s.depot_id AND d.fee > s.small",
     "samples s LEFT JOIN depots d ON d.depot_id = s.depot_id",
+    "samples s JOIN tariffs d ON d.depot_id = s.depot_id",
+    "samples s LEFT JOIN tariffs d ON d.depot_id = s.depot_id AND d.tariff_code = s.code",
+]
+HAVING_CONDITIONS = [
+    "count(*) > 1",
+    "sum(<decimal>) <comparison> 0 OR min(<text>) < 'a'",
+    "avg(<integer>) <comparison> 1.5",
+    "avg(<float>) <comparison> max(<integer>)",
+    "sum(price) / count(*) <comparison> sum(small)",
 ]
 
 
@@ -210,8 +238,8 @@ class QueryGenerator:
         if self.random.random() < 0.15:
             return f"{query} GROUP BY ROLLUP ({grouping})"
         query += f" GROUP BY {grouping}"
-        if self.random.random() < 0.2:
-            query += " HAVING count(*) > 1"
+        if self.random.random() < 0.3:
+            query += self.expand_template(f" HAVING {self.random.choice(HAVING_CONDITIONS)}", 1)
         if self.random.random() < 0.4:
             query += self.generate_limit([len(keys) + 1, *positions])
         return query

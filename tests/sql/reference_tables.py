@@ -125,6 +125,18 @@ class ReferenceTables:
         self.create_table(
             "depots", "depot_id smallint PRIMARY KEY, country text, fee numeric(5,1)", depots, 2
         )
+        # Depots have up to four tariffs, and some have two for one code.
+        codes = ["a", "ab", "a", None]
+        tariffs = [
+            (depot_id * 4 + index, depot_id, codes[index], countries[(depot_id + index) % 5])
+            for depot_id in range(20)
+            for index in range(depot_id % 5)
+        ]
+        self.create_table(
+            "tariffs",
+            "tariff_id integer PRIMARY KEY, depot_id integer, tariff_code text, country text",
+            tariffs,
+        )
 
     @contextmanager
     def use_setting(self, name, value):

@@ -84,6 +84,11 @@ def test_pushes_prepared_statement(sample_tables, query, arguments, plan_mode):
         "sum(CASE WHEN medium > 990 THEN price ELSE 0 END)",
         "avg(coalesce(rate, price, 1) * 1.5 + CASE WHEN medium > 990 THEN 0.000001 ELSE 0 END)",
         "sum(greatest(price, 499.5)) FILTER (WHERE flag)",
+        "sum(price / 3), avg(medium / 60.0), avg(extract(epoch FROM finished - started) / 60)",
+        "avg(price / rate) FILTER (WHERE rate <> 0), sum(length(label)), max(upper(code))",
+        "stddev(medium), stddev_pop(large), variance(price), var_pop(small) FILTER (WHERE flag)",
+        "stddev(rate * 0), stddev(rate) FILTER (WHERE id = 1), var_pop(price) FILTER (WHERE id = 1)",
+        "stddev(measure + 1e9)::real, var_pop(single)::real, stddev(single) FILTER (WHERE id = 1)",
         "round(100.0 * count(flag) / nullif(count(*), 0), 1), max(price) - min(price)",
     ],
 )
@@ -122,9 +127,9 @@ def test_pushes_grouping(sample_tables, query):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT lower(label), count(*), count(small), sum(small), sum(large), sum(single),"
+        "SELECT reverse(label), count(*), count(small), sum(small), sum(large), sum(single),"
         " sum(finished - started), min(code), bool_or(flag) FROM samples GROUP BY 1",
-        "SELECT length(label), avg(small), avg(price) FILTER (WHERE flag), avg(single),"
+        "SELECT ascii(label), avg(small), avg(price) FILTER (WHERE flag), avg(single),"
         " avg(measure), avg(finished - started) FROM samples GROUP BY 1",
         "SELECT to_char(date_trunc('month', started), 'YYYY-MM'), count(*) FROM samples GROUP BY 1",
         "SELECT to_timestamp(floor(extract(epoch FROM started) / 86400) * 86400), count(*)"
@@ -138,24 +143,24 @@ def test_pushes_grouping(sample_tables, query):
         "SELECT coalesce(rate, 9), count(*) FROM samples GROUP BY 1",
         "SELECT count(*), sum(price), now() > '2000-01-01' FROM samples WHERE label ~* '^A'",
         "SELECT count(*), avg(price) FROM samples WHERE label ~ 'no match'",
-        "SELECT upper(code), count(*) FROM samples WHERE upper(code) = 'A' GROUP BY 1",
-        "SELECT flag, sum(DISTINCT small), count(DISTINCT lower(label)), count(*) FROM samples"
-        " GROUP BY 1 HAVING max(upper(code)) > 'A'",
+        "SELECT initcap(code), count(*) FROM samples WHERE initcap(code) = 'A' GROUP BY 1",
+        "SELECT flag, sum(DISTINCT small), count(DISTINCT reverse(label)), count(*) FROM samples"
+        " GROUP BY 1 HAVING max(initcap(code)) > 'A'",
         "SELECT string_agg(DISTINCT code, ',' ORDER BY code), sum(price) FROM samples",
-        "SELECT flag, sum(length(label)), avg(length(label)), count(upper(code)), sum(price / 3),"
-        " avg(medium / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
+        "SELECT flag, sum(ascii(label)), avg(ascii(label)), count(initcap(code)), sum(sign(price) / 3),"
+        " avg(sign(price) / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
         "SELECT count(*) FILTER (WHERE code ~ 'b'), min(price) FILTER (WHERE code ~ 'b'),"
         " avg(finished - started) FILTER (WHERE code ~ 'b') FROM samples",
-        "SELECT avg(price / rate) FILTER (WHERE rate <> 0),"
+        "SELECT avg(sign(price) / rate) FILTER (WHERE rate <> 0),"
         " count(DISTINCT 1 / rate) FILTER (WHERE rate <> 0) FROM samples",
-        "SELECT DISTINCT lower(label), flag FROM samples",
+        "SELECT DISTINCT reverse(label), flag FROM samples",
         "SELECT label, small % 2, grouping(label), count(*), avg(price) FROM samples"
         " GROUP BY ROLLUP (label, small % 2)",
-        "SELECT upper(code), flag, count(DISTINCT small) FROM samples GROUP BY CUBE (code, flag)",
-        "SELECT lower(label), sum(price) FROM samples GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
+        "SELECT initcap(code), flag, count(DISTINCT small) FROM samples GROUP BY CUBE (code, flag)",
+        "SELECT reverse(label), sum(price) FROM samples GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
         "SELECT n, counts.* FROM generate_series(1, 3) n, LATERAL"
-        " (SELECT lower(code), count(*) FROM samples WHERE small < n GROUP BY 1) AS counts",
-        f"SELECT lower(d.country), sum(s.price) FROM {JOINED} GROUP BY 1",
+        " (SELECT reverse(code), count(*) FROM samples WHERE small < n GROUP BY 1) AS counts",
+        f"SELECT reverse(d.country), sum(s.price) FROM {JOINED} GROUP BY 1",
     ],
 )
 def test_aggregates_in_two_levels(sample_tables, query):
@@ -166,7 +171,7 @@ def test_aggregates_in_two_levels(sample_tables, query):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT stddev(medium), count(*) FROM samples",
+        "SELECT stddev(medium), count(*) FROM samples GROUP BY reverse(label)",
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY price) FROM samples",
         "SELECT to_char(started, 'YYYY SS'), count(*) FROM samples GROUP BY 1",
         "SELECT small + 1, count(DISTINCT small + 1) FROM samples GROUP BY ROLLUP (small)",
@@ -190,6 +195,14 @@ def test_aggregates_other_queries_in_postgres(sample_tables, query):
         "SELECT d.country, count(*) FROM samples s LEFT JOIN depots d USING (depot_id)"
         " WHERE s.depot_id = 22 GROUP BY 1",
         f"SELECT DISTINCT d.country, s.flag FROM {JOINED}",
+        "SELECT t.country, count(*), sum(price) FROM samples JOIN tariffs t USING (depot_id)"
+        " GROUP BY 1",
+        "SELECT t.country, count(*), count(DISTINCT id) FROM samples s LEFT JOIN tariffs t"
+        " ON t.depot_id = s.depot_id AND t.tariff_code = s.code GROUP BY 1",
+        "SELECT a.country, b.tariff_code, count(*) FROM samples s JOIN tariffs a USING (depot_id)"
+        " LEFT JOIN tariffs b ON b.depot_id = s.small + a.tariff_id GROUP BY 1, 2",
+        "SELECT count(*) FROM samples s WHERE NOT EXISTS"
+        " (SELECT FROM tariffs t WHERE t.depot_id = s.depot_id AND t.tariff_code = s.code)",
         "SELECT coalesce(d.country, '?'), count(d.depot_id), count(*)"
         " FROM samples s LEFT JOIN depots d ON d.depot_id = s.depot_id AND d.fee > 3 GROUP BY 1",
         "SELECT count(*) FROM samples s LEFT JOIN depots d USING (depot_id) WHERE d.fee IS NULL",
@@ -214,19 +227,19 @@ def test_pushes_join_to_small_input(sample_tables, query):
 @pytest.mark.parametrize(
     "joined_input",
     [
-        "(VALUES (1), (1), (2)) AS keys (value)",
+        f"(VALUES {'(1), ' * 33} (2)) AS keys (value)",
         # The planner cannot estimate this function's rows.
         "generate_series(1, (SELECT 200001)) AS keys (value)",
     ],
 )
-def test_join_falls_back_for_duplicate_or_numerous_keys(sample_tables, joined_input):
+def test_join_falls_back_for_many_duplicates_or_many_keys(sample_tables, joined_input):
     query = f"SELECT flag, count(*) FROM samples JOIN {joined_input} ON medium = value GROUP BY 1"
     sample_tables.assert_execution(query, "fallback")
 
 
 def test_rescan_alternates_between_pushdown_and_fallback(sample_tables):
     limits = "(VALUES (1.5), ('NaN'), (2), ('-Infinity'), (3)) AS limits (value)"
-    for outputs, grouping in [("count(*)", ""), ("id", ""), ("count(*)", "GROUP BY lower(code)")]:
+    for outputs, grouping in [("count(*)", ""), ("id", ""), ("count(*)", "GROUP BY reverse(code)")]:
         subquery = f"SELECT {outputs} FROM samples WHERE price < value {grouping} OFFSET 0"
         query = f"SELECT * FROM {limits}, LATERAL ({subquery}) AS matches"
         sample_tables.assert_execution(query, "fallback")
@@ -244,11 +257,17 @@ def test_rescan_alternates_between_pushdown_and_fallback(sample_tables):
         ("SELECT small FROM samples GROUP BY 1 ORDER BY count(DISTINCT medium), 1 LIMIT 2", 2),
         ("SELECT DISTINCT medium FROM samples ORDER BY 1 DESC LIMIT 3", 3),
         ("SELECT 1 FROM samples LIMIT 3", 3),
+        ("SELECT small FROM samples GROUP BY 1 HAVING min(id) > 3 ORDER BY 1 LIMIT 2", 2),
+        ("SELECT small FROM samples GROUP BY 1 HAVING avg(id + (SELECT 1)) > small * 1000", 6),
+        ("SELECT id FROM samples GROUP BY id HAVING sum(id) > 1496 OR id = 3", 4),
+        ("SELECT id, sum(price) FROM samples GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 3", 3),
+        ("SELECT lower(label) FROM samples GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 2", 2),
         # The cases below need every row or group.
         ("SELECT small FROM samples GROUP BY 1 ORDER BY avg(price) LIMIT 2", 12),
-        ("SELECT small FROM samples GROUP BY 1 HAVING min(id) > 3 ORDER BY 1 LIMIT 2", 12),
+        ("SELECT small FROM samples GROUP BY 1 HAVING stddev(id) > 3 ORDER BY 1 LIMIT 2", 12),
+        ("SELECT small FROM samples GROUP BY 1 HAVING count(*) / 7e15 > 0 ORDER BY 1 LIMIT 2", 12),
         ("SELECT id FROM samples WHERE id < 90 AND label ~ 'a' ORDER BY id LIMIT 2", 90),
-        ("SELECT id FROM samples WHERE id < 90 ORDER BY lower(label), id LIMIT 2", 90),
+        ("SELECT id FROM samples WHERE id < 90 ORDER BY reverse(label), id LIMIT 2", 90),
         ("SELECT id FROM samples WHERE id < 90 ORDER BY id LIMIT NULL", 90),
         ("SELECT id, count(*) OVER () FROM samples WHERE id < 90 ORDER BY id LIMIT 2", 90),
         ("SELECT id FROM samples WHERE id < 90 ORDER BY flag FETCH FIRST 2 ROWS WITH TIES", 90),

@@ -1,5 +1,7 @@
 """Pushed expressions give PostgreSQL's values, types, display scales and errors."""
 
+import itertools
+
 import pytest
 from sql.reference_tables import TIME_ZONES
 
@@ -45,6 +47,9 @@ PREDICATES = [
     "lower(code) IN ('a', 'a%b')",
     "upper(label) <> 'ÉA'",
     "starts_with(upper(label), 'K')",
+    "lower(label) > lower(code) OR upper(label) ILIKE 'é%'",
+    "label || '!' LIKE '%a!' OR length(code) = 3",
+    "price / 3 > 10",
     "payload > '\\x00'",
     "token >= '80000000-0000-0000-0000-000000000000'",
     "small IN (1, 2.5, 70000)",
@@ -124,6 +129,17 @@ VALUES = [
     "greatest(small, medium, 0)",
     "least(label, code)",
     "greatest(finished - started, '0')",
+    "lower(label) || '/' || upper(code) || small",
+    "concat(label, ':', medium, NULL, code)",
+    "large::text",
+    "length(label) + char_length(code)",
+    "substring(label FROM 0 FOR 3) || substr(code, 2) || substring(label, -5, 2)",
+    "left(label, 1) || left(code, -1) || right(label, 2) || right(code, -1) || right(code, 0)",
+    "round(price / nullif(rate, 0), 22)",
+    "round(100.0 * small / nullif(medium, 0), 2)",
+    "(large / 1000000.0)::double precision",
+    "day + interval '1 month'",
+    "local_time - interval '1 year 11 months'",
     "day + small",
     "day - '2024-01-01'::date",
     "day + interval '36 hours'",
@@ -164,6 +180,8 @@ ZONED_VALUES = [
     "started::timestamp",
     "local_time::timestamptz",
     "started + interval '1 day'",
+    "started + interval '1 month'",
+    "started - interval '1 year 1 day 1 hour'",
     "started - interval '2 days 3 hours'",
     "started >= '2024-03-10'::date",
     "started > local_time",
@@ -233,10 +251,11 @@ def test_converts_times_in_every_named_zone(sample_tables):
         "label ILIKE 'A%' COLLATE \"C\"",
         "label ~ '^a.b'",
         "label > 'a' COLLATE \"und-x-icu\"",
-        "price / 3 > 10",
+        "coalesce(price, 0) / 3 > 10",
+        "substr(label, small) = 'a'",
         "price < 'NaN'",
         "random() < 2",
-        "started + interval '1 month' > finished",
+        "started + small * interval '1 month' > finished",
         "small NOT IN (SELECT generate_series(1, 3))",
     ],
 )
@@ -261,6 +280,8 @@ def test_unpushed_condition_guards_a_pushed_division(sample_tables):
         ("medium / small > 0", "22012"),
         ("measure / small > 0", "22012"),
         ("price % small > 0", "22012"),
+        ("price / small > 0", "22012"),
+        ("substr(label, 1, -1) = ''", "22011"),
         ("large * large > 0", "22003"),
         ("medium * 10000000 > 0", "22003"),
         ("large::integer > 0", "22003"),
@@ -298,6 +319,10 @@ def test_raises_the_error_that_postgres_raises(sample_tables, predicate, sqlstat
         "whole * 1.5",
         "wide * wide",
         "wide + wide",
+        "round(wide / 7, 0)",
+        "round(whole / wide, 20)",
+        "instant + interval '1 month'",
+        "day - interval '4800 years'",
         "wide > 0.5",
         "wide > whole * 0.5",
         "round(wide, 1)",
@@ -334,6 +359,8 @@ def test_agrees_on_extreme_values(extreme_tables, value, time_zone):
         "sum(wide), avg(wide)",
         "min(measure), max(measure), max(single), sum(measure)",
         "count(DISTINCT measure), count(DISTINCT single)",
+        "stddev(whole), var_pop(wide), stddev(single) FILTER (WHERE id IN (1, 3, 4))",
+        "stddev_pop(single) FILTER (WHERE id = 2), variance(single) FILTER (WHERE id = 2)",
         "min(day), max(day), min(instant), max(instant)",
         "max(instant - '2000-01-01'), sum(instant - '2000-01-01') FILTER (WHERE id <> 2)",
     ],
@@ -341,3 +368,16 @@ def test_agrees_on_extreme_values(extreme_tables, value, time_zone):
 def test_aggregates_extreme_values(extreme_tables, outputs):
     outcome = extreme_tables.assert_same_outcome(f"SELECT {outputs} FROM extremes")
     assert not isinstance(outcome, str)
+
+
+def test_divides_numerics_with_the_scale_that_postgres_chooses(reference_tables):
+    digits = ["0", "1", "-7", "9999", "10000", "123456", "99999999", "31415926535"]
+    numbers = [f"{value}e{exponent}" for value in digits for exponent in (-4, -1, 0)]
+    rows = [(index, *pair) for index, pair in enumerate(itertools.product(numbers, numbers[3:]))]
+    reference_tables.create_table(
+        "quotients", "id integer PRIMARY KEY, dividend numeric(24,4), divisor numeric(16,5)", rows
+    )
+    query = "SELECT id, sum(dividend / divisor) FROM quotients WHERE {} GROUP BY 1"
+    fits_type = "dividend = 0 OR abs(dividend) BETWEEN abs(divisor) * 1e-4 AND abs(divisor) * 1e13"
+    reference_tables.assert_execution(query.format(fits_type))
+    reference_tables.assert_execution(query.format("true"), "fallback")

@@ -119,7 +119,7 @@ Expression PlanGenerator::draw_lookup(Type type, int depth) {
 
 Expression PlanGenerator::draw_operation(Type type, int depth) {
   constexpr std::array kKinds{kAdd,  kSubtract, kMultiply, kDivide,      kModulo, kNegate,
-                              kCast, kDateBin,  kMonthBin, kMonthNumber, kFloor};
+                              kCast, kDateBin,  kMonthBin, kMonthNumber, kFloor,  kLength};
   Expression operation = make_operation(draw_element(kKinds, random_), type, {});
   if (operation.kind == kDateBin) {
     constexpr std::array<int64_t, 5> kStrides{1, 7, 3'600'000'000, 86'400'000'000, INT64_MAX / 3};
@@ -144,6 +144,22 @@ Expression PlanGenerator::draw_operation(Type type, int depth) {
   return operation;
 }
 
+Expression PlanGenerator::draw_text_function(int depth) {
+  constexpr std::array kKinds{kSubstring, kReplaceCharacters, kConcatenate, kFormatInteger};
+  Expression call = make_operation(draw_element(kKinds, random_), {TypeKind::kText}, {});
+  for (int count = call.kind == kConcatenate ? 2 : 1; count > 0; --count) {
+    const Type type = draw_type_if(call.kind == kFormatInteger ? exec::is_integer : exec::is_text);
+    call.arguments.push_back(draw_expression(type, depth - 1));
+  }
+  constexpr std::array<int64_t, 7> kPositions{INT64_MIN, -3, -1, 0, 1, 2, INT64_MAX};
+  if (call.kind == kSubstring) {
+    call.values = {draw_element(kPositions, random_), draw_element(kPositions, random_)};
+  } else if (call.kind == kReplaceCharacters) {
+    call.values = {"abé", "b日e"};
+  }
+  return call;
+}
+
 Expression PlanGenerator::draw_expression(Type type, int depth) {
   if (depth <= 0 || random_.draw_bool(0.15)) return draw_leaf(type);
   const auto earlier = std::ranges::find(earlier_expressions_, type, &Expression::type);
@@ -154,11 +170,15 @@ Expression PlanGenerator::draw_expression(Type type, int depth) {
     expression = draw_predicate(depth);
   } else if (choice < 0.08) {
     expression = draw_lookup(type, depth);
+  } else if (type.kind == TypeKind::kText && choice > 0.4) {
+    expression = draw_text_function(depth);
   } else if (choice < 0.16 || get_physical_type(type) == PhysicalType::kBytes) {
     expression = draw_choice(type, depth);
   } else {
     do expression = draw_operation(type, depth);
-    while (!validate_expression(expression));
+    // The SQL tests compare decimal quotients with PostgreSQL itself.
+    while (!validate_expression(expression) ||
+           (expression.kind == kDivide && exec::is_decimal(type)));
   }
   earlier_expressions_.push_back(expression);
   return expression;

@@ -29,6 +29,7 @@ class PlanGenerator {
   Expression draw_lookup(Type type, int depth);
   /// Returns an operation that may be invalid.
   Expression draw_operation(Type type, int depth);
+  Expression draw_text_function(int depth);
   Aggregate draw_aggregate();
 
   const Table& table_;

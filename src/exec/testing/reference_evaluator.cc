@@ -197,6 +197,35 @@ Value look_up_value(const Expression& expression, const Value& key) {
   return values.back();
 }
 
+std::vector<std::string> split_characters(const Value& text) {
+  std::vector<std::string> characters;
+  for (const char byte : std::get<std::string>(text)) {
+    if (std::countl_one(static_cast<uint8_t>(byte)) != 1) characters.emplace_back();
+    characters.back() += byte;
+  }
+  return characters;
+}
+
+Value transform_characters(const Expression& expression, const Value& text) {
+  const std::vector<std::string> characters = split_characters(text);
+  const std::vector<Value>& values = expression.values;
+  std::string result;
+  for (int64_t position = 0; position < std::ssize(characters); ++position) {
+    if (expression.kind == kReplaceCharacters) {
+      const std::vector<std::string> sources = split_characters(values[0]);
+      const auto source = std::ranges::find(sources, characters[position]);
+      result += source == sources.end() ? characters[position]
+                                        : split_characters(values[1])[source - sources.begin()];
+      continue;
+    }
+    const auto is_before = [&](const Value& bound) {
+      return position - (get_exact(bound) < 0 ? std::ssize(characters) : 0) < get_exact(bound);
+    };
+    if (!is_before(values[0]) && is_before(values[1])) result += characters[position];
+  }
+  return result;
+}
+
 /// No argument is NULL.
 Value compute_strict(const Expression& expression, const Value& left, const Value& right) {
   const Type type = expression.type;
@@ -235,6 +264,15 @@ Value compute_strict(const Expression& expression, const Value& left, const Valu
     case kLookup:
     case kRangeLookup:
       return look_up_value(expression, left);
+    case kLength:
+      return std::ssize(split_characters(left));
+    case kSubstring:
+    case kReplaceCharacters:
+      return transform_characters(expression, left);
+    case kConcatenate:
+      return std::get<std::string>(left) + std::get<std::string>(right);
+    case kFormatInteger:
+      return std::to_string(std::get<int64_t>(left));
     default:
       return compute_arithmetic(expression, left, right);
   }

@@ -63,6 +63,8 @@ class AggregateScan {
   }
 
  private:
+  /// Returns false after an evaluation error, which precedes every group.
+  bool try_read_groups(ScanPlan plan);
   std::optional<ScanPlan> make_plan();
   void add_outputs(ExpressionTranslator& translator, ScanPlan& plan);
 
@@ -75,32 +77,42 @@ class AggregateScan {
 
 bool AggregateScan::load_groups() {
   groups_ = {};
-  if (std::optional<ScanPlan> plan = make_plan()) {
-    remote_.start_scan(*std::move(plan));
-    for (;;) {
-      Result<std::optional<ColumnBatch>> result = remote_.read_batch();
-      if (!result && is_evaluation_error(result.error())) break;
-      std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
-      if (!batch) return true;
-      groups_.batches.push_back(*std::move(batch));
-    }
+  std::optional<ScanPlan> plan = make_plan();
+  if (plan && plan->group_filter) {
+    if (try_read_groups(*plan)) return true;
+    // The error may be the filter's, which PostgreSQL evaluates much faster than the whole query.
+    plan->group_filter.reset();
+    plan->limit.reset();
+    plan->sort_keys.clear();
   }
+  if (plan && try_read_groups(*std::move(plan))) return true;
   ++fallback_count_;
   return false;
+}
+
+bool AggregateScan::try_read_groups(ScanPlan plan) {
+  remote_.start_scan(std::move(plan));
+  for (;;) {
+    Result<std::optional<ColumnBatch>> result = remote_.read_batch();
+    if (!result && is_evaluation_error(result.error())) return false;
+    std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
+    if (!batch) return true;
+    groups_.batches.push_back(*std::move(batch));
+  }
 }
 
 std::optional<ScanPlan> AggregateScan::make_plan() try {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
-  std::vector<Expression> join_filters = translate_joined_inputs(node_, description_, translator);
+  TranslatedJoins joins = translate_joined_inputs(node_, description_, translator, kMaxCopyCount);
   std::vector<Expression> conjuncts;
   foreach_ptr(Node, filter, description_.filters) {
     const Expression& conjunct =
         conjuncts.emplace_back(translator.translate_expression(filter).value);
     if (is_constant(conjunct) && conjunct != make_boolean(true)) break;
   }
-  std::ranges::move(join_filters, std::back_inserter(conjuncts));
-  ScanPlan plan{.is_aggregation = true};
+  std::ranges::move(joins.filters, std::back_inserter(conjuncts));
+  ScanPlan plan{.is_aggregation = true, .copy_count = joins.copy_count};
   set_filter(plan, std::move(conjuncts), remote_.get_schema());
   add_outputs(translator, plan);
   require_support(validate_scan_plan(plan).has_value());
@@ -110,17 +122,16 @@ std::optional<ScanPlan> AggregateScan::make_plan() try {
 }
 
 void AggregateScan::add_outputs(ExpressionTranslator& translator, ScanPlan& plan) {
-  std::vector<OutputColumn>& outputs = groups_.outputs;
-  foreach_ptr(Node, key, description_.group_keys) {
-    outputs.push_back(add_group_key(plan, translator, key));
-  }
-  if (description_.is_grouped && plan.projections.empty()) {
-    plan.projections.push_back(make_boolean(true));
-  }
-  foreach_node(Aggref, call, description_.aggregates) {
-    outputs.push_back(add_aggregate(plan, translator, *call));
-  }
+  const std::vector<OutputColumn>& outputs = groups_.outputs =
+      add_groups(plan, translator, description_);
   if (description_.is_regrouped) plan.max_group_count = kMaxFirstLevelGroupCount;
+  if (description_.group_filters != NIL) {
+    try {
+      plan.group_filter = translate_group_filter(plan, translator, description_, outputs);
+    } catch (const UnsupportedExpression&) {
+      return;
+    }
+  }
   plan.limit = find_row_limit(description_, translator);
   if (!plan.limit) return;
   foreach_int(options, description_.sort_options) {

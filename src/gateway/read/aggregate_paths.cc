@@ -76,7 +76,11 @@ bool plan_final_groups(PlannerInfo* root, const Grouping& grouping, const Pushdo
   scan.description.aggregates = grouping.aggregates;
   scan.description.is_grouped = grouping.clauses != NIL;
   scan.scan_expressions = list_concat_copy(keys, grouping.aggregates);
-  scan.local_conditions = grouping.having_conditions;
+  List* conditions = scan.local_conditions = grouping.having_conditions;
+  if (conditions != NIL && keys != NIL &&
+      scope.can_push_group_filter(keys, grouping.aggregates, conditions)) {
+    scan.description.group_filters = conditions;
+  }
   return true;
 }
 

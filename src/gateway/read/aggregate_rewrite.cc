@@ -165,6 +165,8 @@ Node* rewrite_call(const Aggref& call, AggregateRewrite& rewrite) {
   using enum AggregateFunction;
   if (call.aggdistinct != NIL) return keep_call(call, rewrite);
   const AggregateFunction function = classify_aggregate(call);
+  rewrite.has_failed |= function == kVariance;
+  if (function == kVariance) return keep_call(call, rewrite);
   Aggref unfiltered_call = call;
   unfiltered_call.aggfilter = nullptr;
   const bool is_pushed = rewrite.scope->can_push_aggregate(&unfiltered_call);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "exec/plan_validation.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
+#include "gateway/read/numeric_functions.h"
 
 extern "C" {
 #include <access/transam.h>
@@ -40,6 +42,49 @@ void add_sum(ScanPlan& plan, Operand argument, const std::optional<Expression>& 
     output.count_index = add_plan_aggregate(plan, {AggregateKind::kCount, value, filter});
   }
   output.value_index = add_plan_aggregate(plan, {AggregateKind::kSum, std::move(value), filter});
+}
+
+void add_variance(ScanPlan& plan, Operand argument, const std::optional<Expression>& filter,
+                  OutputColumn& output) {
+  const Expression& value = argument.value;
+  require_support(!argument.display_scale);
+  output.count_index = add_plan_aggregate(plan, {AggregateKind::kCount, value, filter});
+  if (is_float(value.type)) {
+    output.value_index =
+        add_plan_aggregate(plan, {AggregateKind::kSquaredDeviation, value, filter});
+    return;
+  }
+  const Type square_type =
+      make_decimal_type(2 * get_integer_digit_count(value.type), 2 * value.type.scale);
+  output.sum_of_squares_index = add_plan_aggregate(
+      plan, {AggregateKind::kSum, make_node(ExpressionKind::kMultiply, square_type, value, value),
+             filter});
+  output.value_index = add_plan_aggregate(plan, {AggregateKind::kSum, value, filter});
+}
+
+/// Returns the SQL value of `output` as an expression over the outputs of a plan, if it has one.
+std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types) {
+  const auto refer_to_output = [&](uint32_t index) {
+    return Expression{
+        .kind = ExpressionKind::kColumn, .type = types[index], .column = ColumnId{index + 1}};
+  };
+  Operand value{refer_to_output(output.value_index)};
+  if (output.function == AggregateFunction::kVariance || output.day_count_index) return {};
+  if (output.display_scale_index)
+    value.display_scale = refer_to_output(*output.display_scale_index);
+  if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
+    return Operand{cast_expression(std::move(value.value), get_pushed_type(output.type))};
+  }
+  if (output.function != AggregateFunction::kAverage) return value;
+  Expression count = refer_to_output(*output.count_index);
+  if (output.type == FLOAT8OID) {
+    return Operand{make_node(ExpressionKind::kDivide, kDoubleType, std::move(value.value),
+                             cast_expression(std::move(count), kDoubleType))};
+  }
+  if (value.display_scale) return {};
+  const Type count_type = make_decimal_type(get_integer_digit_count(kBigintType), 0);
+  return make_decimal_arithmetic(ExpressionKind::kDivide, std::move(value),
+                                 {cast_expression(std::move(count), count_type)});
 }
 
 template <class Integer>
@@ -90,6 +135,9 @@ Datum make_sum_datum(const OutputColumn& output, const ColumnBatch& batch, size_
   }
   if (!output.display_scale_index) return make_datum(sums, row);
   const auto scale = static_cast<int>(batch.columns[*output.display_scale_index].get_int64(row));
+  if (scale > sums.get_type().scale) {
+    return DirectFunctionCall2(numeric_round, make_datum(sums, row), Int32GetDatum(scale));
+  }
   return make_numeric_datum(sums.get_int128(row) / get_power_of_ten(sums.get_type().scale - scale),
                             scale);
 }
@@ -102,6 +150,17 @@ Datum make_average_datum(Oid type, Datum sum, int64_t count) {
   return DirectFunctionCall2(numeric_div, sum, NumericGetDatum(int64_to_numeric(count)));
 }
 
+NullableDatum make_variance_datum(const OutputColumn& output, const ColumnBatch& batch,
+                                  size_t row) {
+  const Column& values = batch.columns[output.value_index];
+  const int64_t count = batch.columns[*output.count_index].get_int64(row);
+  if (!output.sum_of_squares_index) {
+    return compute_float_variance(output.variance_kind, count, values.get_double(row));
+  }
+  return compute_numeric_variance(output.variance_kind, count, make_datum(values, row),
+                                  make_datum(batch.columns[*output.sum_of_squares_index], row));
+}
+
 }  // namespace
 
 AggregateFunction classify_aggregate(const Aggref& call) {
@@ -112,7 +171,7 @@ AggregateFunction classify_aggregate(const Aggref& call) {
   if (name == "avg") return AggregateFunction::kAverage;
   if (name == "min" || name == "bool_and" || name == "every") return AggregateFunction::kMin;
   if (name == "max" || name == "bool_or") return AggregateFunction::kMax;
-  return AggregateFunction::kOther;
+  return find_variance_kind(name) ? AggregateFunction::kVariance : AggregateFunction::kOther;
 }
 
 OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key) {
@@ -143,6 +202,11 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
     require_support(!argument.display_scale);
     require_bytewise_order(call.inputcollid);
     kind = output.function == AggregateFunction::kMin ? AggregateKind::kMin : AggregateKind::kMax;
+  } else if (output.function == AggregateFunction::kVariance) {
+    require_support(!is_distinct);
+    output.variance_kind = *find_variance_kind(get_builtin_function_name(call.aggfnoid));
+    add_variance(plan, std::move(argument), filter, output);
+    return output;
   } else {
     require_support(!is_distinct);
     add_sum(plan, std::move(argument), filter, output);
@@ -153,9 +217,44 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
   return output;
 }
 
+std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& translator,
+                                     const ScanDescription& description) {
+  std::vector<OutputColumn> outputs;
+  foreach_ptr(Node, key, description.group_keys) {
+    outputs.push_back(add_group_key(plan, translator, key));
+  }
+  if (description.is_grouped && plan.projections.empty()) {
+    plan.projections.push_back(make_boolean(true));
+  }
+  foreach_node(Aggref, call, description.aggregates) {
+    outputs.push_back(add_aggregate(plan, translator, *call));
+  }
+  return outputs;
+}
+
+Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator translator,
+                                  const ScanDescription& description,
+                                  std::span<const OutputColumn> outputs) {
+  const std::vector<Type> types = get_output_types(plan);
+  const OutputColumn* output = outputs.data();
+  for (const List* nodes : {description.group_keys, description.aggregates}) {
+    foreach_ptr(Node, node, nodes) {
+      translator.add_group_output(node, translate_output(*output++, types));
+    }
+  }
+  std::vector<Expression> conjuncts;
+  foreach_ptr(Node, condition, description.group_filters) {
+    conjuncts.push_back(translator.translate_expression(condition).value);
+  }
+  return combine_predicates(ExpressionKind::kAnd, std::move(conjuncts));
+}
+
 NullableDatum make_output_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
   const Column& values = batch.columns[output.value_index];
   if (values.is_null(row)) return {.value = 0, .isnull = true};
+  if (output.function == AggregateFunction::kVariance) {
+    return make_variance_datum(output, batch, row);
+  }
   if (output.function == AggregateFunction::kSum) return {make_sum_datum(output, batch, row)};
   if (output.function != AggregateFunction::kAverage) return {make_value_datum(values, row)};
   return {make_average_datum(output.type, make_sum_datum(output, batch, row),

@@ -225,6 +225,15 @@ Expression cast_datetime(Expression operand, TypeKind target, const TimeZoneRule
   return convert_from_local(std::move(local), {target}, zone);
 }
 
+Expression add_months(Expression timestamp, int64_t month_count, const TimeZoneRules& zone) {
+  if (month_count == 0) return timestamp;
+  const Type type = timestamp.type;
+  Expression local =
+      make_operation(kAddMonths, kLocalTimestampType,
+                     make_arguments(convert_to_local(std::move(timestamp), zone)), {month_count});
+  return convert_from_local(std::move(local), type, zone);
+}
+
 Expression add_interval(Expression timestamp, int64_t days, int64_t microseconds,
                         const TimeZoneRules& zone) {
   const Type type = timestamp.type;

@@ -14,6 +14,9 @@ namespace nyala {
 /// Converts between date, timestamp and timestamptz.
 Expression cast_datetime(Expression operand, TypeKind target, const TimeZoneRules& zone);
 
+/// Adds months to the local time of a timestamp.
+Expression add_months(Expression timestamp, int64_t month_count, const TimeZoneRules& zone);
+
 /// Returns timestamp + interval, for an interval without months. `zone` defines the days.
 Expression add_interval(Expression timestamp, int64_t days, int64_t microseconds,
                         const TimeZoneRules& zone);

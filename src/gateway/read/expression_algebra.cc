@@ -28,6 +28,7 @@ ErrorRisk get_operation_risk(const Expression& expression) {
       return is_decimal(type) || is_timestamp(type) ? ErrorRisk::kSpeculative
                                                     : ErrorRisk::kSameAsPostgres;
     case ExpressionKind::kDivide:
+      return is_decimal(type) ? ErrorRisk::kSpeculative : ErrorRisk::kSameAsPostgres;
     case ExpressionKind::kModulo:
       return ErrorRisk::kSameAsPostgres;
     case ExpressionKind::kCast: {
@@ -36,6 +37,7 @@ ErrorRisk get_operation_risk(const Expression& expression) {
       const bool is_number = is_exact(source) || is_float(source);
       return is_number && !is_decimal(type) ? ErrorRisk::kSameAsPostgres : ErrorRisk::kSpeculative;
     }
+    case ExpressionKind::kAddMonths:
     case ExpressionKind::kDateBin:
     case ExpressionKind::kMonthBin:
     case ExpressionKind::kMonthNumber:

@@ -23,6 +23,7 @@ inline void require_support(bool is_supported) {
 
 inline constexpr Type kBigintType{TypeKind::kInt64};
 inline constexpr Type kDoubleType{TypeKind::kFloat64};
+inline constexpr Type kTextType{TypeKind::kText};
 inline constexpr Type kIntervalType{TypeKind::kInterval};
 inline constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 

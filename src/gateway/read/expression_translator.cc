@@ -73,6 +73,10 @@ void ExpressionTranslator::add_joined_column(const Var& column, Expression looku
   joined_columns_.push_back({column.varno, column.varattno, std::move(lookup)});
 }
 
+void ExpressionTranslator::add_group_output(const Node* node, std::optional<Operand> value) {
+  group_outputs_.emplace_back(node, std::move(value));
+}
+
 Operand ExpressionTranslator::translate_expression(const void* expression) {
   Operand operand = translate_operand(expression);
   require_support(measure_depth(operand.value) <= kMaxDepth &&
@@ -109,6 +113,11 @@ Operand ExpressionTranslator::translate_operand(const void* expression) {
   if (const std::optional<TypedDatum> constant = find_constant(expression)) {
     return {translate_constant(*constant)};
   }
+  for (const auto& [node, value] : group_outputs_) {
+    if (!pg_call([&] { return equal(node, expression); })) continue;
+    require_support(value.has_value());
+    return *value;
+  }
   ++depth_;
   const absl::Cleanup restore_depth = [this] { --depth_; };
   require_support(depth_ <= kMaxDepth);
@@ -135,6 +144,8 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
                       (is_text(type) && is_text(operand.value.type)));
       return operand;
     }
+    case T_CoerceViaIO:
+      return {translate_text_cast(get_node<CoerceViaIO>(node))};
     case T_OpExpr:
       return translate_operator(get_node<OpExpr>(node));
     case T_FuncExpr:
@@ -176,6 +187,7 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
 }
 
 Expression ExpressionTranslator::translate_column(const Var& column) const {
+  require_support(group_outputs_.empty());
   if (column.varno == relation_index_) {
     const std::optional<Type> type = find_type(column.vartype, column.vartypmod);
     require_support(column.varattno > 0 && type.has_value());

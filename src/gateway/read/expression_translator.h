@@ -24,7 +24,8 @@ void require_bytewise_order(Oid collation);
 std::string_view get_builtin_function_name(Oid function);
 
 /// Allocates temporary data in the current memory context. The methods are defined in
-/// expression_translator.cc, predicate_translation.cc and function_translation.cc.
+/// expression_translator.cc, predicate_translation.cc, function_translation.cc and
+/// text_functions.cc.
 class ExpressionTranslator {
  public:
   /// Returns the runtime value with the given index.
@@ -38,6 +39,10 @@ class ExpressionTranslator {
 
   /// Defines a column of a joined input as an expression over the scanned relation.
   void add_joined_column(const Var& column, Expression lookup);
+
+  /// Makes `value` the translation of the nodes that equal `node`, and leaves no column available.
+  /// That translates an expression over group keys and aggregates.
+  void add_group_output(const Node* node, std::optional<Operand> value);
 
   /// Returns a valid expression, or throws UnsupportedExpression.
   Operand translate_expression(const void* expression);
@@ -77,6 +82,10 @@ class ExpressionTranslator {
   Operand translate_cast(const FuncExpr& call);
   Expression translate_rounding(std::string_view name, const FuncExpr& call);
   Expression translate_datetime_function(std::string_view name, const FuncExpr& call);
+  /// Returns nothing for a function that is no text function.
+  std::optional<Expression> translate_text_function(const FuncExpr& call);
+  Expression translate_text_cast(const CoerceViaIO& cast);
+  Expression translate_concatenation(const List* arguments, bool skips_nulls);
   /// True for a constant that does not depend on sample values.
   bool is_known(const Expression& expression) const {
     return read_runtime_value_ && is_constant(expression);
@@ -89,6 +98,8 @@ class ExpressionTranslator {
   int relation_index_;
   ValueSource read_runtime_value_;
   std::vector<JoinedColumn> joined_columns_;
+  /// An output without a value is not supported.
+  std::vector<std::pair<const Node*, std::optional<Operand>>> group_outputs_;
   /// The operand of the innermost CASE that has one.
   const Operand* case_value_ = nullptr;
   size_t depth_ = 0;

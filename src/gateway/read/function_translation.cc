@@ -44,9 +44,7 @@ Operand make_arithmetic(ExpressionKind kind, Type type, Operand left, Operand ri
 
 Interval get_interval(const TypedDatum& constant) {
   require_support(constant.type == INTERVALOID);
-  const Interval interval = *DatumGetIntervalP(constant.datum.value);
-  require_support(interval.month == 0);
-  return interval;
+  return *DatumGetIntervalP(constant.datum.value);
 }
 
 }  // namespace
@@ -64,6 +62,9 @@ Operand ExpressionTranslator::translate_operator(const OpExpr& operation) {
   const void* left = linitial(operation.args);
   const void* right = lsecond(operation.args);
   if (type == kBooleanType) return {translate_predicate(name, operation.inputcollid, left, right)};
+  if (name == "||" && is_text(type)) {
+    return {translate_concatenation(operation.args, /*skips_nulls=*/false)};
+  }
   const ExpressionKind kind = get_arithmetic_kind(name);
   if (is_timestamp(type) || type == kIntervalType) {
     return {translate_datetime_arithmetic(kind, operation)};
@@ -80,16 +81,20 @@ Expression ExpressionTranslator::translate_datetime_arithmetic(ExpressionKind ki
     return make_node(kind, type, std::move(left), translate_value(lsecond(operation.args)));
   }
   const Interval interval = get_interval(require_constant(lsecond(operation.args)));
-  require_support(interval.time != PG_INT64_MIN);
+  require_support(!INTERVAL_NOT_FINITE(&interval) && interval.time != PG_INT64_MIN &&
+                  interval.month != PG_INT32_MIN);
   const int64_t sign = kind == kAdd ? 1 : -1;
-  return add_interval(cast_expression(std::move(left), type), sign * interval.day,
-                      sign * interval.time,
-                      interval.day != 0 ? get_zone_for_types(type) : get_utc_rules());
+  const bool needs_zone = interval.month != 0 || interval.day != 0;
+  const TimeZoneRules& zone = needs_zone ? get_zone_for_types(type) : get_utc_rules();
+  return add_interval(
+      add_months(cast_expression(std::move(left), type), sign * interval.month, zone),
+      sign * interval.day, sign * interval.time, zone);
 }
 
 Operand ExpressionTranslator::translate_function(const FuncExpr& call) {
   const std::string_view name = get_builtin_function_name(call.funcid);
   require_support(call.args != NIL);
+  if (std::optional<Expression> value = translate_text_function(call)) return {*std::move(value)};
   if (std::ranges::contains(kCastNames, name)) return translate_cast(call);
   if (name == "abs") return make_absolute_value(translate_operand(linitial(call.args)));
   if (name == "mod") {
@@ -165,7 +170,7 @@ Expression ExpressionTranslator::translate_datetime_function(std::string_view na
   }
   const Interval interval = get_interval(require_constant(first_argument));
   const Int128 stride = Int128{interval.day} * kMicrosecondsPerDay + interval.time;
-  require_support(stride > 0 && stride < PG_INT64_MAX);
+  require_support(interval.month == 0 && stride > 0 && stride < PG_INT64_MAX);
   const Int128 origin = get_integer_value(translate_constant(require_constant(lthird(call.args))));
   return bin_timestamp(std::move(operand), static_cast<int64_t>(stride),
                        static_cast<int64_t>(origin));

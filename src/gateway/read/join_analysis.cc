@@ -32,7 +32,7 @@ bool has_comparable_keys(Oid left, Oid right) {
          left != INTERVALOID;
 }
 
-/// Sets the keys of `input` if `condition` equates one of its columns with a pushable expression.
+/// Adds a key to `input` if `condition` equates one of its columns with a pushable expression.
 bool match_join_key(const RestrictInfo* condition, const ScanSource& source, JoinedInput& input) {
   if (!is_opclause(condition->clause) || !condition->can_join) return false;
   const OpExpr* equality = castNode(OpExpr, condition->clause);
@@ -49,8 +49,8 @@ bool match_join_key(const RestrictInfo* condition, const ScanSource& source, Joi
       !source.scope.can_push_expression(key)) {
     return false;
   }
-  input.key = key;
-  input.joined_key = column;
+  input.keys = lappend(input.keys, key);
+  input.joined_keys = lappend(input.joined_keys, column);
   return true;
 }
 
@@ -96,14 +96,14 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
   foreach_node(RestrictInfo, condition, details.restrictlist) {
     if (equal(condition->clause, makeBoolConst(true, false))) continue;
     const bool is_filter = IS_OUTER_JOIN(type) && RINFO_IS_PUSHED_DOWN(condition, join->relids);
-    if (!is_filter && input->key == nullptr && match_join_key(condition, source, *input)) continue;
+    if (!is_filter && match_join_key(condition, source, *input)) continue;
     if (!is_filter && type != JOIN_INNER) return;
     source.conditions = lappend(source.conditions, condition);
   }
-  if (input->key == nullptr) {
+  if (input->keys == NIL) {
     // The planner drops the join condition when it can equate both of its sides with a constant.
     if (inner->rows > 1) return;
-    input->key = input->joined_key = makeBoolConst(true, false);
+    input->keys = input->joined_keys = lappend(NIL, makeBoolConst(true, false));
   }
   source.joins = lappend(list_copy(source.joins), input);
   source.scope.relations = join->relids;
@@ -137,8 +137,8 @@ void add_joined_inputs(const ScanSource& source, ScanPath& scan) {
     scan.base.custom_paths = lappend(scan.base.custom_paths, path);
     scan.base.path.startup_cost += path->total_cost;
     description.join_types = lappend_int(description.join_types, input->type);
-    description.join_keys = lappend(description.join_keys, input->key);
-    description.joined_keys = lappend(description.joined_keys, input->joined_key);
+    description.join_keys = lappend(description.join_keys, input->keys);
+    description.joined_keys = lappend(description.joined_keys, input->joined_keys);
     description.joined_outputs = lappend(description.joined_outputs, path->pathtarget->exprs);
   }
 }

@@ -18,10 +18,10 @@ struct JoinedInput {
   /// JOIN_INNER, JOIN_LEFT, JOIN_SEMI or JOIN_ANTI, with this input on the right.
   JoinType type;
   RelOptInfo* relation;
-  /// The join condition: `key`, over the table and earlier inputs, equals `joined_key`.
-  /// That is a Var, or else both are TRUE and the input is expected to have one row at most.
-  Node* key;
-  Node* joined_key;
+  /// The join condition: each of `keys`, over the table and earlier inputs, equals the Var at its
+  /// position in `joined_keys`. Or both hold just TRUE, and the input is expected to have one row.
+  List* keys;
+  List* joined_keys;
 };
 
 /// A base or join relation as a Nyala table and its joined inputs.

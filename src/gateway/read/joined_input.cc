@@ -1,6 +1,6 @@
 #include "gateway/read/joined_input.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <iterator>
 
@@ -12,49 +12,104 @@
 namespace nyala {
 namespace {
 
+using enum ExpressionKind;
+
 /// Bounds the text and bytea values that one joined input adds to each scan request.
 constexpr size_t kMaxJoinedBytes = 16 << 20;
 
-struct LookupColumn {
+/// A column of the joined input, with one value per row.
+struct InputColumn {
   const Var* variable = nullptr;
   int slot_index = 0;
   Type type;
   std::vector<Value> values;
 };
 
+/// An expression over the scanned row, and the value that it must have to match each input row.
+struct JoinKey {
+  Expression expression;
+  std::vector<Value> values;
+};
+
+Expression make_lookup(Expression key, Type type, std::vector<Value> keys,
+                       std::vector<Value> results) {
+  if (keys.empty()) return make_constant(type, {});
+  std::ranges::move(results, std::back_inserter(keys));
+  return make_operation(kLookup, type, make_arguments(std::move(key)), std::move(keys));
+}
+
+/// Replaces `key` by the number of its value among the distinct ones, and returns their count.
+int64_t number_values(JoinKey& key) {
+  absl::btree_map<Value, int64_t> numbers;
+  std::vector<Value> distinct_values;
+  std::vector<Value> distinct_numbers;
+  for (Value& value : key.values) {
+    const auto [entry, is_new] = numbers.try_emplace(value, std::ssize(distinct_values));
+    if (is_new) {
+      distinct_values.push_back(std::move(value));
+      distinct_numbers.emplace_back(entry->second);
+    }
+    value = entry->second;
+  }
+  key.expression = make_lookup(std::move(key.expression), kBigintType, std::move(distinct_values),
+                               std::move(distinct_numbers));
+  return static_cast<int64_t>(numbers.size());
+}
+
+/// Returns one key that matches where both do.
+JoinKey combine_keys(JoinKey first, JoinKey second) {
+  number_values(first);
+  const int64_t radix = number_values(second);
+  for (size_t row = 0; row < first.values.size(); ++row) {
+    first.values[row] =
+        std::get<int64_t>(first.values[row]) * radix + std::get<int64_t>(second.values[row]);
+  }
+  first.expression =
+      make_node(kAdd, kBigintType, make_bigint_operation(kMultiply, first.expression, radix),
+                std::move(second.expression));
+  return first;
+}
+
 class JoinedRows {
  public:
-  JoinedRows(const List* outputs, const Node* joined_key, Type key_type, bool has_columns);
+  JoinedRows(const List* outputs, const List* joined_keys, std::vector<JoinKey> keys,
+             bool has_columns);
 
   void add_row(const TupleTableSlot& slot);
-  Expression make_key_filter(const Expression& key) const;
-  void add_lookups(const Expression& key, ExpressionTranslator& translator);
+  /// Returns the greatest number of rows with one key.
+  uint32_t get_multiplicity() const { return multiplicity_; }
+  /// Adds the columns to `translator`, and returns the condition that a row matches. Among the rows
+  /// with one key, `occurrence` selects one, from 0 to get_multiplicity() - 1.
+  Expression add_lookups(const Expression& occurrence, ExpressionTranslator& translator);
 
  private:
-  std::optional<Value> read_key(const TupleTableSlot& slot) const;
+  std::optional<std::vector<Value>> read_key(const TupleTableSlot& slot) const;
   void append_value(std::vector<Value>& values, Value value);
 
-  Type key_type_;
-  /// Absent if the key is the constant TRUE.
-  std::optional<int> key_slot_index_;
+  std::vector<JoinKey> keys_;
+  /// Parallel to keys_. Absent for the constant TRUE.
+  std::vector<std::optional<int>> key_slot_indexes_;
   bool has_columns_;
-  std::vector<LookupColumn> columns_;
-  std::vector<Value> keys_;
-  absl::btree_set<Value> distinct_keys_;
+  std::vector<InputColumn> columns_;
+  absl::btree_map<std::vector<Value>, uint32_t> row_counts_by_key_;
+  /// By row: the number of earlier rows with the same key.
+  std::vector<Value> occurrences_;
+  uint32_t multiplicity_ = 1;
   size_t size_bytes_ = 0;
 };
 
-JoinedRows::JoinedRows(const List* outputs, const Node* joined_key, Type key_type, bool has_columns)
-    : key_type_(key_type), has_columns_(has_columns) {
-  const auto* key_column =
-      IsA(joined_key, Var) ? reinterpret_cast<const Var*>(joined_key) : nullptr;
+JoinedRows::JoinedRows(const List* outputs, const List* joined_keys, std::vector<JoinKey> keys,
+                       bool has_columns)
+    : keys_(std::move(keys)), key_slot_indexes_(keys_.size()), has_columns_(has_columns) {
   foreach_ptr(Node, output, outputs) {
     if (!IsA(output, Var)) continue;
     const Var* variable = castNode(Var, output);
     const int slot_index = foreach_current_index(output);
-    if (key_column != nullptr && variable->varno == key_column->varno &&
-        variable->varattno == key_column->varattno) {
-      key_slot_index_ = slot_index;
+    foreach_ptr(Node, key, joined_keys) {
+      if (IsA(key, Var) && variable->varno == castNode(Var, key)->varno &&
+          variable->varattno == castNode(Var, key)->varattno) {
+        key_slot_indexes_[foreach_current_index(key)] = slot_index;
+      }
     }
     const std::optional<Type> type = find_type(variable->vartype, variable->vartypmod);
     if (has_columns && type) columns_.push_back({variable, slot_index, *type});
@@ -62,24 +117,34 @@ JoinedRows::JoinedRows(const List* outputs, const Node* joined_key, Type key_typ
 }
 
 /// Returns nothing if no scanned row can match.
-std::optional<Value> JoinedRows::read_key(const TupleTableSlot& slot) const {
-  if (!key_slot_index_) return make_boolean(true).values[0];
-  if (slot.tts_isnull[*key_slot_index_]) return std::nullopt;
-  const Oid type = TupleDescAttr(slot.tts_tupleDescriptor, *key_slot_index_)->atttypid;
-  return find_equal_value(key_type_,
-                          translate_constant({type, {slot.tts_values[*key_slot_index_]}}));
+std::optional<std::vector<Value>> JoinedRows::read_key(const TupleTableSlot& slot) const {
+  std::vector<Value> values;
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    std::optional<Value> value = make_boolean(true).values[0];
+    if (const std::optional<int> slot_index = key_slot_indexes_[index]) {
+      if (slot.tts_isnull[*slot_index]) return std::nullopt;
+      const Oid type = TupleDescAttr(slot.tts_tupleDescriptor, *slot_index)->atttypid;
+      value = find_equal_value(keys_[index].expression.type,
+                               translate_constant({type, {slot.tts_values[*slot_index]}}));
+    }
+    if (!value) return std::nullopt;
+    values.push_back(*std::move(value));
+  }
+  return values;
 }
 
 void JoinedRows::add_row(const TupleTableSlot& slot) {
-  std::optional<Value> key = read_key(slot);
+  std::optional<std::vector<Value>> key = read_key(slot);
   if (!key) return;
-  if (!distinct_keys_.insert(*key).second) {
-    require_support(!has_columns_);
-    return;
+  const uint32_t occurrence = row_counts_by_key_[*key]++;
+  if (occurrence > 0 && !has_columns_) return;
+  multiplicity_ = std::max(multiplicity_, occurrence + 1);
+  require_support(occurrences_.size() < kMaxJoinedRowCount && multiplicity_ <= kMaxCopyCount);
+  occurrences_.emplace_back(int64_t{occurrence});
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    append_value(keys_[index].values, std::move((*key)[index]));
   }
-  require_support(keys_.size() < kMaxJoinedRowCount);
-  append_value(keys_, *std::move(key));
-  for (LookupColumn& column : columns_) {
+  for (InputColumn& column : columns_) {
     const std::optional<ValueView> value = pg_call([&]() -> std::optional<ValueView> {
       if (slot.tts_isnull[column.slot_index]) return ValueView();
       return convert_datum(column.type, slot.tts_values[column.slot_index]);
@@ -95,30 +160,22 @@ void JoinedRows::append_value(std::vector<Value>& values, Value value) {
   values.push_back(std::move(value));
 }
 
-Expression JoinedRows::make_key_filter(const Expression& key) const {
-  if (keys_.empty()) return make_boolean(false);
-  return make_predicate(ExpressionKind::kIn, make_arguments(key), keys_);
-}
-
-void JoinedRows::add_lookups(const Expression& key, ExpressionTranslator& translator) {
-  for (LookupColumn& column : columns_) {
-    std::vector<Value> values = keys_;
-    std::ranges::move(column.values, std::back_inserter(values));
-    translator.add_joined_column(
-        *column.variable, keys_.empty() ? make_constant(column.type, {})
-                                        : make_operation(ExpressionKind::kLookup, column.type,
-                                                         make_arguments(key), std::move(values)));
+Expression JoinedRows::add_lookups(const Expression& occurrence, ExpressionTranslator& translator) {
+  if (multiplicity_ > 1) keys_.push_back({occurrence, std::move(occurrences_)});
+  JoinKey key = std::move(keys_[0]);
+  for (size_t index = 1; index < keys_.size(); ++index) {
+    key = combine_keys(std::move(key), std::move(keys_[index]));
   }
+  for (InputColumn& column : columns_) {
+    translator.add_joined_column(
+        *column.variable,
+        make_lookup(key.expression, column.type, key.values, std::move(column.values)));
+  }
+  if (key.values.empty()) return make_boolean(false);
+  return make_predicate(kIn, make_arguments(std::move(key.expression)), std::move(key.values));
 }
 
-Expression translate_joined_input(const ScanDescription& description, int join_index,
-                                  PlanState& input, ExpressionTranslator& translator) {
-  const int type = list_nth_int(description.join_types, join_index);
-  const Expression key = remove_lossless_casts(
-      translator.translate_expression(list_nth(description.join_keys, join_index)).value);
-  JoinedRows rows(list_nth_node(List, description.joined_outputs, join_index),
-                  static_cast<Node*>(list_nth(description.joined_keys, join_index)), key.type,
-                  type == JOIN_INNER || type == JOIN_LEFT);
+void read_joined_rows(PlanState& input, JoinedRows& rows) {
   const auto read_row = [&]() -> const TupleTableSlot* {
     // Executor nodes expect their caller's memory context to last for the query.
     const MemoryContext caller_context = MemoryContextSwitchTo(input.state->es_query_cxt);
@@ -128,23 +185,48 @@ Expression translate_joined_input(const ScanDescription& description, int join_i
     return TupIsNull(slot) ? nullptr : slot;
   };
   while (const TupleTableSlot* slot = pg_call(read_row)) rows.add_row(*slot);
-  rows.add_lookups(key, translator);
-  if (type == JOIN_LEFT) return make_boolean(true);
-  if (type != JOIN_ANTI) return rows.make_key_filter(key);
-  return replace_null_predicate(negate_predicate(rows.make_key_filter(key)), true);
+}
+
+void add_join(const ScanDescription& description, int join_index, PlanState& input,
+              ExpressionTranslator& translator, TranslatedJoins& joins) {
+  const int type = list_nth_int(description.join_types, join_index);
+  std::vector<JoinKey> keys;
+  foreach_ptr(Node, key, list_nth_node(List, description.join_keys, join_index)) {
+    keys.push_back({remove_lossless_casts(translator.translate_expression(key).value)});
+  }
+  JoinedRows rows(list_nth_node(List, description.joined_outputs, join_index),
+                  list_nth_node(List, description.joined_keys, join_index), std::move(keys),
+                  type == JOIN_INNER || type == JOIN_LEFT);
+  read_joined_rows(input, rows);
+
+  // The copy index has one digit per join, whose radix is that input's multiplicity.
+  const Expression occurrence = make_bigint_operation(
+      kModulo, make_bigint_operation(kDivide, make_node(kCopyIndex, kBigintType), joins.copy_count),
+      rows.get_multiplicity());
+  joins.copy_count *= rows.get_multiplicity();
+  Expression is_match = rows.add_lookups(occurrence, translator);
+  if (type == JOIN_ANTI) {
+    joins.filters.push_back(replace_null_predicate(negate_predicate(std::move(is_match)), true));
+  } else if (type != JOIN_LEFT) {
+    joins.filters.push_back(std::move(is_match));
+  } else if (rows.get_multiplicity() > 1) {
+    joins.filters.push_back(combine_predicates(
+        kOr, make_arguments(make_comparison(kEqual, occurrence, int64_t{0}), std::move(is_match))));
+  }
 }
 
 }  // namespace
 
-std::vector<Expression> translate_joined_inputs(const CustomScanState& node,
-                                                const ScanDescription& description,
-                                                ExpressionTranslator& translator) {
-  std::vector<Expression> filters;
+TranslatedJoins translate_joined_inputs(const CustomScanState& node,
+                                        const ScanDescription& description,
+                                        ExpressionTranslator& translator, uint32_t max_copy_count) {
+  TranslatedJoins joins;
   for (int index = 0; index < list_length(description.join_types); ++index) {
-    auto& input = *static_cast<PlanState*>(list_nth(node.custom_ps, index));
-    filters.push_back(translate_joined_input(description, index, input, translator));
+    add_join(description, index, *static_cast<PlanState*>(list_nth(node.custom_ps, index)),
+             translator, joins);
+    require_support(joins.copy_count <= max_copy_count);
   }
-  return filters;
+  return joins;
 }
 
 }  // namespace nyala

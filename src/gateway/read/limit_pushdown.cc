@@ -16,22 +16,27 @@ Path* skip_projections(Path* path) {
   return path;
 }
 
-/// Returns `path` if it is a scan all of whose rows are output rows.
+/// Returns `path` if it is a scan that pushes every condition on its rows.
 ScanPath* find_limitable_scan(Path* path) {
   if (path == nullptr || !IsA(path, CustomPath)) return nullptr;
   const CustomPathMethods* methods = castNode(CustomPath, path)->methods;
   if (methods != &kRowPathMethods && methods != &kAggregatePathMethods) return nullptr;
   auto* scan = reinterpret_cast<ScanPath*>(path);
-  return scan->local_conditions == NIL && !scan->description.is_regrouped ? scan : nullptr;
+  const bool has_pushed_conditions =
+      scan->local_conditions == NIL || scan->description.group_filters != NIL;
+  return has_pushed_conditions && !scan->description.is_regrouped ? scan : nullptr;
 }
 
 /// Returns -1 if the tablet servers do not compute `key` in a form that has its order.
 int find_sortable_output(const ScanPath& scan, const Node* key) {
   foreach_ptr(Node, output, scan.scan_expressions) {
     if (!equal(output, key)) continue;
-    const bool is_average = IsA(key, Aggref) && classify_aggregate(*castNode(Aggref, output)) ==
-                                                    AggregateFunction::kAverage;
-    return is_average ? -1 : foreach_current_index(output);
+    const AggregateFunction function = IsA(key, Aggref)
+                                           ? classify_aggregate(*castNode(Aggref, output))
+                                           : AggregateFunction::kOther;
+    const bool is_computed =
+        function == AggregateFunction::kAverage || function == AggregateFunction::kVariance;
+    return is_computed ? -1 : foreach_current_index(output);
   }
   return -1;
 }

@@ -108,13 +108,38 @@ std::optional<Expression> combine_display_scales(ExpressionKind kind, const Oper
       .value;
 }
 
+/// Returns the scale that holds most quotients, and leaves many integer digits for their sum. It is
+/// a guess: a quotient that needs more is an error, and so a fallback.
+int choose_quotient_type_scale(const Expression& dividend, const Expression& divisor) {
+  constexpr int kScaleForFractions = 24;
+  constexpr int kScaleForIntegers = 20;
+  constexpr int kSmallDivisorDigitCount = 4;
+  const bool has_small_divisor =
+      is_constant(divisor) && get_integer_digit_count(divisor.type) <= kSmallDivisorDigitCount;
+  return std::max<int>(
+      {dividend.type.scale == 0 && has_small_divisor ? kScaleForIntegers : kScaleForFractions,
+       dividend.type.scale, divisor.type.scale});
+}
+
+Operand make_decimal_quotient(Operand left, Operand right) {
+  require_support(!left.display_scale && !right.display_scale);
+  const Type type =
+      make_decimal_type(kMaxDecimalPrecision, choose_quotient_type_scale(left.value, right.value));
+  const Expression dividend = remove_integer_cast(std::move(left.value));
+  const Expression divisor = remove_integer_cast(std::move(right.value));
+  return {make_node(ExpressionKind::kDivide, type, dividend, divisor),
+          make_node(ExpressionKind::kQuotientScale, kBigintType, dividend, divisor)};
+}
+
 }  // namespace
 
 Operand make_decimal_arithmetic(ExpressionKind kind, Operand left, Operand right) {
   const Type left_type = left.value.type;
   const Type right_type = right.value.type;
-  require_support(kind != ExpressionKind::kDivide && is_decimal(left_type) &&
-                  is_decimal(right_type));
+  require_support(is_decimal(left_type) && is_decimal(right_type));
+  if (kind == ExpressionKind::kDivide) {
+    return make_decimal_quotient(std::move(left), std::move(right));
+  }
   std::optional<Expression> display_scale = combine_display_scales(kind, left, right);
   if (kind == ExpressionKind::kMultiply) {
     const Type type =

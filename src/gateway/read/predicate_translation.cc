@@ -43,6 +43,11 @@ ConvertedText find_case_conversion(const void* expression, Oid collation) {
   return {.text = expression};
 }
 
+/// True for the operators that make_text_match can fuse with a case conversion.
+bool is_matching_operator(std::string_view name) {
+  return name == "=" || name == "<>" || name == "~~" || name == "!~~" || name == "^@";
+}
+
 bool needs_time_zone(Type left, Type right) {
   return (left.kind == TypeKind::kTimestampTz) != (right.kind == TypeKind::kTimestampTz);
 }
@@ -73,7 +78,9 @@ Expression ExpressionTranslator::translate_compared_value(const void* expression
 
 Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid collation,
                                                      const void* left, const void* right) {
-  const auto [conversion, operand] = find_case_conversion(left, collation);
+  const auto [conversion, operand] = is_matching_operator(name) && find_constant(right)
+                                         ? find_case_conversion(left, collation)
+                                         : ConvertedText{.text = left};
   return apply_predicate(name, collation, translate_compared_value(operand),
                          translate_compared_value(right), conversion);
 }
@@ -120,9 +127,7 @@ Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& tes
 
 Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpExpr& predicate) {
   const std::string_view name = get_builtin_operator_name(predicate.opno);
-  const auto [conversion, operand_node] =
-      find_case_conversion(linitial(predicate.args), predicate.inputcollid);
-  Expression operand = translate_compared_value(operand_node);
+  Expression operand = translate_compared_value(linitial(predicate.args));
   const auto* array_node = static_cast<const Node*>(lsecond(predicate.args));
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {
@@ -130,8 +135,7 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
     for (const TypedDatum& element : get_array_elements(*array)) {
       elements.push_back(translate_compared_constant(element));
     }
-    const bool is_membership_test =
-        name == (predicate.useOr ? "=" : "<>") && conversion == CaseConversion::kNone;
+    const bool is_membership_test = name == (predicate.useOr ? "=" : "<>");
     if (is_membership_test && !elements.empty() &&
         !needs_time_zone(operand.type, elements[0].type)) {
       require_bytewise_equality(predicate.inputcollid);
@@ -146,7 +150,7 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
   }
   require_support(elements.size() <= kMaxExpandedElementCount);
   for (Expression& element : elements) {
-    element = apply_predicate(name, predicate.inputcollid, operand, std::move(element), conversion);
+    element = apply_predicate(name, predicate.inputcollid, operand, std::move(element));
   }
   return combine_predicates(predicate.useOr ? kOr : kAnd, std::move(elements));
 }

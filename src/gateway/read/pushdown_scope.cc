@@ -64,6 +64,19 @@ bool PushdownScope::can_push_aggregate(Aggref* call) const {
   });
 }
 
+bool PushdownScope::can_push_group_filter(List* keys, List* aggregates, List* conditions) const {
+  List* lists = lappend(lappend(lappend(NIL, keys), aggregates), conditions);
+  return can_translate(*this, lists, [](ExpressionTranslator& translator, const Node* node) {
+    const auto* extracted = reinterpret_cast<const List*>(node);
+    const ScanDescription description{.group_keys = linitial_node(List, extracted),
+                                      .aggregates = lsecond_node(List, extracted),
+                                      .group_filters = lthird_node(List, extracted)};
+    ScanPlan plan;
+    const std::vector<OutputColumn> outputs = add_groups(plan, translator, description);
+    translate_group_filter(plan, translator, description, outputs);
+  });
+}
+
 bool has_native_order(const SortGroupClause& clause, const Node* expression, bool& is_descending) {
   const TypeCacheEntry* type =
       lookup_type_cache(exprType(expression), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);

@@ -18,6 +18,8 @@ struct PushdownScope {
   bool can_push_expression(void* expression) const;
   bool can_push_group_key(void* expression) const;
   bool can_push_aggregate(Aggref* call) const;
+  /// Requires keys and Aggrefs that can be pushed.
+  bool can_push_group_filter(List* keys, List* aggregates, List* conditions) const;
 };
 
 /// True if the order of a sort clause on `expression` is the order of the tablet servers, or its

@@ -125,7 +125,7 @@ void RowScan::add_limit(ExpressionTranslator& translator, std::vector<Expression
   std::vector<Expression> join_filters;
   std::vector<Expression> sort_keys;
   try {
-    join_filters = translate_joined_inputs(node_, description_, translator);
+    join_filters = translate_joined_inputs(node_, description_, translator, 1).filters;
     foreach_ptr(Node, filter, description_.join_filters) {
       join_filters.push_back(translator.translate_expression(filter).value);
     }

@@ -20,9 +20,9 @@ constexpr std::array kIntegerFields = {
     &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
     &ScanDescription::is_regrouped};
 constexpr std::array kExpressionFields = {
-    &ScanDescription::filters,     &ScanDescription::group_keys, &ScanDescription::aggregates,
-    &ScanDescription::join_keys,   &ScanDescription::limits,     &ScanDescription::sort_keys,
-    &ScanDescription::join_filters};
+    &ScanDescription::filters,      &ScanDescription::group_keys,   &ScanDescription::aggregates,
+    &ScanDescription::join_keys,    &ScanDescription::limits,       &ScanDescription::sort_keys,
+    &ScanDescription::join_filters, &ScanDescription::group_filters};
 constexpr std::array kOtherListFields = {
     &ScanDescription::columns,      &ScanDescription::join_types,
     &ScanDescription::joined_keys,  &ScanDescription::joined_outputs,
@@ -70,6 +70,15 @@ struct ExtractionContext {
   List** runtime_values = nullptr;
 };
 
+/// Equal values share an index, so that an aggregate of HAVING stays equal to that of the outputs.
+int add_runtime_value(const Node* node, List** runtime_values) {
+  foreach_ptr(Node, value, *runtime_values) {
+    if (equal(value, node)) return foreach_current_index(value);
+  }
+  *runtime_values = lappend(*runtime_values, copyObjectImpl(node));
+  return list_length(*runtime_values) - 1;
+}
+
 Node* replace_runtime_values(Node* node, ExtractionContext* context) {
   if (node == nullptr) return nullptr;
   // These nodes are parts of an expression and have no value.
@@ -80,12 +89,11 @@ Node* replace_runtime_values(Node* node, ExtractionContext* context) {
   }
   Param* placeholder = makeNode(Param);
   placeholder->paramkind = kPlaceholderKind;
-  placeholder->paramid = list_length(*context->runtime_values);
+  placeholder->paramid = add_runtime_value(node, context->runtime_values);
   placeholder->paramtype = exprType(node);
   placeholder->paramtypmod = exprTypmod(node);
   placeholder->paramcollid = exprCollation(node);
   placeholder->location = -1;
-  *context->runtime_values = lappend(*context->runtime_values, copyObjectImpl(node));
   return reinterpret_cast<Node*>(placeholder);
 }
 
@@ -132,10 +140,15 @@ List* format_joins(const ScanDescription& description, const ExpressionPrinter& 
   List* texts = NIL;
   foreach_int(type, description.join_types) {
     const int index = foreach_current_index(type);
-    texts = lappend(texts,
-                    psprintf("%s (%s = %s)", get_join_name(type),
-                             printer.format_expression(list_nth(description.join_keys, index)),
-                             printer.format_expression(list_nth(description.joined_keys, index))));
+    const List* joined_keys = list_nth_node(List, description.joined_keys, index);
+    const char* equalities = "";
+    foreach_ptr(Node, key, list_nth_node(List, description.join_keys, index)) {
+      const int key_index = foreach_current_index(key);
+      equalities = psprintf("%s%s%s = %s", equalities, key_index > 0 ? " AND " : "",
+                            printer.format_expression(key),
+                            printer.format_expression(list_nth(joined_keys, key_index)));
+    }
+    texts = lappend(texts, psprintf("%s (%s)", get_join_name(type), equalities));
   }
   return texts;
 }
@@ -220,6 +233,11 @@ void explain_description(CustomScan& plan, List* runtime_values, List* ancestors
   }
   explain_list("Pushed Group Key", printer.format_expressions(description.group_keys), output);
   explain_list("Pushed Aggregates", printer.format_expressions(description.aggregates), output);
+  if (description.group_filters != NIL) {
+    ExplainPropertyText("Pushed Having",
+                        printer.format_expression(make_ands_explicit(description.group_filters)),
+                        output);
+  }
   explain_list("Pushed Sort Key", format_sort_keys(description, printer), output);
   foreach_ptr(Node, limit, description.limits) {
     ExplainPropertyText(foreach_current_index(limit) == 0 ? "Pushed Limit" : "Pushed Offset",

@@ -31,13 +31,16 @@ struct ScanDescription {
   /// An aggregation's outputs are the keys and then the Aggrefs.
   List* group_keys = NIL;
   List* aggregates = NIL;
+  /// The conditions of HAVING, if all are pushed. The node checks them again, so an execution may
+  /// ignore them, together with the limit.
+  List* group_filters = NIL;
   /// Nonzero if an empty input gives no row, even when group_keys is empty.
   int is_grouped = 0;
   /// Nonzero if a child plan aggregates the outputs again.
   int is_regrouped = 0;
 
-  /// One element each per joined input, which is a child plan: the JoinType, the expression that is
-  /// looked up, the expression that it must equal, and the List of the child's output expressions.
+  /// One element each per joined input, which is a child plan: the JoinType, and the Lists of the
+  /// expressions that are looked up, of those that they must equal, and of the child's outputs.
   List* join_types = NIL;
   List* join_keys = NIL;
   List* joined_keys = NIL;

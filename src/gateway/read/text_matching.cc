@@ -50,6 +50,8 @@ class CaseMap {
     for (pg_wchar source = 1; source < kCasedCodePointLimit; ++source) {
       if (const pg_wchar target = convert_character(source); target != source) {
         sources_by_target_.emplace(target, source);
+        all_sources_ += encode_character(source);
+        all_targets_ += encode_character(target);
       }
     }
   }
@@ -61,6 +63,9 @@ class CaseMap {
     }
     return converted;
   }
+
+  /// Returns the values of a kReplaceCharacters.
+  std::vector<Value> list_all_replacements() const { return {all_sources_, all_targets_}; }
 
   /// Appends the conversions that can affect a match with `pattern`, as kLike takes them.
   void append_replacements(const std::string& pattern, std::vector<Value>& values) const {
@@ -82,6 +87,8 @@ class CaseMap {
  private:
   pg_wchar (*convert_character_)(pg_wchar);
   std::multimap<pg_wchar, pg_wchar> sources_by_target_;
+  std::string all_sources_;
+  std::string all_targets_;
 };
 
 const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
@@ -97,6 +104,13 @@ const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
 }
 
 }  // namespace
+
+Expression make_case_conversion(CaseConversion conversion, Oid collation, Expression text) {
+  require_support(collation != InvalidOid);
+  return make_operation(ExpressionKind::kReplaceCharacters, kTextType,
+                        make_arguments(std::move(text)),
+                        get_case_map(conversion, collation).list_all_replacements());
+}
 
 Expression make_text_match(std::string_view name, Oid collation, CaseConversion conversion,
                            Expression operand, const Expression& pattern) {

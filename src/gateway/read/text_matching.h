@@ -1,4 +1,4 @@
-// PostgreSQL's pattern matching and case-insensitive comparison as pushed expressions. Requires C++
+// PostgreSQL's pattern matching and case conversion as pushed expressions. Requires C++
 // mode.
 #pragma once
 
@@ -10,6 +10,9 @@
 namespace nyala {
 
 enum class CaseConversion : uint8_t { kNone, kLower, kUpper };
+
+/// Returns lower(text) or upper(text).
+Expression make_case_conversion(CaseConversion conversion, Oid collation, Expression text);
 
 /// Returns `conversion`(operand) `name` pattern, where `name` is the operator of LIKE, ILIKE, = or
 /// their negations, or ^@. `pattern` must be a constant.
