@@ -43,3 +43,24 @@ probably because a replica is used once in a few milliseconds and is then no lon
 the whole replica object at each entry point showed no gain (0.85, 1.09, 1.59 user cores before; 0.84,
 1.47, 1.28 after; 16 hosts on an overloaded machine), and was dropped. Packing a replica's six small
 vectors into one allocation was not tried.
+
+## Deferring at the leader
+
+The first design held finished messages in the transport and the WAL. That saved frames and syncs, but no work per
+entry: a tablet gets less than one entry in 10 ms. And a query's confirmation round went to both followers, which made
+more Raft messages than the writes did.
+
+Now the leader keeps the entries and sends them every 125 ms or 32 KiB, about ten per message in `wide`. The deferred
+follower gets no rounds. If a majority is still missing after 10 to 20 ms, the leader sends what it held. Followers also
+apply in batches, on the executor, so that the cache misses on a tablet's state are paid once for many rows. The
+transport and the WAL no longer know about deferral.
+
+The machine was too noisy for times: one pair of runs had 4.4 and 3.7 server cores, and the scans, which had not
+changed, differed by a factor of 2. The ratio of event-loop and apply samples to scan samples was 1.4 to 2.1 before and
+1.7 to 2.0 after, so these profiles show no gain by themselves. [baseline.md](baseline.md) has the sum of all changes.
+
+**Wrong guess.** The followers' batches first applied on the event loop. With 16 followed tablets in `dense` that
+stalled it for 5 to 7 ms at a time.
+
+**Point reads** took the leader's clock as their snapshot, and so waited for the sync of every entry in flight. They
+now read just below the first uncommitted entry, which still covers every acknowledged write.

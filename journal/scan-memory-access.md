@@ -42,7 +42,7 @@ Median ns per row of the query over the whole table:
 - **Huge pages** gain 22% by themselves (the two columns are two simultaneous processes). mimalloc 3.2
   as packaged never asks for them, whatever its options, so the server advises its arenas. It starts
   at 256 MiB of resident memory, so that 60 small servers on one machine do not grow. The cost of a
-  huge-page fault to write latency was not measured.
+  huge-page fault to write latency was not measured then, and [was large](page-faults.md).
 - **Not reading the column.** `max(eta)` is 8 of the 12 bytes. Block statistics show when it cannot
   change any group, provided the newest blocks come first. With both, the query went from 2.4 to
   1.5 ns, at equal times of the other queries (separate runs). It gains nothing where the column is

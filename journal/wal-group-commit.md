@@ -33,5 +33,21 @@ from 24,000 to 16,000 a second.
 **Limit.** Three hosts took 920 MB/s in all, with a write p50 of 3.1 ms and a p99 of 20 ms (8.1 and 32 ms
 in a second run). The disk does 1.2 GB/s of synchronous writes with `dd`. A loaded row took about 340
 bytes of WAL, so three replicas on that disk end near 1.1 million rows a second. In 64 KiB blocks such
-data shrank 1.8 times with zstd level 1 (216 MB/s) and 1.56 times with level -3. The WAL does not
+data shrank 1.8 times with zstd level 1 (216 MB/s) and 1.56 times with level -3. The WAL itself does not
 compress: that would run on the event loop, and once per replica.
+
+**Compressing large writes.** The leader now compresses each write of 8 KiB or more once, on a pool thread and
+together with its validation, and the log and the peers get that payload. Requests still reach the log in arrival
+order. Loading 8 million rows into 3 servers on 16 cores, three alternating runs on a busy disk:
+
+| | WAL bytes per row and replica | 1,000 rows/s | Idle CPU |
+|---|---|---|---|
+| Before | 302 | 724, 765, 700 | 43% |
+| zstd level 1 on the executor | 162 | 1,013, 1,083, 989 | 13% |
+
+The load is now bound by CPU, a fifth of it in zstd. Compressing in the client was rejected on paper, since it
+would cap a single producer near 600,000 rows/s.
+
+**What a sync costs.** On ext4 without a journal, each synchronous overwrite is three requests to the device: the
+data, the inode with its new modification time, and a flush. `O_DSYNC`, a separate `fdatasync` and segments that
+were or were not filled with zeros all blocked three times per write.
