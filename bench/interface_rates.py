@@ -8,6 +8,7 @@ its key implies.
 """
 
 import argparse
+import base64
 import json
 import os
 import random
@@ -115,6 +116,7 @@ class Benchmark:
         self.options = options
         self.directory = directory
         self.dsn: str = status["dsn"]
+        self.http_password: str = status["http_password"]
         self.nodes: list[dict[str, Any]] = status["nodes"]
         self.expected_write_count = 0
 
@@ -214,9 +216,14 @@ class Benchmark:
     def write_with_client_ids(self) -> Measurement:
         result = self.run_client_program("write")
         self.expected_write_count += int(result["row_count"])
+        credentials = base64.b64encode(f":{self.http_password}".encode()).decode()
         record_bytes = 0.0
         for node in (node for node in self.nodes if node["role"] == "tserver"):
-            with urllib.request.urlopen(f"http://{node['http_address']}/metrics") as response:
+            request = urllib.request.Request(
+                f"http://{node['http_address']}/metrics",
+                headers={"Authorization": f"Basic {credentials}"},
+            )
+            with urllib.request.urlopen(request) as response:
                 value = re.findall(r"\n\w+retry_record_bytes (\S+)", response.read().decode())[0]
             record_bytes = max(record_bytes, float(value))
         remark = f"{record_bytes / 1e6:.1f} MB of retry records per server"

@@ -46,11 +46,12 @@ class BlockingClient::Impl {
     return has_finished;
   }
 
-  /// Runs the events that are ready, which sends the queued requests.
-  void poll_loop() {
-    bool has_run = false;
-    environment_->get_loop().post_task([&has_run] { has_run = true; });
-    run_loop([&] { return has_run; }, false);
+  /// Sends the requests of a new submission. If earlier ones are unfinished, also runs the events
+  /// that are ready, which costs system calls.
+  void advance_writes() {
+    bool has_polled = get_context().writes.get_submission_count() <= 1;
+    if (!has_polled) environment_->get_loop().post_task([&has_polled] { has_polled = true; });
+    run_loop([&] { return has_polled; }, false);
   }
 
   /// Waits for `is_done`. After an interrupt, `cancel_work` must make it true.
@@ -163,7 +164,7 @@ Result<OperationId> BlockingClient::submit_write(WriteSession& session, const Ta
     RETURN_IF_ERROR(open_table(table->id));  // The range may be newer than the routes.
     id = submit_batches();
   }
-  if (id) impl_->poll_loop();
+  if (id) impl_->advance_writes();
   return id;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "exec/key_selection.h"
 #include "exec/plan_validation.h"
 #include "exec/top_groups.h"
 
@@ -15,6 +16,16 @@ constexpr uint64_t kMaxMergedRowCount = 4096;
 bool needs_stream(const ScanPlan& plan) {
   return is_streaming_plan(plan) && !(plan.limit && *plan.limit <= kMaxMergedRowCount) &&
          !(plan.keys && plan.keys->size() <= kMaxMergedRowCount);
+}
+
+/// Lists the keys of a plan whose filter names a few, so that it needs no stream, and neither the
+/// pruning of tablets nor their servers derive the keys again.
+void list_filtered_keys(ScanPlan& plan, const Schema& schema) {
+  if (plan.keys || !plan.filter || !validate_scan_plan(plan, schema)) return;
+  KeySelection selection = derive_key_selection(plan, schema);
+  if (selection.keys && selection.keys->size() <= kMaxMergedRowCount) {
+    plan.keys = std::move(selection.keys);
+  }
 }
 
 ColumnBatch copy_leading_rows(const ColumnBatch& batch, size_t row_count) {
@@ -47,8 +58,10 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
     return;
   }
   plan_ = *std::move(plan);
+  const TableRoutes& routes = *context_.router.resolve_table(table_);
+  list_filtered_keys(plan_, routes.table->schema);
   uses_stream_ = needs_stream(plan_);
-  if (context_.router.resolve_table(table_)->tablets.empty()) {
+  if (routes.tablets.empty()) {
     verify_empty_table();
   } else {
     start_scan();

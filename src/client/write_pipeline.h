@@ -57,6 +57,7 @@ class WritePipeline {
   /// Does nothing unless `id` is an unfinished submission.
   void cancel_submission(OperationId id);
   bool has_capacity() const;
+  size_t get_submission_count() const { return submissions_.size(); }
 
  private:
   /// Writes, and the submissions that keep them alive even after they have finished.

@@ -8,6 +8,8 @@ namespace {
 
 /// Bounds the delay of timers and socket writes under continuous input.
 constexpr Duration kMaxHandlerTime = std::chrono::microseconds(500);
+/// The timeout of epoll_wait is in milliseconds, so a shorter wait uses a timer.
+constexpr Duration kMinPollTimeout = std::chrono::milliseconds(2);
 /// Keeps a deadline representable when a caller passes Duration::max().
 constexpr Duration kMaxDelay = std::chrono::years(100);
 
@@ -53,12 +55,7 @@ bool AsioEventLoop::run_until(const std::function<bool()>& is_done, Duration tim
   const MonotonicTime deadline = get_monotonic_time() + std::min(timeout, kMaxDelay);
   finish_iteration();
   while (!is_done()) {
-    const MonotonicTime next_time =
-        timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first.first);
-    if (next_time > get_monotonic_time()) {
-      arm_wakeup(next_time);
-      context_.run_one();
-    }
+    wait_for_handler(timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first.first));
     // Input precedes timers, so that a process that was paused reads its replies before it times
     // out.
     run_ready_handlers();
@@ -107,6 +104,17 @@ void AsioEventLoop::finish_iteration() {
   while (!deferred_tasks_.empty() || !socket_writes_.empty()) {
     run_tasks(deferred_tasks_);
     run_tasks(socket_writes_);
+  }
+}
+
+void AsioEventLoop::wait_for_handler(MonotonicTime deadline) {
+  const Duration delay = deadline - get_monotonic_time();
+  if (delay >= kMinPollTimeout) {
+    // Unlike the timer, this timeout needs no system call and ends with the wait. It is rounded up.
+    context_.run_one_for(delay - std::chrono::milliseconds(1));
+  } else if (delay > Duration::zero()) {
+    arm_wakeup(deadline);
+    context_.run_one();
   }
 }
 

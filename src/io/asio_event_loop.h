@@ -37,6 +37,8 @@ class AsioEventLoop final : public EventLoop {
   void run_due_timers();
   void run_posted_tasks();
   void finish_iteration();
+  /// Runs one handler, or returns at or shortly before `deadline`.
+  void wait_for_handler(MonotonicTime deadline);
   void arm_wakeup(MonotonicTime deadline);
 
   asio::io_context context_{1};
