@@ -115,6 +115,10 @@ Result<void> add_ddl_log(BlockingClient& client, const BackupOptions& options,
                                        kMaxDdlLogBytes, kMaxDdlLogCreationCount));
   }
   manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse response,
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
+  *manifest.mutable_sequences() = response.sequences();
   return {};
 }
 

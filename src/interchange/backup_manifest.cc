@@ -4,12 +4,13 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
+#include "protocol/ddl_entry.h"
 #include "protocol/message_json.h"
 
 namespace nyala {
 namespace {
 
-constexpr uint32_t kManifestVersion = 2;
+constexpr uint32_t kManifestVersion = 3;
 constexpr size_t kHashBlockBytes = 4 << 20;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/MANIFEST"; }
@@ -72,7 +73,7 @@ Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t 
     for (const pb::DdlEntry& entry : response.entries()) {
       request.set_after_position(entry.position());
       if (entry.position() > last_position) break;
-      if (entry.restored_entries().empty()) entries.push_back(entry);
+      if (entry.restored_entries().empty() && changes_definitions(entry)) entries.push_back(entry);
       entries.append_range(entry.restored_entries());
     }
   }

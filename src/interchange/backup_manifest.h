@@ -16,7 +16,8 @@ inline constexpr Duration kCatalogTimeout = std::chrono::seconds(30);
 
 /// What the DDL log adds to the definitions of tables, for messages.
 inline constexpr std::string_view kSqlDefinitions =
-    "views, functions (with the CHECK constraints and defaults that call them), comments, owners, "
+    "views, sequences and functions (with the CHECK constraints and defaults that call them), "
+    "comments, owners, "
     "roles, grants and policies";
 
 /// Durable on return.

@@ -201,10 +201,29 @@ class Restoration {
     return request;
   }
 
+  /// A value that is already present stems from an earlier attempt, perhaps with another backup.
+  Result<void> restore_sequences() {
+    for (const pb::SequenceValue& sequence : manifest_.sequences()) {
+      pb::UpdateSequenceRequest request;
+      request.mutable_expected()->set_sequence_id(sequence.sequence_id());
+      request.set_new_value(sequence.value());
+      while (true) {
+        ASSIGN_OR_RETURN(const pb::UpdateSequenceResponse response,
+                         call_master(client_, kUpdateSequenceMethod, request, kCatalogTimeout));
+        if (response.is_updated()) break;
+        *request.mutable_expected() = response.current();
+      }
+    }
+    return {};
+  }
+
   Result<void> publish_tables() {
     ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
     pb::ChangeCatalogRequest request = make_publication();
-    if (restores_ddl_log_) request.set_expected_position(catalog_version);
+    if (restores_ddl_log_) {
+      RETURN_IF_ERROR(restore_sequences());
+      request.set_expected_position(catalog_version);
+    }
     return change_catalog(std::move(request)).transform([](const auto&) {});
   }
 

@@ -6,6 +6,7 @@
 
 #include "common/limits.h"
 #include "master/table_change.h"
+#include "protocol/ddl_entry.h"
 #include "server/witness.h"
 
 namespace nyala {
@@ -146,6 +147,9 @@ Catalog::Catalog(const pb::CatalogState& state)
     if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = ddl_log_.size();
     ddl_log_.push_back(entry);
   }
+  for (const pb::SequenceValue& sequence : state.sequences()) {
+    sequence_values_[sequence.sequence_id()] = sequence.value();
+  }
 }
 
 pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
@@ -163,6 +167,7 @@ pb::CatalogState Catalog::make_state() const {
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
   for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
+  for (const auto& [id, value] : sequence_values_) *state.add_sequences() = find_sequence(id);
   return state;
 }
 
@@ -183,6 +188,8 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kSkipToVersion:
       skip_to_version(entry.skip_to_version());
       return {};
+    case pb::CatalogEntry::kUpdateSequence:
+      return update_sequence(entry.update_sequence());
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
       return {};
@@ -202,6 +209,24 @@ Result<const pb::TableRecord*> Catalog::find_table(TableId table_id,
 const pb::DdlEntry* Catalog::find_ddl_entry(uint64_t request_id) const {
   const auto index = ddl_indexes_by_request_.find(request_id);
   return index == ddl_indexes_by_request_.end() ? nullptr : &ddl_log_[index->second];
+}
+
+pb::SequenceValue Catalog::find_sequence(uint64_t sequence_id) const {
+  pb::SequenceValue sequence;
+  sequence.set_sequence_id(sequence_id);
+  const auto stored = sequence_values_.find(sequence_id);
+  if (stored != sequence_values_.end()) sequence.set_value(stored->second);
+  return sequence;
+}
+
+Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) {
+  const pb::SequenceValue& expected = request.expected();
+  const pb::SequenceValue actual = find_sequence(expected.sequence_id());
+  if (actual.has_value() != expected.has_value() || actual.value() != expected.value()) {
+    return make_error(ErrorCode::kConflict, "sequence {} has changed", expected.sequence_id());
+  }
+  sequence_values_[expected.sequence_id()] = request.new_value();
+  return {};
 }
 
 Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {
@@ -224,7 +249,20 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   *ddl_entry.mutable_restored_entries() = request.restored_entries();
   ddl_indexes_by_request_[request.request_id()] = ddl_log_.size();
   ddl_log_.push_back(std::move(ddl_entry));
+  compact_ddl_log();
   return {};
+}
+
+// The request ID remains, so that even a very late retry does not truncate a table twice.
+void Catalog::compact_ddl_log() {
+  if (ddl_log_.size() <= kUncompactedEntryCount) return;
+  pb::DdlEntry& entry = ddl_log_[ddl_log_.size() - kUncompactedEntryCount - 1];
+  const auto is_unfinished = [this](const pb::DdlEntry::AppliedChange& applied) {
+    return has_unfenced_tablets({applied.table().table_id()});
+  };
+  if (changes_definitions(entry) || std::ranges::any_of(entry.changes(), is_unfinished)) return;
+  // Unlike Clear, this frees the elements.
+  entry.mutable_changes()->DeleteSubrange(0, entry.changes_size());
 }
 
 void Catalog::store_table(TableId table_id, pb::TableRecord* table) {

@@ -1,4 +1,5 @@
-// The masters' replicated state: tables, tablets, tablet servers and the DDL log. Sans-IO.
+// The masters' replicated state: tables, tablets, tablet servers, the DDL log and the values of
+// sequences. Sans-IO.
 #pragma once
 
 #include <deque>
@@ -18,6 +19,9 @@ namespace nyala {
 ///    holds even in an outdated copy of the catalog, which may therefore drop such replicas.
 class Catalog {
  public:
+  /// The latest entries of the DDL log stay whole, for the responses to retries.
+  static constexpr size_t kUncompactedEntryCount = 1000;
+
   explicit Catalog(const pb::CatalogState& state);
   /// The state of a new cluster.
   static pb::CatalogState make_initial_state(ClusterId cluster_id);
@@ -25,7 +29,8 @@ class Catalog {
   pb::CatalogState make_state() const;
 
   /// Deterministic. An entry that returns an error has changed nothing. kConflict for a
-  /// register_server entry means that the server's disk is outdated.
+  /// register_server entry means that the server's disk is outdated, and for an update_sequence
+  /// entry that the sequence does not have the expected value.
   Result<void> apply_entry(const pb::CatalogEntry& entry);
 
   ClusterId get_cluster_id() const { return cluster_id_; }
@@ -37,6 +42,7 @@ class Catalog {
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
   const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
+  const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
 
@@ -44,6 +50,8 @@ class Catalog {
   Result<const pb::TableRecord*> find_table(TableId table_id, const std::string& name) const;
   /// Returns null if no request with that ID has succeeded.
   const pb::DdlEntry* find_ddl_entry(uint64_t request_id) const;
+  /// The result has no value if the sequence was never updated.
+  pb::SequenceValue find_sequence(uint64_t sequence_id) const;
   /// True while a dropped tablet of the table, which may itself be dropped, can still serve.
   bool has_unfenced_tablets(TableId table_id) const { return unfenced_counts_.contains(table_id); }
 
@@ -53,6 +61,8 @@ class Catalog {
   Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
   /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
   void store_table(TableId table_id, pb::TableRecord* table);
+  void compact_ddl_log();
+  Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
   void place_range(const pb::CatalogEntry::PlaceRange& placement);
   void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
@@ -68,6 +78,8 @@ class Catalog {
   std::map<TabletId, pb::TabletRecord> tablets_;
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
+  /// Never removed, because a gateway that is late could otherwise start a sequence again.
+  std::map<uint64_t, int64_t> sequence_values_;
 
   // Derived from the above.
   std::map<std::string, TableId> table_ids_;

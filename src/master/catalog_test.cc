@@ -119,6 +119,41 @@ TEST_F(CatalogTest, applies_a_repeated_request_once_even_after_a_checkpoint) {
   EXPECT_TRUE(catalog_.get_tables().empty());
 }
 
+TEST_F(CatalogTest, compacts_old_range_changes_and_still_applies_them_once) {
+  pb::TableChange creation = make_creation("events");
+  creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+  ASSERT_FALSE(apply_changes({creation}));
+  const pb::CatalogEntry addition = make_entry({make_range_addition(0, 1)});
+  ASSERT_FALSE(apply_entry(addition));
+  for (size_t count = 0; count < Catalog::kUncompactedEntryCount; ++count) {
+    EXPECT_EQ(catalog_.get_ddl_log()[1].changes_size(), 1);
+    check_ok(catalog_.apply_entry(make_entry({})));
+  }
+  EXPECT_EQ(catalog_.get_ddl_log()[0].changes_size(), 1);
+  EXPECT_EQ(catalog_.get_ddl_log()[1].changes_size(), 0);
+  catalog_ = Catalog(catalog_.make_state());
+  EXPECT_FALSE(apply_entry(addition));
+  EXPECT_EQ(catalog_.get_version(), Catalog::kUncompactedEntryCount + 2);
+}
+
+TEST_F(CatalogTest, updates_a_sequence_only_from_its_current_value) {
+  const auto update_sequence = [&](std::optional<int64_t> expected, int64_t new_value) {
+    pb::CatalogEntry entry;
+    pb::UpdateSequenceRequest& request = *entry.mutable_update_sequence();
+    request.mutable_expected()->set_sequence_id(7);
+    if (expected) request.mutable_expected()->set_value(*expected);
+    request.set_new_value(new_value);
+    return apply_entry(entry);
+  };
+  EXPECT_EQ(update_sequence(0, 1), ErrorCode::kConflict);
+  ASSERT_FALSE(update_sequence(std::nullopt, 0));
+  catalog_ = Catalog(catalog_.make_state());
+  EXPECT_EQ(update_sequence(std::nullopt, 1), ErrorCode::kConflict);
+  ASSERT_FALSE(update_sequence(0, -5));
+  EXPECT_EQ(update_sequence(0, 1), ErrorCode::kConflict);
+  EXPECT_EQ(catalog_.find_sequence(7).value(), -5);
+}
+
 TEST_F(CatalogTest, applies_all_changes_of_a_request_or_none) {
   ASSERT_FALSE(apply_changes({make_creation("events")}));
   EXPECT_EQ(apply_changes({make_creation("other"), make_drop("events"), make_drop("events")}),

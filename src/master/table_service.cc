@@ -36,6 +36,9 @@ TableService::TableService(LeaderGate& gate, CatalogReplica& replica, Coordinato
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
   gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
   gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
+  gate.register_handler(kUpdateSequenceMethod, kLeader, *this, &TableService::update_sequence);
+  gate.register_handler(kReadSequencesMethod, kConfirmedLeader, *this,
+                        &TableService::read_sequences);
 }
 
 void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
@@ -179,6 +182,37 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
         }
         reply(response);
       });
+}
+
+void TableService::update_sequence(const pb::UpdateSequenceRequest& request,
+                                   Reply<pb::UpdateSequenceResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_update_sequence() = request;
+  replica_.propose_entry(entry, [this, sequence_id = request.expected().sequence_id(),
+                                 reply](const Result<void>& applied) {
+    if (!applied && applied.error().code != ErrorCode::kConflict) {
+      return reply(std::unexpected(applied.error()));
+    }
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+    }
+    pb::UpdateSequenceResponse response;
+    response.set_is_updated(applied.has_value());
+    *response.mutable_current() = replica_.get_catalog().find_sequence(sequence_id);
+    reply(response);
+  });
+}
+
+void TableService::read_sequences(const pb::ReadSequencesRequest& request,
+                                  Reply<pb::ReadSequencesResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  pb::ReadSequencesResponse response;
+  for (const auto& [sequence_id, value] : catalog.get_sequence_values()) {
+    if (request.sequence_id() == 0 || request.sequence_id() == sequence_id) {
+      *response.add_sequences() = catalog.find_sequence(sequence_id);
+    }
+  }
+  reply(response);
 }
 
 void TableService::update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime) {

@@ -1,4 +1,4 @@
-// The RPCs that change and describe tables, and the DDL log.
+// The RPCs that change and describe tables, the DDL log and sequences.
 #pragma once
 
 #include "master/coordinator.h"
@@ -25,6 +25,10 @@ class TableService {
   void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
   void list_tables(const pb::ListTablesRequest& request, Reply<pb::ListTablesResponse> reply);
   void read_ddl_log(const pb::ReadDdlLogRequest& request, Reply<pb::ReadDdlLogResponse> reply);
+  void update_sequence(const pb::UpdateSequenceRequest& request,
+                       Reply<pb::UpdateSequenceResponse> reply);
+  void read_sequences(const pb::ReadSequencesRequest& request,
+                      Reply<pb::ReadSequencesResponse> reply);
 
   Result<void> fill_defaults(pb::CreateTable& request);
   void reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,

@@ -48,6 +48,10 @@ inline constexpr ProtobufMethod<pb::RecoverTabletsRequest, pb::RecoverTabletsRes
     kRecoverTabletsMethod{{210}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::ListMastersRequest, pb::ListMastersResponse> kListMastersMethod{
     {211}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::UpdateSequenceRequest, pb::UpdateSequenceResponse>
+    kUpdateSequenceMethod{{220}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::ReadSequencesRequest, pb::ReadSequencesResponse>
+    kReadSequencesMethod{{221}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

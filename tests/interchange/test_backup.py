@@ -35,6 +35,8 @@ DEFINITIONS = [
     "SELECT nyala.add_range_partition('sales.events', '2024-02-01', '2024-03-01')",
     "INSERT INTO sales.events VALUES (1, '2020-01-01'), (2, '2024-02-02')",
     "ALTER TABLE sales.events ADD kind text NOT NULL DEFAULT 'sale'",
+    "CREATE TABLE sales.tickets (id serial PRIMARY KEY)",
+    "INSERT INTO sales.tickets VALUES (DEFAULT), (DEFAULT)",
     "CREATE VIEW funded AS SELECT id FROM accounts WHERE balance > 0",
     "CREATE ROLE analyst LOGIN PASSWORD 'secret'",
     "GRANT SELECT ON funded TO analyst",
@@ -91,6 +93,8 @@ def test_full_restore_brings_back_sql_definitions(create_cluster, tmp_path):
         connection.execute("INSERT INTO accounts (id, balance) VALUES (3, 0)")
         query = "SELECT opened IS NOT NULL, extra FROM accounts WHERE id = 3"
         assert connection.execute(query).fetchall() == [(True, 7)]
+        query = "INSERT INTO sales.tickets DEFAULT VALUES RETURNING id > 2"
+        assert connection.execute(query).fetchall() == [(True,)]
     with source.open_connection(user="analyst", password="secret") as connection:
         assert read_rows(connection, "funded") == ["(1)"]
         with pytest.raises(psycopg.errors.InsufficientPrivilege):

@@ -48,9 +48,9 @@ def query_gateway(cluster, gateway, statement, **options):
         return fetch_rows(connection, statement)
 
 
-def try_query(cluster, statement):
+def try_query(cluster, statement, gateway=None):
     try:
-        return query_gateway(cluster, None, statement)
+        return query_gateway(cluster, gateway, statement)
     except psycopg.OperationalError:
         return None
 

@@ -132,15 +132,18 @@ void check_added_column(const ColumnDef* column) {
 
 void check_table_command(const AlterTableCmd* command) {
   switch (command->subtype) {
+    case AT_AddIdentity:
     case AT_ChangeOwner:
     case AT_ColumnDefault:
     case AT_DisableRowSecurity:
     case AT_DropColumn:
     case AT_DropConstraint:
+    case AT_DropIdentity:
     case AT_DropNotNull:
     case AT_EnableRowSecurity:
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
+    case AT_SetIdentity:
       return;
     case AT_AddColumn:
       return check_added_column(castNode(ColumnDef, command->def));

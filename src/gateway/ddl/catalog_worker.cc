@@ -14,9 +14,11 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
+#include "gateway/sequence/sequence_functions.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
+#include "protocol/ddl_entry.h"
 
 extern "C" {
 #include <catalog/pg_database_d.h>
@@ -71,6 +73,7 @@ void bootstrap_database() {
   is_bootstrap_running = true;
   execute_sql(fmt::format(kBootstrapSql, quote_sql_literal(get_library_path()),
                           kGatewayDatabaseName, quote_sql_literal(password.str())));
+  execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
   is_bootstrap_running = false;
 }
 
@@ -85,6 +88,8 @@ Result<bool> follow_ddl_log(std::chrono::milliseconds wait_time) {
       const pb::ReadDdlLogResponse response,
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
   for (const pb::DdlEntry& entry : response.entries()) {
+    // Each replay is a transaction, which for other entries would only record the position.
+    if (!changes_definitions(entry) && &entry != &*response.entries().rbegin()) continue;
     replay_entry(entry);
     if (!entry.restored_entries().empty()) are_sql_rules_reconciled = false;
     shared_state.applied_position = entry.position();

@@ -115,6 +115,13 @@ bool has_user_function(Node* node, void*) {
 
 bool is_builtin_expression(Node* expression) { return !has_user_function(expression, nullptr); }
 
+Oid find_created_relation(const RangeVar* name) {
+  return pg_call([&] {
+    CommandCounterIncrement();
+    return get_relname_relid(name->relname, RangeVarGetCreationNamespace(name));
+  });
+}
+
 void check_table_definition(Relation relation) {
   for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
@@ -142,16 +149,11 @@ void create_table(CreateStmt* statement, const RunStatement& run_statement) {
   const PartitionSpec* partitioning = std::exchange(statement->partspec, nullptr);
   statement->accessMethod = const_cast<char*>(kAccessMethodName);
 
-  const auto find_relation = [&] {
-    return get_relname_relid(statement->relation->relname,
-                             RangeVarGetCreationNamespace(statement->relation));
-  };
-  const bool is_present = OidIsValid(pg_call(find_relation));
+  const bool is_present = OidIsValid(find_created_relation(statement->relation));
   run_statement();
   if (is_present) return;  // IF NOT EXISTS.
 
-  pg_call([] { CommandCounterIncrement(); });
-  const Oid relation_id = pg_call(find_relation);
+  const Oid relation_id = find_created_relation(statement->relation);
   store_table_options(relation_id, option_list);
   const OpenRelation table(relation_id, NoLock);
   check_table_definition(table.get_relation());

@@ -5,7 +5,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 
 }  // namespace
 
@@ -24,6 +24,7 @@ std::string encode_statements(std::span<const LoggedStatement> statements) {
       writer.write_string(value);
     }
     writer.write_fixed(statement.transaction_start_time);
+    writer.write_fixed(statement.statement_id);
   }
   return payload;
 }
@@ -47,6 +48,7 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
       value = reader.read_string();
     }
     if (version >= 2) statement.transaction_start_time = reader.read_fixed<int64_t>();
+    if (version >= 3) statement.statement_id = reader.read_fixed<uint64_t>();
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
   return statements;

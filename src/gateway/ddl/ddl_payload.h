@@ -20,6 +20,8 @@ struct LoggedStatement {
   std::vector<std::pair<std::string, std::string>> settings;
   /// The `TimestampTz` that a literal such as 'now' or 'today' refers to; 0 if unknown.
   int64_t transaction_start_time = 0;
+  /// Random. The IDs of the sequences that the statement creates or restarts derive from it.
+  uint64_t statement_id = 0;
 
   friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;
 };

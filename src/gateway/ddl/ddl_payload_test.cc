@@ -11,7 +11,8 @@ const std::vector<LoggedStatement> kStatements = {{"CREATE VIEW v AS SELECT",
                                                    "owner",
                                                    "postgres",
                                                    {{"search_path", "sales"}, {"TimeZone", "UTC"}},
-                                                   852'000'000'000'000},
+                                                   852'000'000'000'000,
+                                                   7},
                                                   {"DROP VIEW v", "postgres", "postgres", {}}};
 
 TEST(ddl_payload, round_trips_statements) {

@@ -85,7 +85,9 @@ pb::DdlEntry append_entry() {
   request.set_request_id(generate_request_id());
   request.set_reader_id(get_shared_state().reader_id);
   request.set_expected_position(read_applied_position());
-  request.set_sql_payload(encode_statements(pending_statements.elements));
+  if (!pending_statements.elements.empty()) {
+    request.set_sql_payload(encode_statements(pending_statements.elements));
+  }
   for (const PendingChange& pending : pending_changes.elements) {
     *request.add_changes() = pending.change;
   }

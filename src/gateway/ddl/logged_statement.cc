@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
 
@@ -32,6 +33,8 @@ constexpr std::array kLoggedSettings = {"DateStyle",
 /// Token numbers, which parser/scanner.h documents as fixed.
 constexpr int kStringLiteralToken = 261;
 constexpr int kFirstKeywordToken = 275;
+
+uint64_t current_statement_id = 0;
 
 struct TextRange {
   int begin = -1;
@@ -107,7 +110,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
       .text = std::string(std::string_view(query_string).substr(offset, length)),
       .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
       .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); }),
-      .transaction_start_time = GetCurrentTransactionStartTimestamp()};
+      .transaction_start_time = GetCurrentTransactionStartTimestamp(),
+      .statement_id = current_statement_id = generate_request_id()};
   resolve_role_options(statement->utilityStmt, logged.text, offset);
   for (const char* name : kLoggedSettings) {
     logged.settings.emplace_back(name,
@@ -133,9 +137,12 @@ void replay_statement(const LoggedStatement& statement) {
                            SECURITY_LOCAL_USERID_CHANGE);
     return level;
   });
+  current_statement_id = statement.statement_id;
   execute_sql(statement.text);
   pg_call([&] { AtEOXact_GUC(false, setting_level); });
 }
+
+uint64_t get_statement_id() { return current_statement_id; }
 
 void restore_worker_role() {
   pg_call([] {

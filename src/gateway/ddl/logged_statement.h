@@ -13,6 +13,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
 
 /// Runs `statement` with its roles and settings. Call restore_worker_role afterwards.
 void replay_statement(const LoggedStatement& statement);
+/// Returns the ID of the statement that was last captured or replayed.
+uint64_t get_statement_id();
 /// Makes the bootstrap superuser the current and session role.
 void restore_worker_role();
 

@@ -65,13 +65,6 @@ Oid find_table_relation(TableId table_id) {
   return InvalidOid;
 }
 
-std::string get_relation_sql(Oid relation_id) {
-  return pg_call([&] {
-    return quote_qualified_identifier(get_namespace_name(get_rel_namespace(relation_id)),
-                                      get_rel_name(relation_id));
-  });
-}
-
 std::string make_column_definition(const ColumnSchema& column) {
   std::string sql = fmt::format("{} {}{}", quote_name(column.name), column.type,
                                 column.is_nullable ? "" : " NOT NULL");

@@ -71,6 +71,13 @@ std::string quote_sql_identifier(const std::string& name) {
   return pg_call([&] { return quote_identifier(name.c_str()); });
 }
 
+std::string get_relation_sql(Oid relation_id) {
+  return pg_call([&] {
+    return quote_qualified_identifier(get_namespace_name(get_rel_namespace(relation_id)),
+                                      get_rel_name(relation_id));
+  });
+}
+
 std::string quote_sql_literal(const std::string& text) {
   return pg_call([&] { return quote_literal_cstr(text.c_str()); });
 }

@@ -5,6 +5,8 @@
 #include <functional>
 #include <string>
 
+#include "gateway/postgres.h"
+
 namespace nyala {
 
 /// Runs one or more statements, and returns the row count of the last.
@@ -15,6 +17,8 @@ uint64_t execute_sql(const std::string& sql);
 bool try_definition(const std::string& consequence, const std::function<void()>& change);
 
 std::string quote_sql_identifier(const std::string& name);
+/// Returns the quoted name of a relation, with its schema.
+std::string get_relation_sql(Oid relation_id);
 std::string quote_sql_literal(const std::string& text);
 
 }  // namespace nyala

@@ -88,6 +88,11 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     rule.set_column_id(get_column_id(column_default.adnum).value);
     rule.set_expression(format_expression(relation, column_default.adbin));
   }
+  for (const ColumnSchema& column : table->schema.columns) {
+    const int index = get_attribute_number(column.id) - 1;
+    if (TupleDescAttr(RelationGetDescr(relation), index)->attidentity != '\0')
+      rules.add_defaults()->set_column_id(column.id.value);
+  }
   return rules;
 }
 

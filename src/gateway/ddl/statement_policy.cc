@@ -18,15 +18,12 @@ namespace {
 constexpr std::array kSharedObjectTypes = {OBJECT_COLUMN,    OBJECT_FUNCTION, OBJECT_POLICY,
                                            OBJECT_PROCEDURE, OBJECT_ROLE,     OBJECT_ROUTINE,
                                            OBJECT_SCHEMA,    OBJECT_TABLE,    OBJECT_TABCONSTRAINT,
-                                           OBJECT_VIEW,      OBJECT_INDEX};
+                                           OBJECT_VIEW,      OBJECT_INDEX,    OBJECT_SEQUENCE};
 
 const char* get_refusal_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
       return "Nyala tables have a primary key and no other index or unique constraint.";
-    case T_CreateSeqStmt:
-      return "Sequences, serial and identity columns are not supported. Supply keys from the "
-             "application, or use a uuid column with DEFAULT uuidv7().";
     case T_CreateTableAsStmt:
       return "A permanent table needs a primary key. Use CREATE TABLE and INSERT ... SELECT, a "
              "view, or a temporary table.";
@@ -134,7 +131,8 @@ std::vector<const RangeVar*> list_target_relations(Node* statement) {
     }
     case T_GrantStmt: {
       const GrantStmt* grant = castNode(GrantStmt, statement);
-      if (grant->targtype == ACL_TARGET_OBJECT && grant->objtype == OBJECT_TABLE) {
+      if (grant->targtype == ACL_TARGET_OBJECT &&
+          (grant->objtype == OBJECT_TABLE || grant->objtype == OBJECT_SEQUENCE)) {
         add_names(grant->objects);
       }
       break;
@@ -236,10 +234,12 @@ bool is_cluster_statement(Node* statement) {
     case T_AlterPolicyStmt:
     case T_AlterRoleSetStmt:
     case T_AlterRoleStmt:
+    case T_AlterSeqStmt:
     case T_AlterTableStmt:
     case T_CreatePolicyStmt:
     case T_CreateRoleStmt:
     case T_CreateSchemaStmt:
+    case T_CreateSeqStmt:
     case T_CreateStmt:
     case T_DropOwnedStmt:
     case T_DropRoleStmt:

@@ -23,6 +23,9 @@ void record_dropped_table(Oid relation_id);
 /// Returns the name in the cluster: the plain name in schema public, and schema.name elsewhere.
 std::string get_table_name(Oid relation_id);
 
+/// Returns the relation that CREATE would give `name` to, or InvalidOid if it does not exist yet.
+Oid find_created_relation(const RangeVar* name);
+
 /// Throws if the relation has a feature that Nyala cannot honor.
 void check_table_definition(Relation relation);
 

@@ -9,6 +9,8 @@
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_functions.h"
+#include "gateway/sequence/sequence_statements.h"
 #include "gateway/write/copy_statement.h"
 
 extern "C" {
@@ -85,6 +87,10 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       return create_table(castNode(CreateStmt, statement), run_statement);
     case T_AlterTableStmt:
       return alter_table(castNode(AlterTableStmt, statement), run_statement);
+    case T_CreateSeqStmt:
+      return create_sequence(castNode(CreateSeqStmt, statement), run_statement);
+    case T_AlterSeqStmt:
+      return alter_sequence(castNode(AlterSeqStmt, statement), run_statement);
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:
@@ -126,6 +132,9 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   wait_for_table_users(statement);
   begin_ddl();
   LoggedStatement logged = capture_statement(planned, query_string);
+  const bool restarts_sequences =
+      IsA(statement, TruncateStmt) &&
+      std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
   const CommandId first_command_id = advance_command_id();
   run_without_temporary_objects(statement,
                                 [&] { run_cluster_statement(statement, run_statement); });
@@ -134,6 +143,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {
     record_statement(std::move(logged));
   }
+  if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
   release_idle_ddl_lock();
 }
 
@@ -150,6 +160,10 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
     if (run_copy_statement(castNode(CopyStmt, planned->utilityStmt), query_string, completion)) {
       return;
     }
+  }
+  if (IsA(planned->utilityStmt, DiscardStmt)) {
+    const DiscardMode target = castNode(DiscardStmt, planned->utilityStmt)->target;
+    if (target == DISCARD_ALL || target == DISCARD_SEQUENCES) discard_sequence_state();
   }
   const bool is_subcommand = context == PROCESS_UTILITY_SUBCOMMAND;
   const bool has_cluster_scope = is_subcommand ? cluster_statement != nullptr : cpp_call([&] {

@@ -1,5 +1,6 @@
 #include "gateway/write/copy_statement.h"
 
+#include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/text_input.h"
 #include "gateway/write/write_executor.h"
 
@@ -83,6 +84,13 @@ class CopyReader {
                            statement->is_program, nullptr, statement->attlist, statement->options);
     foreach_int(attribute, state_->attnumlist)
         accelerate_input_function(state_->in_functions[attribute - 1]);
+    for (ExprState*& column_default :
+         std::span(state_->defexprs, RelationGetNumberOfAttributes(relation))) {
+      if (column_default == nullptr || !IsA(column_default->expr, NextValueExpr)) continue;
+      column_default = ExecInitExpr(reinterpret_cast<Expr*>(replace_identity_defaults(
+                                        reinterpret_cast<Node*>(column_default->expr))),
+                                    nullptr);
+    }
   }
 
   CopyFromState get_state() const { return state_; }

@@ -4,6 +4,7 @@
 
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/blind_write.h"
 #include "gateway/write/source_query.h"
 #include "gateway/write/values_arrays.h"
@@ -61,6 +62,18 @@ void check_row_locks(const PlannedStmt* planned) {
   }
 }
 
+/// The row of a permanent sequence describes only this gateway's block of values.
+void check_sequence_scans(const PlannedStmt* planned) {
+  foreach_node(RangeTblEntry, entry, planned->rtable) {
+    if (entry->relkind == RELKIND_SEQUENCE &&
+        get_rel_persistence(entry->relid) != RELPERSISTENCE_TEMP) {
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("a sequence cannot be read as a table"),
+              errhint("Use the view pg_sequences, or currval."));
+    }
+  }
+}
+
 bool has_volatile_user_function(Node* node, void*) {
   if (node == nullptr) return false;
   if (IsA(node, Query)) {
@@ -83,6 +96,13 @@ List* list_key_attributes(Relation relation) {
   });
 }
 
+bool has_identity_column(Relation relation) {
+  for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+    if (TupleDescAttr(RelationGetDescr(relation), index)->attidentity != '\0') return true;
+  }
+  return false;
+}
+
 /// Folds constants, and makes `planned` depend on the functions that the expressions call.
 List* plan_expressions(List* expressions, PlannedStmt* planned) {
   if (expressions == NIL) return NIL;
@@ -102,6 +122,10 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  if (has_identity_column(relation)) {
+    query_tree_mutator(query, replace_identity_defaults, nullptr,
+                       QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
+  }
   List* key_attributes = list_key_attributes(relation);
 
   WritePlan plan = split_statement(query, relation, key_attributes);
@@ -127,6 +151,7 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
                              ? plan_write(query, query_string, parameters)
                              : next_planner(query, query_string, cursor_options, parameters);
   check_row_locks(planned);
+  check_sequence_scans(planned);
   return planned;
 }
 

@@ -6,7 +6,6 @@
 
 extern "C" {
 #include <catalog/pg_proc.h>
-#include <optimizer/optimizer.h>
 #include <parser/parsetree.h>
 #include <utils/array.h>
 }
@@ -89,13 +88,16 @@ class CellEvaluator {
 };
 
 /// Returns the column as an array constant, or nullptr if a cell is not constant.
-Node* make_column_array(const List* rows, const Var* column, CellEvaluator& evaluator) {
+Node* make_column_array(const List* rows, int column_index, CellEvaluator& evaluator) {
+  const auto* first_cell = static_cast<Node*>(list_nth(linitial_node(List, rows), column_index));
+  const Oid type_id = exprType(first_cell);
+  if (!OidIsValid(get_array_type(type_id))) return nullptr;
   int row_count = list_length(rows);
   auto* values = palloc_array(Datum, row_count);
   auto* nulls = palloc_array(bool, row_count);
   for (int row = 0; row < row_count; ++row) {
     const std::optional<NullableDatum> cell = evaluator.evaluate_cell(
-        static_cast<Node*>(list_nth(list_nth_node(List, rows, row), column->varattno - 1)));
+        static_cast<Node*>(list_nth(list_nth_node(List, rows, row), column_index)));
     if (!cell) return nullptr;
     values[row] = cell->value;
     nulls[row] = cell->isnull;
@@ -103,11 +105,11 @@ Node* make_column_array(const List* rows, const Var* column, CellEvaluator& eval
   int16 length = 0;
   bool is_by_value = false;
   char alignment = 0;
-  get_typlenbyvalalign(column->vartype, &length, &is_by_value, &alignment);
+  get_typlenbyvalalign(type_id, &length, &is_by_value, &alignment);
   int lower_bound = 1;
-  const ArrayType* array = construct_md_array(values, nulls, 1, &row_count, &lower_bound,
-                                              column->vartype, length, is_by_value, alignment);
-  return reinterpret_cast<Node*>(makeConst(get_array_type(column->vartype), -1, column->varcollid,
+  const ArrayType* array = construct_md_array(values, nulls, 1, &row_count, &lower_bound, type_id,
+                                              length, is_by_value, alignment);
+  return reinterpret_cast<Node*>(makeConst(get_array_type(type_id), -1, get_typcollation(type_id),
                                            -1, PointerGetDatum(array), false, false));
 }
 
@@ -124,26 +126,20 @@ void convert_values_to_arrays(Query* insert, ParamListInfo parameters) {
   if (values->rtekind != RTE_VALUES || list_length(values->values_lists) < kMinRowCount) return;
 
   CellEvaluator evaluator(parameters);
-  List* target_list = NIL;
-  bool has_array = false;
-  foreach_node(TargetEntry, original_entry, insert->targetList) {
-    TargetEntry* entry = flatCopyTargetEntry(original_entry);
-    target_list = lappend(target_list, entry);
-    auto* expression = reinterpret_cast<Node*>(entry->expr);
-    if (get_column_attribute(expression, values_index) != InvalidAttrNumber &&
-        IsA(expression, Var)) {
-      Node* array = make_column_array(values->values_lists, castNode(Var, expression), evaluator);
-      if (array == nullptr) return;
-      entry->expr = reinterpret_cast<Expr*>(make_unnest_call(array));
-      has_array = true;
-    } else if (contain_var_clause(expression)) {
-      return;
-    }
+  // In the statement's own target list, the arrays would make volatile defaults run once too often.
+  Query* subquery = makeNode(Query);
+  subquery->commandType = CMD_SELECT;
+  subquery->jointree = makeFromExpr(NIL, nullptr);
+  subquery->hasTargetSRFs = true;
+  for (int index = 0; index < list_length(values->coltypes); ++index) {
+    Node* array = make_column_array(values->values_lists, index, evaluator);
+    if (array == nullptr) return;
+    subquery->targetList = lappend(subquery->targetList,
+                                   makeTargetEntry(reinterpret_cast<Expr*>(make_unnest_call(array)),
+                                                   index + 1, nullptr, false));
   }
-  if (!has_array) return;
-  insert->targetList = target_list;
-  insert->hasTargetSRFs = true;
-  insert->jointree->fromlist = NIL;
+  values->rtekind = RTE_SUBQUERY;
+  values->subquery = subquery;
   values->values_lists = NIL;
 }
 

@@ -1,0 +1,224 @@
+#include "gateway/sequence/sequence_functions.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_statements.h"
+#include "gateway/sequence/sequence_values.h"
+
+extern "C" {
+#include <catalog/namespace.h>
+#include <catalog/pg_proc.h>
+#include <funcapi.h>
+#include <nodes/supportnodes.h>
+#include <parser/parse_coerce.h>
+#include <utils/acl.h>
+#include <utils/fmgrprotos.h>
+}
+
+namespace nyala {
+namespace {
+
+/// {0} is the library. The argument of type internal keeps SQL from calling take_identity_value,
+/// which needs no privilege on the sequence.
+constexpr char kBootstrapSql[] = R"(
+CREATE FUNCTION nyala.nextval(regclass) RETURNS bigint STRICT LANGUAGE c AS {0}, 'nyala_nextval';
+CREATE FUNCTION nyala.take_identity_value(regclass, internal) RETURNS bigint
+  LANGUAGE c AS {0}, 'nyala_take_identity_value';
+CREATE FUNCTION nyala.currval(regclass) RETURNS bigint STRICT LANGUAGE c AS {0}, 'nyala_currval';
+CREATE FUNCTION nyala.lastval() RETURNS bigint LANGUAGE c AS {0}, 'nyala_lastval';
+CREATE FUNCTION nyala.setval(regclass, bigint) RETURNS bigint
+  STRICT LANGUAGE c AS {0}, 'nyala_setval';
+CREATE FUNCTION nyala.setval(regclass, bigint, boolean) RETURNS bigint
+  STRICT LANGUAGE c AS {0}, 'nyala_setval';
+CREATE FUNCTION nyala.pg_sequence_last_value(regclass) RETURNS bigint
+  STRICT LANGUAGE c AS {0}, 'nyala_pg_sequence_last_value';
+CREATE FUNCTION nyala.pg_get_sequence_data(regclass, OUT last_value bigint, OUT is_called boolean)
+  STRICT LANGUAGE c AS {0}, 'nyala_pg_get_sequence_data';
+CREATE FUNCTION nyala.replace_function_call(internal) RETURNS internal
+  LANGUAGE c AS {0}, 'nyala_replace_function_call';
+UPDATE pg_proc SET prosupport = 'nyala.replace_function_call'::regproc
+  WHERE pronamespace = 'pg_catalog'::regnamespace
+    AND proname IN (SELECT proname FROM pg_proc WHERE pronamespace = 'nyala'::regnamespace);
+)";
+
+/// The session's currval of each permanent sequence.
+absl::flat_hash_map<Oid, int64_t> current_values;
+/// The sequence of lastval, unless that is temporary.
+Oid last_sequence_id = InvalidOid;
+
+// All of the following require PostgreSQL mode.
+
+/// Unlike a lookup by name, this needs no privilege on the schema.
+Oid find_replacement(const char* name, const oidvector* argument_types) {
+  const Oid function_id = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(name),
+                                          PointerGetDatum(argument_types),
+                                          ObjectIdGetDatum(get_namespace_oid("nyala", false)));
+  if (!OidIsValid(function_id)) elog(ERROR, "function nyala.%s does not exist", name);
+  return function_id;
+}
+
+Node* replace_function_call(Node* request) {
+  if (!IsA(request, SupportRequestSimplify)) return nullptr;
+  FuncExpr* call = copyObject(castNode(SupportRequestSimplify, request)->fcall);
+  Oid* argument_types = nullptr;
+  int argument_count = 0;
+  get_func_signature(call->funcid, &argument_types, &argument_count);
+  call->funcid =
+      find_replacement(get_func_name(call->funcid), buildoidvector(argument_types, argument_count));
+  return reinterpret_cast<Node*>(call);
+}
+
+/// False for a temporary sequence, and for anything that the original function refuses.
+bool is_permanent_sequence(Oid relation_id) {
+  return get_rel_relkind(relation_id) == RELKIND_SEQUENCE &&
+         get_rel_persistence(relation_id) != RELPERSISTENCE_TEMP;
+}
+
+bool has_any_privilege(Oid sequence_id, AclMode privileges) {
+  return pg_class_aclcheck(sequence_id, GetUserId(), privileges) == ACLCHECK_OK;
+}
+
+void require_any_privilege(Oid sequence_id, AclMode privileges) {
+  if (has_any_privilege(sequence_id, privileges)) return;
+  aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SEQUENCE, get_rel_name(sequence_id));
+}
+
+int64_t advance_sequence(Oid sequence_id) {
+  PreventCommandIfReadOnly("nextval()");
+  return cpp_call([&] {
+    const int64_t value =
+        take_next_value(OpenRelation(sequence_id, RowExclusiveLock).get_relation());
+    last_sequence_id = sequence_id;
+    return current_values[sequence_id] = value;
+  });
+}
+
+int64_t get_current_value(Oid sequence_id) {
+  const auto current = current_values.find(sequence_id);
+  // The original also raises the error for a sequence that has no current value.
+  if (current == current_values.end() || !is_permanent_sequence(sequence_id)) {
+    return DatumGetInt64(DirectFunctionCall1(currval_oid, ObjectIdGetDatum(sequence_id)));
+  }
+  require_any_privilege(sequence_id, ACL_SELECT | ACL_USAGE);
+  return current->second;
+}
+
+SequenceState fetch_state(Oid sequence_id) {
+  return cpp_call([&] {
+    return fetch_sequence_state(OpenRelation(sequence_id, AccessShareLock).get_relation());
+  });
+}
+
+}  // namespace
+
+std::string make_sequence_bootstrap_sql(const std::string& quoted_library_path) {
+  return fmt::format(kBootstrapSql, quoted_library_path);
+}
+
+Node* replace_identity_defaults(Node* expression, void* unused_context) {
+  if (expression == nullptr) return nullptr;
+  if (!IsA(expression, NextValueExpr)) {
+    return expression_tree_mutator(expression, replace_identity_defaults, unused_context);
+  }
+  const NextValueExpr* identity = castNode(NextValueExpr, expression);
+  constexpr std::array<Oid, 2> kArgumentTypes = {REGCLASSOID, INTERNALOID};
+  List* arguments = lappend(NIL, makeConst(REGCLASSOID, -1, InvalidOid, sizeof(Oid),
+                                           ObjectIdGetDatum(identity->seqid), false, true));
+  FuncExpr* call =
+      makeFuncExpr(find_replacement("take_identity_value",
+                                    buildoidvector(kArgumentTypes.data(), kArgumentTypes.size())),
+                   INT8OID, lappend(arguments, makeNullConst(INTERNALOID, -1, InvalidOid)),
+                   InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+  return coerce_to_target_type(nullptr, reinterpret_cast<Node*>(call), INT8OID, identity->typeId,
+                               -1, COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
+}
+
+void discard_sequence_state() {
+  current_values.clear();
+  last_sequence_id = InvalidOid;
+}
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(nyala_replace_function_call);
+Datum nyala_replace_function_call(PG_FUNCTION_ARGS) {
+  PG_RETURN_POINTER(replace_function_call(reinterpret_cast<Node*>(PG_GETARG_POINTER(0))));
+}
+
+PG_FUNCTION_INFO_V1(nyala_nextval);
+Datum nyala_nextval(PG_FUNCTION_ARGS) {
+  const Oid sequence_id = PG_GETARG_OID(0);
+  if (!is_permanent_sequence(sequence_id)) {
+    const Datum value = nextval_oid(fcinfo);
+    last_sequence_id = InvalidOid;
+    return value;
+  }
+  require_any_privilege(sequence_id, ACL_USAGE | ACL_UPDATE);
+  PG_RETURN_INT64(advance_sequence(sequence_id));
+}
+
+PG_FUNCTION_INFO_V1(nyala_take_identity_value);
+Datum nyala_take_identity_value(PG_FUNCTION_ARGS) {
+  PG_RETURN_INT64(advance_sequence(PG_GETARG_OID(0)));
+}
+
+PG_FUNCTION_INFO_V1(nyala_currval);
+Datum nyala_currval(PG_FUNCTION_ARGS) { PG_RETURN_INT64(get_current_value(PG_GETARG_OID(0))); }
+
+PG_FUNCTION_INFO_V1(nyala_lastval);
+Datum nyala_lastval(PG_FUNCTION_ARGS) {
+  if (!is_permanent_sequence(last_sequence_id)) return lastval(fcinfo);
+  PG_RETURN_INT64(get_current_value(last_sequence_id));
+}
+
+PG_FUNCTION_INFO_V1(nyala_setval);
+Datum nyala_setval(PG_FUNCTION_ARGS) {
+  const Oid sequence_id = PG_GETARG_OID(0);
+  const int64_t value = PG_GETARG_INT64(1);
+  const bool has_flag = PG_NARGS() == 3;
+  if (!is_permanent_sequence(sequence_id)) return (has_flag ? setval3_oid : setval_oid)(fcinfo);
+  require_any_privilege(sequence_id, ACL_UPDATE);
+  const bool is_called = !has_flag || PG_GETARG_BOOL(2);
+  cpp_call([&] {
+    restart_sequence(sequence_id, value);
+    if (!is_called) return;
+    skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
+    current_values[sequence_id] = value;
+  });
+  PG_RETURN_INT64(value);
+}
+
+PG_FUNCTION_INFO_V1(nyala_pg_sequence_last_value);
+Datum nyala_pg_sequence_last_value(PG_FUNCTION_ARGS) {
+  const Oid sequence_id = PG_GETARG_OID(0);
+  if (!is_permanent_sequence(sequence_id) ||
+      !has_any_privilege(sequence_id, ACL_SELECT | ACL_USAGE)) {
+    return pg_sequence_last_value(fcinfo);
+  }
+  const SequenceState state = fetch_state(sequence_id);
+  fcinfo->isnull = !state.is_called;
+  PG_RETURN_INT64(state.last_value);
+}
+
+PG_FUNCTION_INFO_V1(nyala_pg_get_sequence_data);
+Datum nyala_pg_get_sequence_data(PG_FUNCTION_ARGS) {
+  const Oid sequence_id = PG_GETARG_OID(0);
+  if (!is_permanent_sequence(sequence_id) || !has_any_privilege(sequence_id, ACL_SELECT)) {
+    return pg_get_sequence_data(fcinfo);
+  }
+  const SequenceState state = fetch_state(sequence_id);
+  TupleDesc descriptor = nullptr;
+  get_call_result_type(fcinfo, nullptr, &descriptor);
+  const std::array values = {Int64GetDatum(state.last_value), BoolGetDatum(state.is_called)};
+  constexpr std::array kNulls = {false, false};
+  return HeapTupleGetDatum(
+      heap_form_tuple(BlessTupleDesc(descriptor), values.data(), kNulls.data()));
+}
+
+}  // extern "C"
+
+}  // namespace nyala

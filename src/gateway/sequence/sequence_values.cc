@@ -1,0 +1,222 @@
+#include "client/master_call.h"
+
+#include "gateway/sequence/sequence_values.h"
+
+#include <algorithm>
+#include <optional>
+#include <sstream>
+
+#include "gateway/backend_client.h"
+#include "gateway/ddl/logged_statement.h"
+#include "gateway/relation_table.h"
+#include "gateway/shared_state.h"
+#include "gateway/table_access_method.h"
+#include "gateway/write/commit.h"
+
+extern "C" {
+#include <catalog/pg_sequence.h>
+#include <commands/seclabel.h>
+#include <commands/sequence.h>
+#include <storage/bufmgr.h>
+#include <storage/lmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Makes the masters' round trip about a microsecond per value. CACHE can raise it.
+constexpr int64_t kMinBlockSize = 1000;
+/// A gateway that stops loses its block, so a block has at most this share of the remaining values.
+constexpr int64_t kRemainderDivisor = 32;
+constexpr int64_t kMaxBlockSize = UINT32_MAX;
+
+/// The same on every gateway.
+struct SequenceLabel {
+  uint64_t cluster_sequence_id = 0;
+  int64_t first_value = 0;
+};
+
+struct ValueBlock {
+  int64_t first_value = 0;
+  int64_t value_count = 0;
+};
+
+/// Locks the one row of a sequence's local relation. Its last_value is the value that this gateway
+/// returned last, and its log_cnt holds the size of the rest of the block.
+class LocalSequenceRow {
+ public:
+  explicit LocalSequenceRow(Relation sequence)
+      : buffer_(pg_call([&] {
+          const Buffer buffer = ReadBuffer(sequence, 0);
+          LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
+          return buffer;
+        })) {
+    const ::Page page = BufferGetPage(buffer_);
+    const HeapTupleData tuple{.t_data = reinterpret_cast<HeapTupleHeader>(
+                                  PageGetItem(page, PageGetItemId(page, FirstOffsetNumber)))};
+    row_ = static_cast<Form_pg_sequence_data>(GETSTRUCT(&tuple));
+  }
+  ~LocalSequenceRow() { UnlockReleaseBuffer(buffer_); }
+  LocalSequenceRow(const LocalSequenceRow&) = delete;
+  LocalSequenceRow& operator=(const LocalSequenceRow&) = delete;
+
+  int64_t get_last_value() const { return row_->last_value; }
+
+  std::optional<int64_t> take_value(int64_t increment) {
+    const int64_t remaining_count = row_->log_cnt ^ get_epoch();
+    if (remaining_count <= 0 || remaining_count > kMaxBlockSize) return std::nullopt;
+    store_position(row_->last_value + increment, remaining_count - 1);
+    return row_->last_value;
+  }
+
+  void store_position(int64_t last_value, int64_t remaining_count) {
+    *row_ = {.last_value = last_value, .log_cnt = remaining_count ^ get_epoch(), .is_called = true};
+    MarkBufferDirty(buffer_);
+  }
+
+ private:
+  /// The row is not logged, so after a backend's crash it may be older than the values that were
+  /// returned. The reader ID changes then, which makes every stored count invalid.
+  static int64_t get_epoch() {
+    return static_cast<int64_t>(get_shared_state().reader_id | uint64_t{1} << 62);
+  }
+
+  const Buffer buffer_;
+  Form_pg_sequence_data row_ = nullptr;
+};
+
+SequenceLabel read_label(Relation sequence) {
+  const ObjectAddress address{RelationRelationId, RelationGetRelid(sequence), 0};
+  const char* text = pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); });
+  SequenceLabel label;
+  if (text == nullptr ||
+      !(std::istringstream(text) >> label.cluster_sequence_id >> label.first_value)) {
+    throw SqlError{.message =
+                       fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
+  }
+  return label;
+}
+
+FormData_pg_sequence read_parameters(Relation sequence) {
+  return pg_call([&] {
+    const HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(RelationGetRelid(sequence)));
+    if (tuple == nullptr) elog(ERROR, "cache lookup failed for sequence %u", sequence->rd_id);
+    const FormData_pg_sequence parameters = *static_cast<Form_pg_sequence>(GETSTRUCT(tuple));
+    ReleaseSysCache(tuple);
+    return parameters;
+  });
+}
+
+/// Returns the block that starts at `next_value`, or nothing if the sequence has ended before it.
+std::optional<ValueBlock> choose_block(const FormData_pg_sequence& parameters, Int128 next_value) {
+  const bool is_ascending = parameters.seqincrement > 0;
+  const int64_t limit = is_ascending ? parameters.seqmax : parameters.seqmin;
+  if (is_ascending ? next_value > limit : next_value < limit) {
+    if (!parameters.seqcycle) return std::nullopt;
+    next_value = is_ascending ? parameters.seqmin : parameters.seqmax;
+  }
+  // ALTER SEQUENCE may have moved the other bound past the last value.
+  next_value = std::clamp<Int128>(next_value, parameters.seqmin, parameters.seqmax);
+  const Int128 remaining_count = (limit - next_value) / parameters.seqincrement + 1;
+  const Int128 value_count =
+      std::clamp<Int128>(remaining_count / kRemainderDivisor, 1,
+                         std::clamp<int64_t>(parameters.seqcache, kMinBlockSize, kMaxBlockSize));
+  return ValueBlock{static_cast<int64_t>(next_value), static_cast<int64_t>(value_count)};
+}
+
+[[noreturn]] void throw_exhausted(Relation sequence, const FormData_pg_sequence& parameters) {
+  const bool is_ascending = parameters.seqincrement > 0;
+  throw SqlError{.sqlstate = ERRCODE_SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                 .message = fmt::format("nextval: reached {} value of sequence \"{}\" ({})",
+                                        is_ascending ? "maximum" : "minimum",
+                                        RelationGetRelationName(sequence),
+                                        is_ascending ? parameters.seqmax : parameters.seqmin)};
+}
+
+template <class Request, class Response>
+Response call_master_for_sequence(ProtobufMethod<Request, Response> method, const Request& request,
+                                  Relation sequence) {
+  Result<Response> response =
+      call_master(get_backend_client(), method, request, get_commit_timeout());
+  if (response) return *std::move(response);
+  throw_error(add_context(response.error(), fmt::format("sequence \"{}\" needs the masters",
+                                                        RelationGetRelationName(sequence)))
+                  .error());
+}
+
+pb::SequenceValue fetch_reserved_value(Relation sequence, const SequenceLabel& label) {
+  pb::ReadSequencesRequest request;
+  request.set_sequence_id(label.cluster_sequence_id);
+  const pb::ReadSequencesResponse response =
+      call_master_for_sequence(kReadSequencesMethod, request, sequence);
+  pb::SequenceValue absent;
+  absent.set_sequence_id(label.cluster_sequence_id);
+  return response.sequences().empty() ? absent : response.sequences(0);
+}
+
+ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& parameters) {
+  const SequenceLabel label = read_label(sequence);
+  pb::UpdateSequenceRequest request;
+  pb::SequenceValue& reserved = *request.mutable_expected() = fetch_reserved_value(sequence, label);
+  while (true) {
+    const std::optional<ValueBlock> block = choose_block(
+        parameters, reserved.has_value() ? Int128{reserved.value()} + parameters.seqincrement
+                                         : label.first_value);
+    if (!block) throw_exhausted(sequence, parameters);
+    request.set_new_value(block->first_value + (block->value_count - 1) * parameters.seqincrement);
+    const pb::UpdateSequenceResponse response =
+        call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
+    if (response.is_updated()) return *block;
+    reserved = response.current();
+  }
+}
+
+}  // namespace
+
+void assign_sequence_id(Oid sequence_id) {
+  const OpenRelation sequence(sequence_id, NoLock);
+  const std::string label = fmt::format(
+      "{} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), get_statement_id()),
+      LocalSequenceRow(sequence.get_relation()).get_last_value());
+  pg_call([&] {
+    const ObjectAddress address{RelationRelationId, sequence_id, 0};
+    SetSecurityLabel(&address, kAccessMethodName, label.c_str());
+    CommandCounterIncrement();
+  });
+}
+
+int64_t take_next_value(Relation sequence) {
+  const FormData_pg_sequence parameters = read_parameters(sequence);
+  const auto take_local_value = [&] {
+    return LocalSequenceRow(sequence).take_value(parameters.seqincrement);
+  };
+  std::optional<int64_t> value = take_local_value();
+  if (value) return *value;
+  // One session reserves the next block while the others wait. An error releases the lock.
+  pg_call([&] { LockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
+  value = take_local_value();
+  if (!value) {
+    const ValueBlock block = reserve_block(sequence, parameters);
+    LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1);
+    value = block.first_value;
+  }
+  pg_call([&] { UnlockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
+  return *value;
+}
+
+SequenceState fetch_sequence_state(Relation sequence) {
+  const SequenceLabel label = read_label(sequence);
+  const pb::SequenceValue reserved = fetch_reserved_value(sequence, label);
+  return {reserved.has_value() ? reserved.value() : label.first_value, reserved.has_value()};
+}
+
+void skip_first_value(Relation sequence) {
+  const SequenceLabel label = read_label(sequence);
+  pb::UpdateSequenceRequest request;
+  request.mutable_expected()->set_sequence_id(label.cluster_sequence_id);
+  request.set_new_value(label.first_value);
+  // No other session knows the ID, so only a retry of this request can fail the comparison.
+  call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
+}
+
+}  // namespace nyala

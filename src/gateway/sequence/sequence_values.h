@@ -1,0 +1,32 @@
+// The values of permanent sequences, which are unique across all gateways.
+//
+// The masters store the last value that any gateway has reserved, under the sequence's ID. A
+// gateway reserves a block of values at a time, and keeps it in the sequence's local relation for
+// all its sessions. Restarting a sequence gives it a new ID, so the restart is transactional and
+// reaches every gateway through the DDL log. Requires C++ mode. See journal/sequences.md.
+#pragma once
+
+#include <cstdint>
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Gives the sequence a new ID, whose first value is the one that PostgreSQL has just stored for
+/// CREATE or RESTART.
+void assign_sequence_id(Oid sequence_id);
+
+/// Needs the masters only if the gateway's block is used up.
+int64_t take_next_value(Relation sequence);
+
+struct SequenceState {
+  /// The last reserved value, or the first value if none is reserved.
+  int64_t last_value = 0;
+  bool is_called = false;
+};
+SequenceState fetch_sequence_state(Relation sequence);
+
+/// Reserves the first value of a sequence that this transaction has just restarted.
+void skip_first_value(Relation sequence);
+
+}  // namespace nyala
