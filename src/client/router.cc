@@ -1,6 +1,8 @@
 #include "client/router.h"
 
 #include <algorithm>
+#include <ranges>
+#include <tuple>
 
 #include "client/master_call.h"
 
@@ -19,6 +21,23 @@ constexpr Duration kPlacementWait = 200ms;
 constexpr Duration kOutdatedRefreshInterval = 50ms;
 /// Other failures are left to hints for this long, which is also their refresh interval.
 constexpr Duration kFailureRefreshInterval = 2s;
+
+void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
+  const std::vector<TabletRoute>& candidates = routes.table->tablets;
+  for (const auto& [route, tablet] : std::views::zip(old_routes.table->tablets, old_routes.tablets)) {
+    if (!tablet->is_deleted) continue;
+    const auto get_order = [](const TabletRoute& candidate) {
+      return std::tie(candidate.partition.bucket, candidate.partition.range.lower);
+    };
+    const auto successor = std::ranges::lower_bound(candidates, get_order(route), {}, get_order);
+    if (successor == candidates.end() || successor->id == route.id ||
+        successor->partition != route.partition) {
+      continue;
+    }
+    tablet->successor = routes.tablets[successor - candidates.begin()];
+    tablet->successor->lineage_id = tablet->lineage_id;
+  }
+}
 
 }  // namespace
 
@@ -72,6 +91,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     auto tablet =
         old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
     tablet->id = route.id;
+    if (!tablet->lineage_id) tablet->lineage_id = route.id;
     tablet->creation_timestamp = route.creation_timestamp;
     tablet->table = &remote_table;
     tablet->is_deleted = remote_table.is_dropped;
@@ -82,6 +102,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
   for (size_t bucket = 1; bucket < routes->bucket_offsets.size(); ++bucket) {
     routes->bucket_offsets[bucket] += routes->bucket_offsets[bucket - 1];
   }
+  if (remote_table.routes) link_successors(*remote_table.routes, *routes);
   remote_table.routes = std::move(routes);
 }
 

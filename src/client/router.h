@@ -26,6 +26,10 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   }
 
   TabletId id;
+  /// The ID of the first tablet that this client knew for the partition.
+  TabletId lineage_id;
+  /// The tablet that replaced this one in a truncation.
+  std::shared_ptr<RemoteTablet> successor;
   Timestamp creation_timestamp;
   RemoteTable* table = nullptr;
   /// The best guess. Always one of `replicas`.

@@ -53,7 +53,7 @@ uint64_t get_sequence(const PendingWrite& write) {
 }
 
 WriteQueue& get_queue(const PendingWrite& write) {
-  return write.submission->session->queues.find(write.tablet)->second;
+  return write.submission->session->queues.find(write.tablet->lineage_id)->second;
 }
 
 bool is_in_call(const PendingWrite& write, uint64_t call_id) {
@@ -199,7 +199,7 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
-  WriteQueue& queue = write.submission->session->queues[write.tablet];
+  WriteQueue& queue = write.submission->session->queues[write.tablet->lineage_id];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
   if (!queue.is_recovering) dispatch_write(write, queue, now);
@@ -364,6 +364,11 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   RemoteTablet& tablet = *write.tablet;
   const ErrorCode code = failure.error.code;
   write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code);
+  // A write that may have preceded the truncation must not appear again after it.
+  if (tablet.successor && !write.is_ambiguous) {
+    write.tablet = tablet.successor.get();
+    return retry_write(write, 0s);
+  }
   if (tablet.is_deleted) return abandon_write(write, make_deletion_error(tablet));
   if (!is_transient(code)) return abandon_write(write, failure.error);
   if (code == ErrorCode::kSchemaMismatch) {
@@ -417,13 +422,13 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
                                ? 0s
                                : get_retry_delay(now - queue.first_failure_time);
   queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
-  advance_queue(write.submission->session, write.tablet);
+  advance_queue(write.submission->session, write.tablet->lineage_id);
 }
 
 // Requires a recovering queue that is not empty.
 void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
-                                  const RemoteTablet* tablet) {
-  WriteQueue& queue = session->queues.find(tablet)->second;
+                                  TabletId lineage_id) {
+  WriteQueue& queue = session->queues.find(lineage_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
   if (!queue.has_failed) {
@@ -436,7 +441,7 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
     queue.has_failed = false;
     dispatch_write(*queue.first, queue, now);
   } else if (!std::exchange(queue.is_retry_scheduled, true)) {
-    retries_.emplace(queue.retry_time, std::pair(session, tablet));
+    retries_.emplace(queue.retry_time, std::pair(session, lineage_id));
     if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
       retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
     }
@@ -446,11 +451,11 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
 void WritePipeline::run_retries() {
   const MonotonicTime now = context_.scheduler.get_time();
   while (!retries_.empty() && retries_.begin()->first <= now) {
-    const auto [session, tablet] = std::move(retries_.extract(retries_.begin()).mapped());
-    const auto queue = session->queues.find(tablet);
+    const auto [session, lineage_id] = std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(lineage_id);
     if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
         queue->second.is_recovering) {
-      advance_queue(session, tablet);
+      advance_queue(session, lineage_id);
     }
   }
   if (retries_.empty()) return;
@@ -481,7 +486,7 @@ void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
 void WritePipeline::finish_write(PendingWrite& write) {
   Submission& submission = *write.submission;
   auto& queues = submission.session->queues;
-  const auto entry = queues.find(write.tablet);
+  const auto entry = queues.find(write.tablet->lineage_id);
   WriteQueue& queue = entry->second;
   if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
     --queue.active_count;
@@ -491,7 +496,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   if (queue.first == nullptr) {
     queues.erase(entry);
   } else if (queue.is_recovering) {
-    advance_queue(submission.session, write.tablet);
+    advance_queue(submission.session, write.tablet->lineage_id);
   }
   if (--submission.unfinished_write_count == 0) finish_submission(submission);
 }

@@ -43,7 +43,8 @@ struct SessionState {
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
-  absl::flat_hash_map<const RemoteTablet*, WriteQueue> queues;
+  /// By RemoteTablet::lineage_id, so that writes keep their order across a truncation.
+  absl::flat_hash_map<TabletId, WriteQueue> queues;
 };
 
 class WritePipeline {
@@ -99,7 +100,7 @@ class WritePipeline {
   void check_calls();
 
   void retry_write(PendingWrite& write, Duration min_delay);
-  void advance_queue(const std::shared_ptr<SessionState>& session, const RemoteTablet* tablet);
+  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId lineage_id);
   void run_retries();
   void abandon_write(PendingWrite& write, const Error& cause);
   void abandon_submission(Submission& submission, const Error& cause);
@@ -124,7 +125,7 @@ class WritePipeline {
   uint64_t last_call_id_ = 0;
   std::optional<Ticker> ticker_;
 
-  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, const RemoteTablet*>>
+  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, TabletId>>
       retries_;
   Timer retry_timer_;
   std::vector<std::shared_ptr<Submission>> finished_submissions_;

@@ -7,6 +7,10 @@
 #include "common/machine_resources.h"
 #include "gateway/data_directory.h"
 
+extern "C" {
+#include <storage/ipc.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -21,7 +25,13 @@ BlockingClient* create_backend_client() {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }
   options.is_interrupted = [] { return QueryCancelPending || ProcDiePending; };
-  return get_or_throw(BlockingClient::create_client(std::move(options))).release();
+  BlockingClient* client = get_or_throw(BlockingClient::create_client(std::move(options))).release();
+  // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
+  const auto destroy_client = [](int, Datum pointer) {
+    delete reinterpret_cast<BlockingClient*>(DatumGetPointer(pointer));
+  };
+  pg_call([&] { on_proc_exit(destroy_client, PointerGetDatum(client)); });
+  return client;
 }
 
 }  // namespace

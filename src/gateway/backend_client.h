@@ -9,7 +9,7 @@ namespace nyala {
 /// Defines the settings that locate the cluster.
 void define_client_settings();
 
-/// Created on first use, after fork, and never destroyed. A call returns kCancelled when the
+/// Created on first use, after fork, and destroyed when the process exits. A call returns kCancelled when the
 /// statement is cancelled or times out, and get_or_throw then raises PostgreSQL's own error.
 /// Requires C++ mode.
 BlockingClient& get_backend_client();

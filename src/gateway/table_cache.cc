@@ -10,6 +10,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/data_directory.h"
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/shared_state.h"
 
 namespace nyala {
@@ -67,7 +68,10 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
   ASSIGN_OR_RETURN(
       const pb::GetTableResponse response,
       call_master(get_backend_client(), kGetTableMethod, request, timeout + ready_timeout));
-  ASSIGN_OR_RETURN(TableHandle table, convert_table(response));
+  Result<TableHandle> placed_table = convert_table(response);
+  // The client waits for new tablets to be placed, which must not delay the DDL log.
+  if (!placed_table && !is_catalog_worker()) placed_table = get_backend_client().open_table(id);
+  ASSIGN_OR_RETURN(TableHandle table, std::move(placed_table));
   SharedState& shared_state = get_shared_state();
   shared_state.get_table_slot(id).row_count = response.statistics().row_count();
   pg_call([&] {

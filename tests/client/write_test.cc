@@ -223,17 +223,14 @@ TEST_F(ClientWriteTest, reports_a_dropped_column) {
   EXPECT_EQ(result.error->code, ErrorCode::kSchemaMismatch);
 }
 
-TEST_F(ClientWriteTest, reports_a_truncation_once_and_then_uses_the_new_tablets) {
+TEST_F(ClientWriteTest, an_old_handle_writes_to_the_new_tablets_after_a_truncation) {
   start_cluster();
   increment_rows(0, 20);
   pb::TableChange change;
   change.mutable_truncate_table();
   change_table(change);
-  const WriteResult result = write_batches({make_increments(10, 30)});
-  EXPECT_THAT(result.outcomes, Each(RowOutcome::kNotApplied));
-  EXPECT_EQ(result.error->code, ErrorCode::kSchemaMismatch);
-  increment_rows(10, 30);
-  EXPECT_EQ(read_counts(), make_counts(10, 30, 1));
+  run_pipelined_increments(10, 30, 200ms);
+  EXPECT_EQ(read_counts(), make_counts(10, 30, submission_count_));
 }
 
 TEST_F(ClientWriteTest, reports_a_dropped_table) {

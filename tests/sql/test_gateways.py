@@ -96,6 +96,11 @@ def test_ddl_on_one_gateway_meets_sessions_on_another(create_cluster):
         second.execute("INSERT INTO t VALUES (2)")
         assert fetch_rows(first, "TABLE t") == [(2, "x")]
 
+        second.execute("BEGIN; INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET value = 'y'")
+        first.execute("TRUNCATE t")
+        second.execute("COMMIT")
+        assert fetch_rows(first, "TABLE t") == [(2, "x")]
+
         first.execute("BEGIN; CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (3)")
         second.execute("CREATE TABLE u (id text PRIMARY KEY)")
         assert observe_statement(first, "COMMIT") == "40001"

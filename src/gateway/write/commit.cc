@@ -104,7 +104,13 @@ class WriteSender {
         [this, operations = std::move(operations_)](WriteResult result) {
           record_result(operations, std::move(result));
         });
-    if (!submission) record_error(submission.error());
+    if (!submission) {
+      // Unless the whole table is gone, a range was dropped after the statement had checked it.
+      if (submission.error().code == ErrorCode::kNotFound && get_backend_client().open_table(table->id)) {
+        throw make_missing_range_error(OpenRelation(relation_id_, NoLock).get_relation());
+      }
+      record_error(submission.error());
+    }
     batches_.clear();
     operations_.clear();
     size_bytes_ = 0;

@@ -107,10 +107,7 @@ void StatementWrites::check_range_partitions(BatchBuilder& builder) {
   table_ = get_or_throw(fetch_table(table_->id, get_commit_timeout()));
   const std::vector<uint32_t> found_rows = find_rows_in_ranges(*table_, rows);
   if (found_rows.size() < rows.row_count && builder.batch.spec.kind <= OperationKind::kUpsert) {
-    throw SqlError{.sqlstate = ERRCODE_CHECK_VIOLATION,
-                   .message = fmt::format("no partition of relation \"{}\" found for row",
-                                          RelationGetRelationName(relation_)),
-                   .hint = "Add one with nyala.add_range_partition."};
+    throw make_missing_range_error(relation_);
   }
   keep_rows(builder, found_rows);
 }

@@ -12,5 +12,6 @@ namespace nyala {
 SqlError make_row_error(Relation relation, RowOutcome outcome, const ColumnBatch& rows, size_t row);
 
 SqlError make_conflict_error();
+SqlError make_missing_range_error(Relation relation);
 
 }  // namespace nyala
