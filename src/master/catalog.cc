@@ -255,14 +255,16 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
 
 // The request ID remains, so that even a very late retry does not truncate a table twice.
 void Catalog::compact_ddl_log() {
-  if (ddl_log_.size() <= kUncompactedEntryCount) return;
-  pb::DdlEntry& entry = ddl_log_[ddl_log_.size() - kUncompactedEntryCount - 1];
   const auto is_unfinished = [this](const pb::DdlEntry::AppliedChange& applied) {
     return has_unfenced_tablets({applied.table().table_id()});
   };
-  if (changes_definitions(entry) || std::ranges::any_of(entry.changes(), is_unfinished)) return;
-  // Unlike Clear, this frees the elements.
-  entry.mutable_changes()->DeleteSubrange(0, entry.changes_size());
+  for (; compacted_count_ + kUncompactedEntryCount < ddl_log_.size(); ++compacted_count_) {
+    pb::DdlEntry& entry = ddl_log_[compacted_count_];
+    if (changes_definitions(entry)) continue;
+    if (std::ranges::any_of(entry.changes(), is_unfinished)) return;
+    // Unlike Clear, this frees the elements.
+    entry.mutable_changes()->DeleteSubrange(0, entry.changes_size());
+  }
 }
 
 void Catalog::store_table(TableId table_id, pb::TableRecord* table) {

@@ -85,6 +85,8 @@ class Catalog {
   std::map<std::string, TableId> table_ids_;
   std::map<uint64_t, size_t> ddl_indexes_by_request_;
   std::map<TableId, size_t> unfenced_counts_;
+  /// compact_ddl_log has nothing to do in this many leading entries.
+  size_t compacted_count_ = 0;
 };
 
 /// Returns the IDs of the range's tablets, in bucket order.
