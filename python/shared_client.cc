@@ -6,6 +6,7 @@
 #include <map>
 
 #include "exec/expression_builder.h"
+#include "interchange/text_conversion.h"
 
 namespace nyala {
 namespace {
@@ -25,7 +26,7 @@ Result<Expression> make_condition(const Schema& schema, const ScanFilter& filter
       {">", ExpressionKind::kGreater}, {">=", ExpressionKind::kGreaterOrEqual}};
   ASSIGN_OR_RETURN(const auto columns, find_columns(schema, {&filter.column, 1}));
   Expression column = make_column_reference(*schema.find_column(columns[0]));
-  const auto operands = convert_from_arrow(filter.operands, column.type);
+  const auto operands = convert_without_rounding(filter.operands, column.type);
   if (!operands)
     return add_context(operands.error().error, fmt::format("filter on \"{}\"", filter.column));
   std::vector<Value> values;

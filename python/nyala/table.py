@@ -13,6 +13,9 @@ type Filter = tuple[str, Literal["==", "!=", "<", "<=", ">", ">=", "in"], Any]
 
 
 def _convert_filters(filters: Sequence[Filter]) -> list[tuple[str, str, pa.Table]]:
+    for column, operator, operand in filters:
+        if operator == "in" and isinstance(operand, str | bytes):
+            raise TypeError(f'the "in" filter on {column} needs a collection, not one string')
     return [
         (column, operator, pa.table({"operand": list(operand) if operator == "in" else [operand]}))
         for column, operator, operand in filters

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "interchange/text_conversion.h"
+
 namespace nyala {
 
 Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
@@ -53,7 +55,7 @@ std::expected<WriteBatch, CellError> ArrowWriteConverter::convert_cells(
     const arrow::RecordBatch& batch, const ColumnConverter& convert_column) const {
   WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
   for (const Source& source : sources_) {
-    auto column = convert_column(batch.column(source.field_index), source.column.type);
+    auto column = convert_column(batch.column(source.field_index), source.column);
     for (size_t row = 0; column && !source.column.is_nullable && column->has_nulls(); ++row) {
       if (column->is_null(row)) {
         column = std::unexpected(
@@ -69,7 +71,14 @@ std::expected<WriteBatch, CellError> ArrowWriteConverter::convert_cells(
 
 Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
                                                       int64_t first_row_number) const {
-  auto write = convert_cells(batch, convert_from_arrow);
+  auto write = convert_cells(batch, [this](const auto& array, const ColumnSchema& column) {
+    // As in a SQL assignment, a value is rounded to a decimal's scale or truncated to its date.
+    const bool may_round =
+        !schema_.is_key_column(column.id) &&
+        (column.type.kind == TypeKind::kDecimal || column.type.kind == TypeKind::kDate);
+    return may_round ? convert_from_arrow(array, column.type)
+                     : convert_without_rounding(array, column.type);
+  });
   if (!write) {
     const auto& [field_index, cause] = write.error();
     return add_context(cause.error,

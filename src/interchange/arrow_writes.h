@@ -25,7 +25,7 @@ struct CellError {
 };
 
 using ColumnConverter = std::function<std::expected<Column, ConversionError>(
-    const std::shared_ptr<arrow::Array>&, Type)>;
+    const std::shared_ptr<arrow::Array>&, const ColumnSchema&)>;
 
 /// Thread-safe once created.
 class ArrowWriteConverter {

@@ -119,9 +119,10 @@ Result<void> FileConverter::detect_format(const InputFile& file,
 Result<WriteBatch> FileConverter::convert_batch(const InputBatch& batch) const {
   RETURN_IF_ERROR(check_unnamed_fields(batch));
   ASSIGN_OR_RETURN(const auto rows, convert_result(batch.rows->SelectColumns(field_indexes_)));
-  auto write = converter_.convert_cells(*rows, [this](const auto& array, Type type) {
-    return convert_input_column(array, type, format_);
-  });
+  auto write =
+      converter_.convert_cells(*rows, [this](const auto& array, const ColumnSchema& column) {
+        return convert_input_column(array, column.type, format_);
+      });
   if (!write) {
     const auto& [field_index, cause] = write.error();
     const std::string text = get_cell_text(*rows->column(field_index), cause.row);

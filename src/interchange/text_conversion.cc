@@ -49,6 +49,24 @@ bool has_exact_cast(const arrow::DataType& source, Type type) {
   return id == target_id || (id == arrow::Type::FLOAT && target_id == arrow::Type::DOUBLE);
 }
 
+/// True if Arrow's safe cast accepts some value and changes it by more than the type's precision
+/// requires.
+bool has_lossy_cast(const arrow::DataType& source, Type type) {
+  if (const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(&source))
+    return has_lossy_cast(*dictionary->value_type(), type);
+  switch (type.kind) {
+    case TypeKind::kBoolean:
+      return arrow::is_numeric(source.id());
+    case TypeKind::kFloat32:
+    case TypeKind::kFloat64:
+      return arrow::is_decimal(source.id());
+    case TypeKind::kDecimal:
+      return arrow::is_floating(source.id());
+    default:
+      return type.kind == TypeKind::kDate && source.id() == arrow::Type::TIMESTAMP;
+  }
+}
+
 std::string format_cell(const Column& column, size_t row) {
   const Type type = column.get_type();
   if (is_datetime(type)) return format_datetime(column.get_int64(row), type);
@@ -144,6 +162,12 @@ std::expected<Column, ConversionError> convert_input_column(
     }
   }
   return column;
+}
+
+std::expected<Column, ConversionError> convert_without_rounding(
+    const std::shared_ptr<arrow::Array>& array, Type type) {
+  return has_lossy_cast(*array->type(), type) ? convert_input_column(array, type, {})
+                                              : convert_from_arrow(array, type);
 }
 
 void FormatDetector::observe_values(const arrow::Array& array, Type type) {

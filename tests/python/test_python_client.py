@@ -164,3 +164,21 @@ def test_waiting_call_releases_the_gil_and_is_interruptible(create_cluster):
     threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
     with pytest.raises(KeyboardInterrupt):
         client.list_tables()
+
+
+def test_keys_and_filter_operands_are_never_rounded(client, table_name):
+    schema = {"price": pa.decimal128(8, 2), "day": pa.date32(), "flag": pa.bool_(), "x": "float64"}
+    table = client.create_table(table_name, pa.schema(schema), "price")
+    noon = datetime.datetime(2024, 1, 1, 12)
+    table.insert([{"price": 1.01, "day": noon, "flag": 1, "x": decimal.Decimal("19.99")}])
+    for condition in [("price", ">", 1.006), ("day", "<", noon), ("flag", "==", 5)]:
+        with pytest.raises(nyala.Error, match=f'filter on "{condition[0]}"'):
+            table.scan(filters=[condition])
+    for use_keys in (table.get_rows, table.delete):
+        with pytest.raises(nyala.Error, match="more decimal places"):
+            use_keys([{"price": 1.006}])
+    with pytest.raises(TypeError, match="needs a collection"):
+        table.scan(filters=[("price", "in", "12")])
+    assert read_rows(table, filters=[("price", "==", 1.01), ("x", "==", 19.99)]) == [
+        {"price": decimal.Decimal("1.01"), "day": noon.date(), "flag": True, "x": 19.99}
+    ]
