@@ -55,9 +55,16 @@ follower gets no rounds. If a majority is still missing after 10 to 20 ms, the l
 apply in batches, on the executor, so that the cache misses on a tablet's state are paid once for many rows. The
 transport and the WAL no longer know about deferral.
 
-The machine was too noisy for times: one pair of runs had 4.4 and 3.7 server cores, and the scans, which had not
-changed, differed by a factor of 2. The ratio of event-loop and apply samples to scan samples was 1.4 to 2.1 before and
-1.7 to 2.0 after, so these profiles show no gain by themselves. [baseline.md](baseline.md) has the sum of all changes.
+`replication_benchmark`, `wide` on 16 cores, three alternating runs on a busy disk. Its state machine is trivial, so
+this leaves out the gain in apply. Profiles of real servers were too noisy to show that one by itself.
+
+| Deferral in | Cores | Frames/s | Read p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|---|
+| The transport | 10.2, 10.0, 10.0 | 58k, 58k, 57k | 3.7 / 21, 3.2 / 57, 3.4 / 26 | 4.9 / 22, 4.4 / 58, 4.5 / 27 |
+| The leader | 9.3, 9.0, 9.1 | 43k, 42k, 44k | 1.4 / 14, 1.2 / 4, 1.2 / 7 | 3.9 / 73, 3.5 / 33, 4.0 / 35 |
+
+The reads in the second row also choose their snapshot as point reads do (below), which explains most of their gain.
+What remains is mostly 15,000 syncs and 125,000 wake-ups a second, which did not change.
 
 **Wrong guess.** The followers' batches first applied on the event loop. With 16 followed tablets in `dense` that
 stalled it for 5 to 7 ms at a time.
