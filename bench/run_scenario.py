@@ -68,7 +68,7 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
     backpressure = [*scan_cost, criteria.evaluate_backpressure]
     hot_write_rate = round(250_000 * scale + HOT_ROW_UPDATES_PER_SECOND / UPDATE_FRACTION)
     hot_fraction = HOT_ROW_UPDATES_PER_SECOND / UPDATE_FRACTION / hot_write_rate
-    limited_memory: Flags = {"memory-limit": "1GiB"}
+    limited_memory: Flags = {"memory-limit": "1GiB", "drop-late-writes": True}
     long_scans: Flags = {
         "long-scans": 10,
         "long-scan-start": SCAN_START_SECONDS,
@@ -86,10 +86,10 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
         "text-updates": Scenario({"text-updates": True}, scan_cost),
         "churn": Scenario({"churn": 0.1}, scan_cost),
         "slow-compaction": Scenario(
-            limited_memory | {"duration": 180}, backpressure, {}, derive_slow_maintenance
+            limited_memory | {"duration": 300}, backpressure, {}, derive_slow_maintenance
         ),
         "write-overload": Scenario(
-            limited_memory | {"duration": 60},
+            limited_memory | {"duration": 90},
             backpressure,
             {"write-rate": 0},
             lambda report: {"write-rate": 3 * report["write_rows_per_second"]},
@@ -112,7 +112,8 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
             [criteria.evaluate_lagging_follower],
         ),
         "cpu-overload": Scenario(
-            {"duration": 780, "fault": "overload", "fault-start": 60, "fault-duration": 600},
+            {"duration": 900, "connections": 100}
+            | {"fault": "overload", "fault-start": 60, "fault-duration": 600},
             [criteria.evaluate_cpu_overload],
         ),
     }

@@ -113,6 +113,8 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
 void add_write_options(CLI::App& command, WriteMixOptions& writes) {
   command.add_option("--write-rate", writes.rows_per_second,
                      "Rows per second; 0 is the highest possible");
+  command.add_flag("--drop-late-writes", writes.drops_late_writes,
+                   "End on time although the writers are behind their schedule");
   command.add_option("--batch-rows", writes.batch_row_count, "Rows per batch")->check(kPositive);
   command.add_option("--writers", writes.writer_count, "Writer threads")->check(kPositive);
   command.add_option("--active-rows", writes.active_row_count, "Rows that receive updates")

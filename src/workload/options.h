@@ -21,6 +21,9 @@ struct WriteMixOptions {
   double hot_row_fraction = 0;
   /// See Dataset::get_column_group.
   bool updates_text = false;
+  /// For a rate that the cluster cannot sustain: each writer keeps a bounded window in flight, and
+  /// the batches that are still unsent at the end of the run are dropped.
+  bool drops_late_writes = false;
   /// 0 chooses a count that suits the rate.
   size_t writer_count = 0;
   bool uses_sql = false;

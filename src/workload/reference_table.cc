@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <ranges>
+
 namespace nyala::workload {
 
 ReferenceTable::ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>& records)
     : dataset_(dataset), end_id_(dataset.get_initial_row_count()) {
+  reserve_shards(records);
   for (WriterRecord& record : records) add_events(record);
   pages_.resize(end_id_ / kPageRows + 1);
   // Events with one timestamp are from one submission, and apply in its order.
@@ -14,13 +17,24 @@ ReferenceTable::ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>
   });
 }
 
+// The events of a long run take many gigabytes, which growing vectors would double.
+void ReferenceTable::reserve_shards(const std::vector<WriterRecord>& records) {
+  std::array<size_t, kShardCount> event_counts{};
+  for (const WriterRecord& record : records) {
+    for (const Event& event : record.batches | std::views::join)
+      ++event_counts[get_shard_index(event)];
+  }
+  for (size_t index = 0; index < kShardCount; ++index)
+    shards_[index].events.reserve(event_counts[index]);
+}
+
 void ReferenceTable::add_events(WriterRecord& record) {
   std::array<size_t, kShardCount> first_indexes;
   std::ranges::transform(shards_, first_indexes.begin(),
                          [](const Shard& shard) { return shard.events.size(); });
   for (; !record.batches.empty(); record.batches.pop_front()) {
     for (const Event& event : record.batches.front()) {
-      shards_[event.shipment_id / kPageRows % kShardCount].events.push_back(event);
+      shards_[get_shard_index(event)].events.push_back(event);
       end_id_ = std::max(end_id_, uint64_t{event.shipment_id} + 1);
     }
   }

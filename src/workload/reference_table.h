@@ -56,6 +56,10 @@ class ReferenceTable {
     size_t applied_count = 0;
   };
 
+  static size_t get_shard_index(const Event& event) {
+    return event.shipment_id / kPageRows % kShardCount;
+  }
+  void reserve_shards(const std::vector<WriterRecord>& records);
   void add_events(WriterRecord& record);
   RowOutcome apply_event(const Event& event);
 

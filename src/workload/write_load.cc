@@ -7,7 +7,7 @@
 namespace nyala::workload {
 namespace {
 
-/// The unacknowledged rows per writer when no rate is set.
+/// The unacknowledged rows per writer when no rate is set, or late writes are dropped.
 constexpr uint64_t kClosedLoopWindowRows = 64'000;
 constexpr uint64_t kRowsPerSecondPerWriter = 500'000;
 /// A batch costs its writer for each tablet that it touches, and for each server.
@@ -57,10 +57,10 @@ class Writer {
     };
     const auto has_capacity = [&] {
       return client.has_write_capacity() &&
-             (options_.rows_per_second != 0 ||
+             ((options_.rows_per_second != 0 && !options_.drops_late_writes) ||
               session->get_unfinished_count() * options_.batch_row_count < kClosedLoopWindowRows);
     };
-    while (!context_.is_stopped() && get_due_time() < time_range_.end) {
+    while (!context_.is_stopped() && has_next_batch()) {
       std::vector<Event>& events = generate_batch();
       const auto batches = make_write_batches(context_.dataset, connection.table->schema, events);
       loop.run_until([] { return false; }, get_due_time() - Clock::now());
@@ -87,7 +87,7 @@ class Writer {
   Result<void> write_through_sql() {
     ASSIGN_OR_RETURN(const auto native_connection, context_.connect_client());
     ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
-    for (; get_due_time() < time_range_.end; batch_index_ += writer_count_) {
+    for (; has_next_batch(); batch_index_ += writer_count_) {
       std::vector<Event>& events = generate_batch();
       const auto statements =
           make_sql_writes(context_.dataset, native_connection.table->schema, events);
@@ -107,6 +107,11 @@ class Writer {
     return time_range_.start +
            make_duration(static_cast<double>(batch_index_ * options_.batch_row_count) /
                          options_.rows_per_second);
+  }
+
+  bool has_next_batch() const {
+    return get_due_time() < time_range_.end &&
+           (!options_.drops_late_writes || Clock::now() < time_range_.end);
   }
 
   std::vector<Event>& generate_batch() {

@@ -1,11 +1,13 @@
 """Runs `nyala bench` and `nyala demo` as a user does."""
 
 import json
+import re
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_control import run_nyala
+from cluster_control import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_nyala
 
 SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
 
@@ -78,3 +80,12 @@ def test_demo_shows_a_dashboard_and_leaves_a_usable_cluster(tmp_path):
         assert output == b"500\n"
     finally:
         run_nyala("cluster", "stop", "--dir", directory)
+
+
+def test_scenario_script_prints_the_criteria_of_a_run(tmp_path):
+    command = [sys.executable, REPOSITORY_DIRECTORY / "bench" / "run_scenario.py", "churn"]
+    command += ["--scale=0.02", f"--program={BUILD_DIRECTORY}/bin/nyala", f"--work-dir={tmp_path}"]
+    command += ["--duration=2", "--quiet-duration=1", "--query-rate=20"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    assert re.search(r"wrong answers, outcomes and rows +0\.00 +<= 0 +met", output)
+    assert float(re.search(r"write amplification of the log +(\S+)", output)[1]) > 0
