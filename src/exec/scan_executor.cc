@@ -75,10 +75,20 @@ class ScanExecutor::Implementation {
 
   /// Also lists the conjuncts that are not true for the whole block.
   bool can_block_match(BlockCursor& cursor) {
+    std::optional<Outcomes> known_outcomes;
+    if (pruning_conjunct_) {
+      known_outcomes = derive_outcomes(*plan_, *pruning_conjunct_, cursor);
+      if (!known_outcomes->can_be_true) return false;
+    }
     block_conjuncts_.clear();
     for (const NodeIndex conjunct : plan_->conjuncts) {
-      const Outcomes outcomes = derive_outcomes(*plan_, conjunct, cursor);
-      if (!outcomes.can_be_true) return false;
+      const Outcomes outcomes = conjunct == pruning_conjunct_
+                                    ? *known_outcomes
+                                    : derive_outcomes(*plan_, conjunct, cursor);
+      if (!outcomes.can_be_true) {
+        pruning_conjunct_ = conjunct;
+        return false;
+      }
       if (outcomes.can_be_false || outcomes.can_be_null) block_conjuncts_.push_back(conjunct);
     }
     if (!row_buffer_ || !row_buffer_->get_threshold()) return true;
@@ -184,6 +194,9 @@ class ScanExecutor::Implementation {
   std::optional<AggregationState> aggregation_;
   std::optional<RowBuffer> row_buffer_;
   ScanCounters counters_;
+  /// The conjunct that last pruned a block. It is tried first, since it usually prunes the next
+  /// too.
+  std::optional<NodeIndex> pruning_conjunct_;
 
   /// Valid for one block.
   absl::InlinedVector<NodeIndex, 8> block_conjuncts_;

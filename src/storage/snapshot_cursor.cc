@@ -6,7 +6,7 @@ namespace nyala::storage {
 namespace {
 
 /// How many blocks ahead a scan prefetches statistics. It prefetches block headers twice as far.
-constexpr size_t kPrefetchDistance = 4;
+constexpr size_t kPrefetchDistance = 8;
 
 [[gnu::always_inline]] inline void prefetch_lines(const char* start, size_t size_bytes,
                                                   size_t stride) {
@@ -48,6 +48,7 @@ SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
 Result<size_t> SnapshotCursor::advance_block() {
   pages_.clear();
   string_bounds_.clear();
+  has_block_statistics_ = false;
   StoreLock lock(state_.mutex);
   do {
     first_row_ = end_row_ = 0;
@@ -118,13 +119,15 @@ void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
   const Block& block = reader_.get_block();
   const Block* next_block = peek_block(1);
   const Block* later_block = peek_block(2);
+  const auto add_slot = [&](size_t slot) {
+    if (&block != prefetched_block_) extents.push_back(block.slots[slot].page.get_extent());
+    if (next_block != nullptr) extents.push_back(next_block->slots[slot].page.get_extent());
+    if (later_block != nullptr) __builtin_prefetch(&later_block->slots[slot]);
+  };
   for (const ColumnId column_id : column_ids) {
-    const ColumnInfo* column = layout_.find_column(column_id);
-    if (column == nullptr) continue;
-    if (&block != prefetched_block_) extents.push_back(block.slots[column->slot].page.get_extent());
-    if (next_block != nullptr) extents.push_back(next_block->slots[column->slot].page.get_extent());
-    if (later_block != nullptr) __builtin_prefetch(&later_block->slots[column->slot]);
+    if (const ColumnInfo* column = layout_.find_column(column_id)) add_slot(column->slot);
   }
+  add_slot(ColumnLayout::kDeletedSlot);
   lock.unlock();
   prefetched_block_ = next_block;
   prefetch_extents(extents);
@@ -235,7 +238,7 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
   const ColumnInfo* column = layout_.find_column(column_id);
   if (column == nullptr) return {};
   StoreLock lock(state_.mutex);
-  if (!statistics_slot_) {
+  if (!std::exchange(has_block_statistics_, true) && statistics_slot_ != column->slot) {
     statistics_slot_ = column->slot;
     prefetch_metadata(true);
   }

@@ -63,8 +63,9 @@ class SnapshotCursor final : public BlockCursor {
   size_t block_index_ = 0;
   size_t block_count_ = 0;
   size_t first_block_index_ = 0;
-  /// The slot whose statistics are prefetched: the first that was asked for.
+  /// The slot whose statistics are prefetched: the first that was asked for in the latest block.
   std::optional<size_t> statistics_slot_;
+  bool has_block_statistics_ = false;
   const Block* prefetched_block_ = nullptr;
 
   // The position in a key list.

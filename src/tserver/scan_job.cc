@@ -18,6 +18,8 @@ constexpr size_t kStepBlockCount = 32;
 constexpr size_t kStepMorselCount = 8;
 /// Another worker costs a wake-up and a merge, so it must have at least this much to do.
 constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
+/// The first step spends about this long on cold caches, which says nothing about the later ones.
+constexpr Duration kStartupCpuTime = std::chrono::microseconds(250);
 /// What each byte of a worker's state adds to that, for building and merging another copy.
 constexpr Duration kMergeTimePerByte = std::chrono::nanoseconds(1);
 
@@ -166,7 +168,8 @@ void ScanJob::adjust_worker_count(size_t state_bytes) {
   const size_t claimed_count = next_morsel_index_;
   if (claimed_count == 0 || claimed_count >= morsels_.size()) return;
   const size_t unclaimed_count = morsels_.size() - claimed_count;
-  const auto remaining_time = get_cpu_time() / claimed_count * unclaimed_count;
+  const auto remaining_time =
+      std::max(get_cpu_time() - kStartupCpuTime, {}) / claimed_count * unclaimed_count;
   const auto worker_time = kMinWorkerCpuTime + kMergeTimePerByte * state_bytes;
   const size_t useful_count =
       std::min({static_cast<size_t>(remaining_time / worker_time), unclaimed_count,
