@@ -51,3 +51,13 @@ would cap a single producer near 600,000 rows/s.
 **What a sync costs.** On ext4 without a journal, each synchronous overwrite is three requests to the device: the
 data, the inode with its new modification time, and a flush. `O_DSYNC`, a separate `fdatasync` and segments that
 were or were not filled with zeros all blocked three times per write.
+
+**Sharing the disk with flushes.** A model wrote 32 KiB synchronously every 2 ms, while two processes wrote about
+75 MB/s of files and synced them in parts. Its p99 in three alternating runs:
+
+| Part | No files | 4 MiB | 1 MiB | 256 KiB |
+|---|---|---|---|---|
+| p99, ms | 1.4, 1.5, 1.6 | 3.8, 3.7, 3.8 | 1.9, 1.5, 1.7 | 2.5, 1.3, 1.0 |
+
+Data files now sync every MiB instead of every four. On a file system mounted with `discard`, removing a 64 MiB file
+stalled the model for 10 to 17 ms. Truncating it in steps first gave more stalls of about 8 ms, and was not adopted.

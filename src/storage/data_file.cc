@@ -7,9 +7,8 @@
 namespace nyala::storage {
 namespace {
 
+/// Each part of this size is synced, because a WAL sync on the same disk waits behind it.
 constexpr size_t kWriteBufferBytes = 1 << 20;
-/// A large file is synced in parts, because a WAL sync on the same disk waits behind each.
-constexpr uint64_t kSyncIntervalBytes = 4 << 20;
 
 uint32_t compute_checksum(std::string_view contents) {
   return static_cast<uint32_t>(hash_bytes(contents));
@@ -92,11 +91,8 @@ Result<Extent> DataFileWriter::append_extent(std::string_view contents) {
                 compute_checksum(contents)};
   buffer_.append(contents);
   if (buffer_.size() >= kWriteBufferBytes) {
-    const uint64_t previous_size = file_->size_bytes;
     RETURN_IF_ERROR(write_buffer());
-    if (file_->size_bytes / kSyncIntervalBytes != previous_size / kSyncIntervalBytes) {
-      RETURN_IF_ERROR(handle_->sync_data());
-    }
+    RETURN_IF_ERROR(handle_->sync_data());
   }
   return extent;
 }
