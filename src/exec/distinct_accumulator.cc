@@ -1,11 +1,10 @@
 // The accumulator of kCountDistinct.
-#include <array>
-
 #include "exec/accumulator.h"
 #include "exec/bit_matrix.h"
-#include "exec/group_index.h"
+#include "exec/dense_layout.h"
 #include "exec/key_encoder.h"
 #include "exec/operand_operations.h"
+#include "exec/pair_set.h"
 #include "exec/partial_format.h"
 
 namespace nyala::exec {
@@ -33,15 +32,24 @@ PairList list_pairs(const BitMatrix& matrix) {
   return pairs;
 }
 
+PairList list_pairs(PairSet& set) {
+  set.remove_duplicates();
+  PairList pairs;
+  pairs.groups.reserve(set.get_min_pair_count());
+  pairs.codes.reserve(set.get_min_pair_count());
+  for (size_t group = 1; group < set.get_end_group(); ++group) {
+    pairs.codes.append_range(set.get_codes(group));
+    pairs.groups.resize(pairs.codes.size(), static_cast<int64_t>(group));
+  }
+  return pairs;
+}
+
 /// Holds the distinct pairs of a group and a value's code: in a BitMatrix while that is small,
-/// otherwise in a GroupIndex.
+/// otherwise in a PairSet.
 class DistinctAccumulator final : public Accumulator {
  public:
   DistinctAccumulator(Type type, size_t memory_limit_bytes)
-      : encoder_(type),
-        memory_limit_bytes_(memory_limit_bytes),
-        budget_(memory_limit_bytes),
-        pairs_(kPairKeyCount, memory_limit_bytes) {}
+      : encoder_(type), budget_(memory_limit_bytes) {}
 
   void resize_groups(size_t group_count) override { group_count_ = group_count; }
 
@@ -56,19 +64,16 @@ class DistinctAccumulator final : public Accumulator {
   void keep_groups(std::span<const uint32_t> groups) override {
     std::vector<uint32_t> new_groups(group_count_ + 1);
     for (size_t index = 0; index < groups.size(); ++index) new_groups[groups[index]] = index + 1;
+    const PairList listed = list_all_pairs();
     PairList kept;
-    const auto add_kept_pairs = [&](const auto& pair_groups, const auto& codes) {
-      for (size_t pair = 0; pair < codes.size(); ++pair) {
-        if (new_groups[pair_groups[pair]] == 0) continue;
-        kept.groups.push_back(new_groups[pair_groups[pair]]);
-        kept.codes.push_back(codes[pair]);
-      }
-    };
-    const PairList listed = list_pairs(std::exchange(matrix_, {}));
-    add_kept_pairs(listed.groups, listed.codes);
-    add_kept_pairs(pairs_.get_key_column(0).values, pairs_.get_key_column(1).values);
+    for (size_t pair = 0; pair < listed.codes.size(); ++pair) {
+      if (new_groups[listed.groups[pair]] == 0) continue;
+      kept.groups.push_back(new_groups[listed.groups[pair]]);
+      kept.codes.push_back(listed.codes[pair]);
+    }
     encoder_.keep_codes(kept.codes);
-    pairs_ = GroupIndex(kPairKeyCount, memory_limit_bytes_);
+    matrix_ = {};
+    pairs_ = {};
     group_count_ = groups.size();
     min_pair_count_ = 0;
     store_pairs(kept);
@@ -82,13 +87,10 @@ class DistinctAccumulator final : public Accumulator {
     const bool writes_matrix = chunk_count < count_set_bits(words.data(), words.size());
     writer.write_fixed<uint8_t>(writes_matrix);
     if (writes_matrix) return write_bit_matrix(writer, matrix_);
-    const PairList listed = list_pairs(matrix_);
-    const auto get_stored = [&](size_t key) {
-      return std::span(pairs_.get_key_column(key).values).subspan(1);
-    };
-    writer.write_varint(is_dense() ? listed.codes.size() : pairs_.get_group_count());
-    write_integers(writer, is_dense() ? std::span(listed.groups) : get_stored(0));
-    write_integers(writer, is_dense() ? std::span(listed.codes) : get_stored(1));
+    const PairList listed = list_all_pairs();
+    writer.write_varint(listed.codes.size());
+    write_integers(writer, listed.groups);
+    write_integers(writer, listed.codes);
   }
 
   Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
@@ -105,14 +107,13 @@ class DistinctAccumulator final : public Accumulator {
   }
 
   Result<void> append_results(std::span<const uint32_t> groups, Column& column) const override {
-    std::vector<int64_t> counts(group_count_ + 1);
-    for (const int64_t group : std::span(pairs_.get_key_column(0).values).subspan(1))
-      ++counts[group];
-    for (size_t row = 1; row < matrix_.get_row_count(); ++row) {
-      counts[row] =
-          static_cast<int64_t>(count_set_bits(matrix_.get_row(row), matrix_.get_row_words()));
+    pairs_.remove_duplicates();
+    for (const uint32_t group : groups) {
+      const size_t count = group < matrix_.get_row_count()
+                               ? count_set_bits(matrix_.get_row(group), matrix_.get_row_words())
+                               : pairs_.get_codes(group).size();
+      column.append_int64(static_cast<int64_t>(count));
     }
-    for (const uint32_t group : groups) column.append_int64(counts[group]);
     return {};
   }
 
@@ -121,8 +122,6 @@ class DistinctAccumulator final : public Accumulator {
   }
 
  private:
-  static constexpr size_t kPairKeyCount = 2;
-
   /// A state that is being merged, with the local numbers of its codes and groups.
   struct Source {
     ByteReader& reader;
@@ -131,6 +130,7 @@ class DistinctAccumulator final : public Accumulator {
   };
 
   bool is_dense() const { return !matrix_.domain.is_empty(); }
+  PairList list_all_pairs() const { return is_dense() ? list_pairs(matrix_) : list_pairs(pairs_); }
 
   void add_pairs(const Operand& groups, const Operand& codes, const RowSet& rows,
                  ScratchArena& arena) {
@@ -143,10 +143,7 @@ class DistinctAccumulator final : public Accumulator {
       }
       choose_layout(required);
     }
-    if (!is_dense()) {
-      pairs_.find_groups(std::array{groups, codes}, rows, arena);
-      return;
-    }
+    if (!is_dense()) return pairs_.add_pairs(groups, codes, rows, arena);
     const size_t batch_size = rows.get_batch_size();
     auto* bits = arena.allocate_array<uint32_t>(batch_size);
     scale_integers(codes, {matrix_.get_first_code()}, rows, bits);
@@ -159,9 +156,9 @@ class DistinctAccumulator final : public Accumulator {
 
   /// Makes the matrix cover every group and the `required` words, or else leaves it unused.
   void choose_layout(Bounds required) {
-    required.include_bounds(get_word_bounds(pairs_.get_key_column(1).bounds));
+    required.include_bounds(get_word_bounds(pairs_.get_code_bounds()));
     const Bounds domain = grow_domain(matrix_.domain, required);
-    min_pair_count_ = std::max(min_pair_count_, pairs_.get_group_count());
+    min_pair_count_ = std::max(min_pair_count_, pairs_.get_min_pair_count());
     const UInt128 word_count = (UInt128{domain.get_span()} + 1) * (group_count_ + 1);
     if (word_count * sizeof(uint64_t) > budget_.get_allowed_bytes(min_pair_count_)) {
       budget_.record_refusal();
@@ -176,22 +173,24 @@ class DistinctAccumulator final : public Accumulator {
   /// Requires that the matrix is not in use.
   void store_pairs(const PairList& listed) {
     for_each_slice(listed.codes.size(), [&](const Slice& slice) {
-      pairs_.find_groups(std::array{slice.copy_integers(make_array_operand(listed.groups.data())),
-                                    slice.copy_integers(make_array_operand(listed.codes.data()))},
-                         slice.rows, slice.arena);
+      pairs_.add_pairs(slice.copy_integers(make_array_operand(listed.groups.data())),
+                       slice.copy_integers(make_array_operand(listed.codes.data())), slice.rows,
+                       slice.arena);
     });
   }
 
   void rebuild_matrix(BitMatrix matrix) {
     for (size_t row = 1; row < matrix_.get_row_count(); ++row) matrix.unite_row(row, matrix_, row);
     const auto first_code = static_cast<uint64_t>(matrix.get_first_code());
-    for (size_t pair = 1; pair <= pairs_.get_group_count(); ++pair) {
-      const size_t row = pairs_.get_key_column(0).values[pair];
-      set_bit(&matrix.words[row * matrix.get_row_words()],
-              static_cast<uint64_t>(pairs_.get_key_column(1).values[pair]) - first_code);
+    pairs_.remove_duplicates();
+    for (size_t row = 1; row < pairs_.get_end_group(); ++row) {
+      for (const int64_t code : pairs_.get_codes(row)) {
+        set_bit(&matrix.words[row * matrix.get_row_words()],
+                static_cast<uint64_t>(code) - first_code);
+      }
     }
     matrix_ = std::move(matrix);
-    pairs_ = GroupIndex(kPairKeyCount, memory_limit_bytes_);
+    pairs_ = {};
   }
 
   void merge_pairs(const Source& source, const Operand& groups, const Operand& codes,
@@ -228,12 +227,12 @@ class DistinctAccumulator final : public Accumulator {
   }
 
   KeyEncoder encoder_;
-  size_t memory_limit_bytes_;
   size_t group_count_ = 0;
   DenseBudget budget_;
   size_t min_pair_count_ = 0;
   BitMatrix matrix_;
-  GroupIndex pairs_;
+  /// Reading it first removes its duplicates, which does not change the set.
+  mutable PairSet pairs_;
 };
 
 }  // namespace
