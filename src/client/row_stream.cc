@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "client/context.h"
 
@@ -34,10 +35,17 @@ RowStream::RowStream(Context& context, ReadSettings settings,
   start_read(std::move(cursors), std::min(share_bytes, context_.options.scan_chunk_bytes));
 }
 
-void RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {
+Result<void> RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {
+  // Skipping the tablet could return part of a range, if another of its tablets has been read.
+  for (const TabletCursor& cursor : idle_groups_ | std::views::join) {
+    if (!cursor.tablet->is_deleted) continue;
+    return make_error(ErrorCode::kSnapshotTooOld, "{}",
+                      make_deletion_error(*cursor.tablet).message);
+  }
   settings_.plan = std::move(plan);
   is_paused_ = false;
   fill_pipeline();
+  return {};
 }
 
 size_t RowStream::get_max_read_count() const {

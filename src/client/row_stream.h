@@ -22,8 +22,9 @@ class RowStream {
   RowStream(Context& context, ReadSettings settings, const std::vector<RemoteTablet*>& tablets,
             std::function<void(Result<void>)> on_progress);
 
-  /// Continues a paused stream with the plan bound to a later version of the table.
-  void resume_reading(std::shared_ptr<const BoundPlan> plan);
+  /// Continues a paused stream with the plan bound to a later version of the table. Gives
+  /// kSnapshotTooOld if that version lacks a tablet that has not been read to its end.
+  Result<void> resume_reading(std::shared_ptr<const BoundPlan> plan);
   /// Returns the next buffered batch, if any.
   Result<std::optional<ColumnBatch>> take_batch();
 

@@ -245,8 +245,8 @@ void TableScanner::handle_read_failure(const Error& error) {
   // after the old tablets have changed their version, and one of these served the snapshot before.
   Result<void> result = bind_plan();
   if (result) result = check_snapshot({timestamp_});
-  if (!result) return fail_scan(std::move(result).error());
-  stream_->resume_reading(bound_plan_);
+  if (result) result = stream_->resume_reading(bound_plan_);
+  if (!result) fail_scan(std::move(result).error());
 }
 
 void TableScanner::schedule_lease() {

@@ -327,6 +327,29 @@ TEST_F(ClientScanTest, uses_a_latest_snapshot_only_on_confirmed_tablets) {
   EXPECT_EQ(get_error_code(read_counts({snapshot})), ErrorCode::kSnapshotNotConfirmed);
 }
 
+TEST_F(ClientScanTest, fails_a_stream_that_learns_of_a_dropped_range_after_its_first_rows) {
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 100), make_range(100, 200)};
+  start_cluster(definition);
+  increment_rows(0, 200);
+  // The remaining tablet keeps the old schema version, and so serves the client's old routes.
+  const std::string& master_host = cluster_->get_masters()[0].get_host_name();
+  get_simulation().set_link_blocked(master_host, find_leader(0).get_host_name(), true);
+  pb::TableChange change;
+  *change.mutable_drop_range() = convert_to_message(make_range(100, 200));
+  change_table(change);
+  const Snapshot snapshot{increment_rows(0, 1)};
+
+  get_simulation().set_link_blocked(master_host, "client", true);
+  const auto scanner = client_->open_scanner(table_, make_plan(), {snapshot});
+  Result<std::optional<ColumnBatch>> batch = check_ok(read_batch(*scanner));
+  get_simulation().set_link_blocked(master_host, "client", false);
+  while (batch && *batch) batch = read_batch(*scanner);
+  EXPECT_EQ(get_error_code(batch), ErrorCode::kSnapshotTooOld);
+  EXPECT_THAT(batch.error().message, testing::HasSubstr("its range was dropped"));
+}
+
 TEST_F(ClientScanTest, finds_a_range_that_its_handle_lacks) {
   CreateTable definition = make_count_table(2);
   definition.partition_schema.range_key_index = 0;
