@@ -16,6 +16,11 @@ set_target_properties(nyala_client_shared PROPERTIES OUTPUT_NAME nyala EXPORT_NA
 install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
         INCLUDES DESTINATION include include/nyala)
 install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h)
+# Outside a conda environment, a consumer also needs these headers and the toolchain's libraries.
+if(NOT CMAKE_INSTALL_PREFIX STREQUAL CMAKE_PREFIX_PATH)
+  install(DIRECTORY ${CMAKE_PREFIX_PATH}/include/fmt ${CMAKE_PREFIX_PATH}/include/prometheus DESTINATION include)
+  target_link_options(nyala_client_shared INTERFACE LINKER:-rpath-link,${CMAKE_PREFIX_PATH}/lib)
+endif()
 install(EXPORT nyala NAMESPACE nyala:: FILE nyala-config.cmake DESTINATION lib/cmake/nyala)
 write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/cmake/nyala)
@@ -23,6 +28,8 @@ install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/c
 set_target_properties(nyala nyala-interchange nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
 install(TARGETS nyala nyala-interchange nyala-master nyala-tserver RUNTIME DESTINATION bin)
 install(PROGRAMS ${PROJECT_BINARY_DIR}/lib/nyala.so DESTINATION lib)
+# An empty element of the search path would mean the working directory.
+set_target_properties(_native PROPERTIES INSTALL_RPATH $ORIGIN)
 install(TARGETS _native LIBRARY DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
 install(DIRECTORY python/nyala DESTINATION ${NYALA_PYTHON_DESTINATION} PATTERN __pycache__ EXCLUDE)
 install(FILES LICENSE README.md DESTINATION share/doc/nyala)
