@@ -16,8 +16,7 @@ namespace {
 
 char* master_addresses = nullptr;
 
-BlockingClient* create_backend_client() {
-  retain_freed_memory();
+ConnectOptions make_connect_options() {
   ConnectOptions options;
   options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
   options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
@@ -25,7 +24,12 @@ BlockingClient* create_backend_client() {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }
   options.is_interrupted = [] { return QueryCancelPending || ProcDiePending; };
-  BlockingClient* client = get_or_throw(BlockingClient::create_client(std::move(options))).release();
+  return options;
+}
+
+BlockingClient* create_backend_client() {
+  retain_freed_memory();
+  BlockingClient* client = get_or_throw(BlockingClient::create_client(make_connect_options())).release();
   // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
   const auto destroy_client = [](int, Datum pointer) {
     delete reinterpret_cast<BlockingClient*>(DatumGetPointer(pointer));
@@ -40,6 +44,11 @@ void define_client_settings() {
   DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
                              nullptr, &master_addresses, "", PGC_POSTMASTER, 0, nullptr, nullptr,
                              nullptr);
+}
+
+void preload_client_libraries() {
+  // A backend reports the error, if there is one.
+  std::ignore = BlockingClient::create_client(make_connect_options());
 }
 
 BlockingClient& get_backend_client() {

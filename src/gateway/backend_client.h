@@ -9,6 +9,10 @@ namespace nyala {
 /// Defines the settings that locate the cluster.
 void define_client_settings();
 
+/// Initializes OpenSSL's algorithms and decoders in the postmaster, which saves each backend more
+/// than a millisecond. Requires C++ mode.
+void preload_client_libraries();
+
 /// Created on first use, after fork, and destroyed when the process exits. A call returns kCancelled when the
 /// statement is cancelled or times out, and get_or_throw then raises PostgreSQL's own error.
 /// Requires C++ mode.

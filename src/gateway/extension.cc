@@ -17,6 +17,7 @@ void _PG_init() {
     ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
   }
   nyala::define_client_settings();
+  nyala::cpp_call(nyala::preload_client_libraries);
   nyala::define_commit_settings();
   nyala::install_shared_state_hooks();
   nyala::install_read_hooks();

@@ -54,6 +54,10 @@ CREATE FUNCTION nyala.drop_range_partition(regclass, lower "any", upper "any") R
   LANGUAGE c AS {0}, 'nyala_drop_range_partition';
 CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text, upper text)
   STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
+-- All labels are IDs of this cluster, which must not appear in the output of pg_dump.
+SET LOCAL allow_system_table_mods = on;
+DO $$ BEGIN EXECUTE format('CREATE OR REPLACE VIEW pg_seclabels AS SELECT * FROM (%s) WHERE false',
+                           rtrim(pg_get_viewdef('pg_seclabels'), ';')); END $$;
 ALTER ROLE CURRENT_USER PASSWORD {2};
 UPDATE pg_database SET datallowconn = false;
 UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'postgres';
