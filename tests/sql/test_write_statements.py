@@ -333,3 +333,34 @@ def test_commit_timestamp_names_the_snapshot_of_a_write(session):
     for offset, expected_count in ((-1, 0), (0, 1)):
         session.execute(f"SET nyala.snapshot_timestamp = {timestamp + offset}")
         assert fetch_value(session, "SELECT count(*) FROM t") == expected_count
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO totals SELECT id, sum_totals() FROM generate_series(10, 14) id",
+        "INSERT INTO totals VALUES (sum_totals(), 1), (sum_totals(), 1) RETURNING *",
+        "COPY totals (id) FROM PROGRAM 'seq 10 14'",
+        "UPDATE totals SET total = sum_totals()",
+        "UPDATE totals SET total = total * sum_totals()",
+        "INSERT INTO totals SELECT id, increment_total(id - 1) FROM generate_series(4, 7) id",
+    ],
+)
+def test_a_volatile_function_sees_the_earlier_rows_of_its_statement(comparison, statement):
+    comparison.connection.execute(
+        """
+        CREATE FUNCTION sum_totals() RETURNS int LANGUAGE plpgsql
+        AS 'BEGIN RETURN (SELECT sum(total) FROM totals); END';
+        CREATE FUNCTION increment_total(key int) RETURNS int LANGUAGE plpgsql
+        AS 'BEGIN UPDATE totals SET total = total + 1 WHERE id = key; RETURN found::int; END'
+        """
+    )
+    comparison.create_table("totals", "id int PRIMARY KEY, total int DEFAULT sum_totals()")
+    comparison.compare_statement("INSERT INTO totals VALUES (1, 2), (2, 2), (3, 2)")
+    comparison.compare_statement(statement)
+    comparison.compare_statement("SELECT total FROM totals")
+    late_call = (
+        "INSERT INTO totals SELECT id, CASE WHEN id > 105 THEN sum_totals() END"
+        " FROM generate_series(100, 110) id"
+    )
+    assert observe_statement(comparison.connection, late_call) == "0A000"

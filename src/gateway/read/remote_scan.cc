@@ -6,6 +6,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/read/snapshot.h"
 #include "gateway/relation_table.h"
+#include "gateway/write/write_executor.h"
 
 extern "C" {
 #include <commands/explain_format.h>
@@ -73,8 +74,9 @@ void RemoteScan::start_scan(ScanPlan plan) {
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
-  if (const CommandId command_id = statement->es_snapshot->curcid;
-      has_pending_changes(relation_, command_id)) {
+  const CommandId command_id = statement->es_snapshot->curcid;
+  WriteExecutor::report_table_use(relation_, command_id);
+  if (has_pending_changes(relation_, command_id)) {
     if (table_ && !options.snapshot) {
       const SnapshotTarget target{table_};
       options.snapshot = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1}));

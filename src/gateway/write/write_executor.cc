@@ -16,6 +16,8 @@ namespace {
 constexpr int kInitialBackoffMicroseconds = 250;
 constexpr int kMaxBackoffMicroseconds = 32'000;
 
+std::vector<WriteExecutor*> running_executors;
+
 void report_partial_commit(void* writes) {
   const uint64_t row_count = static_cast<StatementWrites*>(writes)->get_sent_count();
   if (row_count == 0) return;
@@ -31,7 +33,8 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     : plan_(plan),
       executor_(executor),
       writes_(relation, is_immediate),
-      source_(plan, relation, writes_.get_schema(), executor) {
+      source_(plan, relation, writes_.get_schema(), executor),
+      command_id_(pg_call([] { return GetCurrentCommandId(true); })) {
   if (IsolationIsSerializable()) {
     throw_unsupported("Nyala tables cannot be written under SERIALIZABLE",
                       "Use READ COMMITTED or REPEATABLE READ.");
@@ -40,6 +43,19 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   const bool changes_existing_rows = plan.command >= WriteCommand::kUpsert;
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && changes_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
+  }
+  report_table_use(relation, command_id_);
+  running_executors.push_back(this);
+}
+
+WriteExecutor::~WriteExecutor() { std::erase(running_executors, this); }
+
+// Buffering the rows here would put them into the function's subtransaction, if it has one.
+void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
+  for (WriteExecutor* caller : running_executors) {
+    if (caller->writes_.get_relation() != relation || command_id <= caller->command_id_) continue;
+    caller->is_table_used_by_function_ = true;
+    caller->has_function_missed_rows_ |= caller->flushed_row_count_ < caller->earlier_row_count_;
   }
 }
 
@@ -68,32 +84,45 @@ void WriteExecutor::append_blind_row(RowNumber row_number) {
 }
 
 void WriteExecutor::write_row(TupleTableSlot* source_slot) {
-  {
-    const RowMemoryScope memory(executor_->es_per_tuple_exprcontext);
-    bool is_blind = false;
-    const bool has_valid_key = pg_call([&] {
-      CHECK_FOR_INTERRUPTS();
-      if (!source_.load_row(source_slot)) return false;
-      source_.enforce_constraints();
-      is_blind = blind_writer_ && blind_writer_->evaluate_row(source_);
-      return true;
-    });
-    if (!has_valid_key) return;
-    if (is_blind) return append_blind_row(row_count_++);
-    if (!evaluated_writer_) {
-      const MemoryContext row_memory = MemoryContextSwitchTo(executor_->es_query_cxt);
-      evaluated_writer_.emplace(plan_, writes_, source_, returning_, written_keys_, executor_,
-                                source_slot->tts_tupleDescriptor);
-      MemoryContextSwitchTo(row_memory);
-    }
-    evaluated_writer_->add_row(source_slot, row_count_++);
+  add_row(source_slot);
+  // The first row shows whether a function uses the table.
+  if (is_table_used_by_function_ || (plan_.has_side_effects && row_count_ == 1) ||
+      (evaluated_writer_ && evaluated_writer_->is_full())) {
+    flush_rows(false);
   }
-  if (evaluated_writer_->is_full()) flush_rows(false);
+  earlier_row_count_ = row_count_;
+}
+
+void WriteExecutor::add_row(TupleTableSlot* source_slot) {
+  const RowMemoryScope memory(executor_->es_per_tuple_exprcontext);
+  bool is_blind = false;
+  const bool has_valid_key = pg_call([&] {
+    CHECK_FOR_INTERRUPTS();
+    if (!source_.load_row(source_slot)) return false;
+    source_.enforce_constraints();
+    is_blind = blind_writer_ && blind_writer_->evaluate_row(source_);
+    return true;
+  });
+  if (!has_valid_key) return;
+  if (is_blind) return append_blind_row(row_count_++);
+  if (!evaluated_writer_) {
+    const MemoryContext row_memory = MemoryContextSwitchTo(executor_->es_query_cxt);
+    evaluated_writer_.emplace(plan_, writes_, source_, returning_, written_keys_, executor_,
+                              source_slot->tts_tupleDescriptor);
+    MemoryContextSwitchTo(row_memory);
+  }
+  evaluated_writer_->add_row(source_slot, row_count_++);
 }
 
 void WriteExecutor::flush_rows(bool is_last) {
   if (blind_writer_) blind_writer_->flush_rows(is_last);
   if (evaluated_writer_) evaluated_writer_->flush_rows();
+  flushed_row_count_ = row_count_;
+  if (!has_function_missed_rows_) return;
+  throw_unsupported(
+      fmt::format("a VOLATILE function began to use table \"{}\" in the middle of a write to it",
+                  RelationGetRelationName(writes_.get_relation())),
+      "Declare the function STABLE, or write one row per statement.");
 }
 
 void WriteExecutor::send_and_retry_rows() {

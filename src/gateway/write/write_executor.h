@@ -9,10 +9,19 @@
 namespace nyala {
 
 /// Use it in the executor's per-query memory context.
+///
+/// Rows reach the transaction's buffer in batches. But a volatile function that the statement calls
+/// must see its earlier rows, so once such a function uses the table, each row is buffered at once.
 class WriteExecutor {
  public:
   /// See StatementWrites for `is_immediate`. The arguments must outlive the executor.
   WriteExecutor(const WritePlan& plan, Relation relation, EState* executor, bool is_immediate);
+  ~WriteExecutor();
+  WriteExecutor(const WriteExecutor&) = delete;
+  WriteExecutor& operator=(const WriteExecutor&) = delete;
+
+  /// Tells the running executors that the command `command_id` reads or writes `relation`.
+  static void report_table_use(Relation relation, CommandId command_id);
 
   /// See ReturningRows::initialize_projection.
   void set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output);
@@ -23,6 +32,7 @@ class WriteExecutor {
   uint64_t finish_statement();
 
  private:
+  void add_row(TupleTableSlot* source_slot);
   void append_blind_row(RowNumber row_number);
   void flush_rows(bool is_last);
   void send_and_retry_rows();
@@ -33,7 +43,14 @@ class WriteExecutor {
   SourceRow source_;
   ReturningRows returning_;
   KeyIndex written_keys_;
+  const CommandId command_id_;
   RowNumber row_count_ = 0;
+  /// The rows that precede the one being evaluated.
+  RowNumber earlier_row_count_ = 0;
+  /// At least these rows are in the transaction's buffer.
+  RowNumber flushed_row_count_ = 0;
+  bool is_table_used_by_function_ = false;
+  bool has_function_missed_rows_ = false;
   std::optional<BlindWriter> blind_writer_;
   /// Created for the first row that needs it.
   std::optional<EvaluatedWriter> evaluated_writer_;
