@@ -26,7 +26,7 @@ struct LeadingGroup {
   Int128 value = 0;
 };
 
-LeadingGroup find_leading_group(Decimal number) {
+[[gnu::always_inline]] inline LeadingGroup find_leading_group(const Decimal& number) {
   if (number.unscaled == 0) return {};
   const Int128 magnitude = get_magnitude(number.unscaled);
   const int weight =
@@ -38,7 +38,7 @@ LeadingGroup find_leading_group(Decimal number) {
 
 }  // namespace
 
-int choose_quotient_scale(Decimal dividend, Decimal divisor) {
+int choose_quotient_scale(const Decimal& dividend, const Decimal& divisor) {
   const LeadingGroup left = find_leading_group(dividend);
   const LeadingGroup right = find_leading_group(divisor);
   const int weight = left.weight - right.weight - (left.value <= right.value ? 1 : 0);
@@ -46,7 +46,7 @@ int choose_quotient_scale(Decimal dividend, Decimal divisor) {
       {kSignificantDigitCount - weight * kGroupDigitCount, dividend.scale, divisor.scale});
 }
 
-std::optional<Int128> divide_decimals(Decimal dividend, Decimal divisor, int scale) {
+std::optional<Int128> divide_decimals(const Decimal& dividend, const Decimal& divisor, int scale) {
   const Int128 denominator = get_magnitude(divisor.unscaled);
   Int128 remainder = get_magnitude(dividend.unscaled);
   Int128 quotient = 0;

@@ -3,6 +3,7 @@
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <chrono>
 
 namespace nyala::exec {
 namespace {
@@ -13,11 +14,16 @@ constexpr absl::CivilDay kEpoch(1970, 1, 1);
 }  // namespace
 
 Int128 add_months(int64_t timestamp, int32_t month_count) {
-  const absl::CivilDay day = kEpoch + divide_rounding_down(timestamp, kMicrosecondsPerDay);
-  const absl::CivilMonth month = absl::CivilMonth(day) + month_count;
-  const absl::CivilDay last_day = absl::CivilDay(month + 1) - 1;
-  const absl::CivilDay result = std::min(absl::CivilDay(month) + (day.day() - 1), last_day);
-  return timestamp + Int128{result - day} * kMicrosecondsPerDay;
+  using namespace std::chrono;
+  // The calendar repeats every 400 years, which keeps the years within the range of std::chrono.
+  constexpr int64_t kCycleDays = 146'097;
+  constexpr int32_t kCycleMonths = 400 * kMonthsPerYear;
+  const sys_days day(days(divide_rounding_down(timestamp, kMicrosecondsPerDay) % kCycleDays));
+  year_month_day date = year_month_day(day) + months(month_count % kCycleMonths);
+  if (!date.ok()) date = date.year() / date.month() / last;
+  const int64_t day_count =
+      (sys_days(date) - day).count() + month_count / kCycleMonths * kCycleDays;
+  return timestamp + Int128{day_count} * kMicrosecondsPerDay;
 }
 
 TimeBins::TimeBins(const Expression& expression) {
