@@ -1,3 +1,50 @@
-// Replaces operator new and delete in the executable that includes this file. The packaged
-// mimalloc library does not override them by itself.
-#include <mimalloc-new-delete.h>
+// Replaces operator new and delete in the executable that links this file. The packaged mimalloc
+// library does not override them by itself. The forms that are not defined here call these.
+#include "use_mimalloc.h"
+
+#include <malloc.h>
+#include <mimalloc.h>
+
+#include <cstdint>
+#include <new>
+
+namespace {
+
+/// Larger objects come from glibc's malloc.
+constinit size_t max_mimalloc_bytes = SIZE_MAX;
+
+void* allocate_object(size_t size) {
+  if (size <= max_mimalloc_bytes) return mi_new(size);
+  if (void* object = malloc(size)) return object;
+  throw std::bad_alloc();
+}
+
+void free_object(void* object) {
+  if (max_mimalloc_bytes == SIZE_MAX || mi_is_in_heap_region(object)) return mi_free(object);
+  free(object);
+}
+
+}  // namespace
+
+void nyala::share_large_object_heap() {
+  max_mimalloc_bytes = 8 << 10;
+  mallopt(M_ARENA_MAX, 1);
+}
+
+void nyala::release_free_memory() {
+  mi_collect(/*force=*/true);
+  if (max_mimalloc_bytes != SIZE_MAX) malloc_trim(0);
+}
+
+void* operator new(size_t size) { return allocate_object(size); }
+void* operator new[](size_t size) { return allocate_object(size); }
+void operator delete(void* object) noexcept { free_object(object); }
+void operator delete[](void* object) noexcept { free_object(object); }
+void operator delete(void* object, size_t) noexcept { free_object(object); }
+void operator delete[](void* object, size_t) noexcept { free_object(object); }
+
+void* operator new(size_t size, std::align_val_t alignment) {
+  return mi_new_aligned(size, static_cast<size_t>(alignment));
+}
+void operator delete(void* object, std::align_val_t) noexcept { mi_free(object); }
+void operator delete(void* object, size_t, std::align_val_t) noexcept { mi_free(object); }

@@ -81,7 +81,7 @@ void measure_encoding(benchmark::State& state) {
   for (auto _ : state) {
     std::string encoded;
     ByteWriter writer(encoded);
-    records.write_records(writer);
+    records.capture_records().write_records(writer);
     state.counters["encoded_bytes"] = static_cast<double>(encoded.size());
   }
 }

@@ -134,7 +134,9 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
       char bytes[kDiskBlockBytes];
     };
     thread_local std::vector<DiskBlock> blocks;
-    blocks.resize(std::max(blocks.size(), bytes.size() / kDiskBlockBytes));
+    if (const size_t block_count = bytes.size() / kDiskBlockBytes; block_count > blocks.size()) {
+      blocks = std::vector<DiskBlock>(block_count);
+    }
     char* const aligned = reinterpret_cast<char*>(blocks.data());
     return write_all(direct_descriptor_, offset, {aligned, bytes.copy(aligned, bytes.size())});
   }

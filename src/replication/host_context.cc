@@ -22,7 +22,8 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
                        {.directory = context->options.directory + "/wal",
                         .max_segment_bytes = round_to_blocks(context->options.max_segment_bytes),
                         .on_durable = std::bind_front(&HostContext::handle_wal_write, &*context),
-                        .max_commit_delay = context->options.max_commit_delay},
+                        .max_commit_delay = context->options.max_commit_delay,
+                        .max_batch_bytes = context->options.max_peer_queue_bytes},
                        std::bind_front(&WalReplay::replay_record, &replay)));
   ASSIGN_OR_RETURN(replicas, replay.finish_replay());
   ASSIGN_OR_RETURN(CeilingFile ceiling_file, CeilingFile::open_file(environment.get_file_system(),

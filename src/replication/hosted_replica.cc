@@ -20,8 +20,11 @@ constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
 constexpr size_t kApplyBatchBytes = 32 << 10;
 constexpr uint64_t kTicksPerApply = 3;
 
-RaftOptions choose_raft_options(Environment& environment) {
-  if (!environment.should_inject_fault("replication.small_appends")) return {};
+RaftOptions choose_raft_options(HostContext& context) {
+  if (!context.environment.should_inject_fault("replication.small_appends")) {
+    return {.max_append_bytes = context.options.max_peer_queue_bytes / 4,
+            .max_unacknowledged_bytes = 2 * context.options.max_peer_queue_bytes};
+  }
   return {.max_append_bytes = 1, .max_unacknowledged_bytes = 256, .max_deferred_bytes = 512};
 }
 
@@ -39,7 +42,7 @@ HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
              std::move(recovered.entry_positions)),
       group_(*this, context.options.server_id, recovered.record.hard_state,
              std::move(recovered.log), stored_state_ == StoredState::kPresent,
-             choose_raft_options(context.environment)),
+             choose_raft_options(context)),
       election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }) {
   group_.set_may_campaign(false);
   // A copy may have been in progress before a restart.

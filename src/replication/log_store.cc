@@ -8,12 +8,12 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxFetchEntryCount = 1024;
-constexpr size_t kMaxFetchBytes = 2 << 20;
 
 Result<std::vector<LogEntry>> read_entries(std::span<const RecordLocation> locations,
-                                           TabletId tablet_id, LogIndex first_index) {
+                                           TabletId tablet_id, LogIndex first_index,
+                                           size_t max_bytes) {
   std::vector<LogEntry> entries;
-  for (size_t size_bytes = 0; entries.size() < locations.size() && size_bytes < kMaxFetchBytes;) {
+  for (size_t size_bytes = 0; entries.size() < locations.size() && size_bytes < max_bytes;) {
     ASSIGN_OR_RETURN(const SharedBytes record, read_record(locations[entries.size()]));
     ASSIGN_OR_RETURN(LogEntry entry,
                      decode_entry_record(record, tablet_id, first_index + entries.size()));
@@ -93,8 +93,9 @@ void LogStore::fetch_entries(LogIndex first_index, LogIndex last_index,
   }
   context_.run_blocking(
       TaskPriority::kWrite,
-      [locations = std::move(locations), tablet_id = tablet_id_, first_index] {
-        return read_entries(locations, tablet_id, first_index);
+      [locations = std::move(locations), tablet_id = tablet_id_, first_index,
+       max_bytes = context_.options.max_peer_queue_bytes / 2] {
+        return read_entries(locations, tablet_id, first_index, max_bytes);
       },
       std::move(on_done));
 }

@@ -15,9 +15,6 @@ constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
-/// Also bounds the time for which a frame delays the next, and so looks like silence.
-constexpr size_t kMaxQueuedBytes = 4 << 20;
-constexpr size_t kRetainedFrameCapacity = 2 * kMaxQueuedBytes;
 /// Bounds the age of a PeerStatus::wal_position that counts as current.
 constexpr Duration kMaxObservationAge = std::chrono::seconds(2);
 
@@ -148,7 +145,8 @@ void PeerTransport::send_frame(Peer& peer) {
   peer.ticks_since_send = 0;
   sent_frames_.Increment();
   peer.frame.clear();
-  if (is_ping || peer.frame.capacity() > kRetainedFrameCapacity) peer.frame.shrink_to_fit();
+  if (is_ping || peer.frame.capacity() > 2 * options_.max_peer_queue_bytes)
+    peer.frame.shrink_to_fit();
 }
 
 void PeerTransport::handle_frame(const SharedBytes& frame) {
@@ -312,10 +310,10 @@ bool PeerTransport::is_peer_up(ServerId server_id) const {
 bool PeerTransport::has_send_capacity(ServerId server_id) {
   Peer* peer = find_peer(server_id);
   if (peer == nullptr || !peer->is_up || peer->health.is_congested) return false;
-  if (peer->queued_bytes + peer->frame.size() >= kMaxQueuedBytes) {
+  if (peer->queued_bytes + peer->frame.size() >= options_.max_peer_queue_bytes) {
     peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
   }
-  return peer->queued_bytes + peer->frame.size() < kMaxQueuedBytes;
+  return peer->queued_bytes + peer->frame.size() < options_.max_peer_queue_bytes;
 }
 
 bool PeerTransport::is_peer_disk_full(ServerId server_id) const {

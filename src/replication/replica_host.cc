@@ -11,8 +11,9 @@
 namespace nyala {
 namespace {
 
-/// Above this many bytes in the WAL's queue, peers are told to send no more entries.
-constexpr uint64_t kCongestedWalBytes = 32 << 20;
+/// Peers are told to send no more entries while the WAL queue exceeds this multiple of
+/// ReplicaHostOptions::max_peer_queue_bytes.
+constexpr uint64_t kCongestedWalFactor = 8;
 /// Leaderships return to a server only after it has been healthy for this long, a few per tick.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
@@ -267,7 +268,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
     return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
             .is_disk_full = context_->is_disk_full(),
-            .is_congested = wal.get_queued_bytes() > kCongestedWalBytes,
+            .is_congested = wal.get_queued_bytes() >
+                            kCongestedWalFactor * context_->options.max_peer_queue_bytes,
             .write_pressure_percent = write_pressure_percent_};
   }
 

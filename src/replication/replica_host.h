@@ -172,6 +172,10 @@ struct ReplicaHostOptions {
   /// Bounds the proposed entries that are not yet applied, for all replicas together. One replica
   /// may use a quarter.
   size_t max_unapplied_bytes = 256 << 20;
+  /// Bounds what is queued for one peer, and so the time for which a frame delays the next. The
+  /// sizes of appends, of reads from the WAL and of the WAL's batches and queue are proportional to
+  /// it.
+  size_t max_peer_queue_bytes = 4 << 20;
   /// The range of the adaptive limit on copy traffic, for each direction.
   uint64_t min_copy_bytes_per_second = 8 << 20;
   uint64_t max_copy_bytes_per_second = 1 << 30;

@@ -173,13 +173,8 @@ void Block::release_page(Slot& slot) {
 }
 
 void Block::update_metadata_charge() {
-  size_t size_bytes = sizeof(Block) + slots.size() * sizeof(Slot);
-  if (stored != nullptr) {
-    size_bytes += sizeof(StoredBlock) + stored->pages.size() * sizeof(StoredPage) +
-                  stored->undo_segments.size() * sizeof(UndoSegment) +
-                  2 * (summary.min_key.size() + summary.max_key.size());
-  }
-  metadata_charge_.set_bytes(size_bytes);
+  metadata_charge_.set_bytes(sizeof(Block) + slots.size() * sizeof(Slot) + summary.min_key.size() +
+                             summary.max_key.size() + (stored ? stored->get_size_bytes() : 0));
 }
 
 }  // namespace nyala::storage

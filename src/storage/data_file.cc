@@ -8,7 +8,7 @@ namespace nyala::storage {
 namespace {
 
 /// Each part of this size is synced, because a WAL sync on the same disk waits behind it.
-constexpr size_t kWriteBufferBytes = 1 << 20;
+constexpr uint64_t kSyncIntervalBytes = 1 << 20;
 
 uint32_t compute_checksum(std::string_view contents) {
   return static_cast<uint32_t>(hash_bytes(contents));
@@ -90,9 +90,12 @@ Result<Extent> DataFileWriter::append_extent(std::string_view contents) {
   Extent extent{file_, file_->size_bytes + buffer_.size(), static_cast<uint32_t>(contents.size()),
                 compute_checksum(contents)};
   buffer_.append(contents);
-  if (buffer_.size() >= kWriteBufferBytes) {
+  if (buffer_.size() >= kMaxBufferBytes / 2) {
+    const uint64_t previous_size = file_->size_bytes;
     RETURN_IF_ERROR(write_buffer());
-    RETURN_IF_ERROR(handle_->sync_data());
+    if (file_->size_bytes / kSyncIntervalBytes != previous_size / kSyncIntervalBytes) {
+      RETURN_IF_ERROR(handle_->sync_data());
+    }
   }
   return extent;
 }

@@ -91,6 +91,8 @@ struct Extent {
 class DataFileWriter {
  public:
   static constexpr std::string_view kTemporarySuffix = ".tmp";
+  /// The memory that a writer needs, unless an extent is large.
+  static constexpr size_t kMaxBufferBytes = 512 << 10;
 
   DataFileWriter(FileSystem& file_system, std::shared_ptr<DataFile> file);
   DataFileWriter(const DataFileWriter&) = delete;

@@ -17,7 +17,7 @@ struct FlushedRowset {
 
 class Flush final : public FlushJob {
  public:
-  Flush(std::shared_ptr<StoreState> state, FlushMark mark);
+  Flush(std::shared_ptr<StoreState> state, FlushMark mark, CallerStateEncoder finish_state);
 
   Result<void> run_flush() override;
 
@@ -29,6 +29,7 @@ class Flush final : public FlushJob {
   void remove_obsolete_files();
 
   const std::shared_ptr<StoreState> state_;
+  CallerStateEncoder finish_state_;
   std::optional<Error> failure_;
   std::shared_ptr<const ColumnLayout> layout_;
   Timestamp timestamp_;
@@ -39,10 +40,15 @@ class Flush final : public FlushJob {
   /// Destroyed by run_flush, off the writer's thread.
   RowsetList expired_rowsets_;
   DurableState result_;
+  /// The file's buffer, and the descriptions of blocks that are not installed yet.
+  MemoryCharge working_memory_{state_->context.working_memory};
 };
 
-Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark)
-    : state_(std::move(shared_state)), result_{.mark = std::move(mark)} {
+Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
+             CallerStateEncoder finish_state)
+    : state_(std::move(shared_state)),
+      finish_state_(std::move(finish_state)),
+      result_{.mark = std::move(mark)} {
   StoreState& state = *state_;
   const StoreLock lock(state.mutex);
   if (state.failure != nullptr) failure_ = *state.failure;
@@ -71,11 +77,13 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark)
 Result<void> Flush::run_flush() {
   if (failure_) return std::unexpected(*failure_);
   expired_rowsets_.clear();
+  if (finish_state_) std::exchange(finish_state_, nullptr)(result_.mark.caller_state);
   SharedContext& context = state_->context;
   FileSystem& file_system = context.environment.get_file_system();
   if (state_->durable.manifest_file_number == 0) {
     RETURN_IF_ERROR(file_system.create_directories(state_->directory));
   }
+  context.charge_working_memory(working_memory_, DataFileWriter::kMaxBufferBytes);
   {
     DataFileWriter writer(file_system, state_->create_file(FileKind::kFlush));
     RETURN_IF_ERROR(write_file(writer));
@@ -83,6 +91,7 @@ Result<void> Flush::run_flush() {
     context.metrics.flush_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
   }
   install_result();
+  working_memory_.set_bytes(0);
   remove_obsolete_files();
   update_merge_score(*state_);
   context.metrics.flushes.Increment();
@@ -120,7 +129,11 @@ Result<void> Flush::write_rowset(const FlushTarget& target, BlockFlusher& flushe
     lock.unlock();
     const bool may_grow = flushed.entry.is_tail && index + 1 == flushed.block_count;
     ASSIGN_OR_RETURN(auto stored, flusher.flush_block(block, may_grow));
-    is_changed |= stored != block.stored;
+    if (stored != block.stored) {
+      is_changed = true;
+      state_->context.charge_working_memory(working_memory_,
+                                            working_memory_.get_bytes() + stored->get_size_bytes());
+    }
     flushed.blocks.push_back(std::move(stored));
   }
   if (!is_changed) return {};
@@ -169,8 +182,9 @@ void Flush::remove_obsolete_files() {
 
 }  // namespace
 
-std::unique_ptr<FlushJob> begin_flush(std::shared_ptr<StoreState> state, FlushMark mark) {
-  return std::make_unique<Flush>(std::move(state), std::move(mark));
+std::unique_ptr<FlushJob> begin_flush(std::shared_ptr<StoreState> state, FlushMark mark,
+                                      CallerStateEncoder finish_state) {
+  return std::make_unique<Flush>(std::move(state), std::move(mark), std::move(finish_state));
 }
 
 }  // namespace nyala::storage

@@ -8,6 +8,7 @@
 namespace nyala::storage {
 
 /// Implements TabletStore::begin_flush.
-std::unique_ptr<FlushJob> begin_flush(std::shared_ptr<StoreState> state, FlushMark mark);
+std::unique_ptr<FlushJob> begin_flush(std::shared_ptr<StoreState> state, FlushMark mark,
+                                      CallerStateEncoder finish_state);
 
 }  // namespace nyala::storage

@@ -105,24 +105,4 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
   return state;
 }
 
-Result<void> verify_checksums(const StoreState& state) {
-  std::vector<Extent> extents;
-  {
-    const StoreLock lock(state.mutex);
-    for (const auto& rowset : state.get_all_rowsets()) {
-      for (const auto& block : rowset->blocks) {
-        block->stored->visit_data_extents([&](const Extent& extent) { extents.push_back(extent); });
-        for (const UndoSegment& segment : block->stored->undo_segments) {
-          extents.push_back(segment.extent);
-        }
-      }
-    }
-  }
-  std::ranges::sort(extents, {}, [](const Extent& extent) {
-    return std::pair(extent.file->number, extent.offset);
-  });
-  for (const Extent& extent : extents) RETURN_IF_ERROR(extent.read_contents());
-  return {};
-}
-
 }  // namespace nyala::storage

@@ -12,7 +12,4 @@ namespace nyala::storage {
 /// Errors are those of TabletStore::open_store.
 Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::string directory);
 
-/// Reads every referenced extent of a state that is not in use yet. Errors: kCorruption, kIoError.
-Result<void> verify_checksums(const StoreState& state);
-
 }  // namespace nyala::storage

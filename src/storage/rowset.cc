@@ -5,8 +5,6 @@
 namespace nyala::storage {
 namespace {
 
-constexpr double kMaxRowsetStringBytes = 64 << 20;
-
 /// Distributes `segments` over as few sequences of disjoint, ascending segments as possible.
 std::vector<std::vector<KeySegment>> partition_into_layers(std::vector<KeySegment> segments) {
   std::ranges::stable_sort(segments, {}, &KeySegment::get_min_key);
@@ -94,8 +92,9 @@ double Rowset::get_fullness(const StorageOptions& options) const {
   for (const auto& block : blocks) string_bytes += block->summary.string_bytes;
   const size_t max_block_count = std::clamp<size_t>(
       options.max_rowset_row_count / options.rows_per_block, 1, KeyIndex::kMaxBlockCount);
-  return std::max(static_cast<double>(blocks.size()) / static_cast<double>(max_block_count),
-                  static_cast<double>(string_bytes) / kMaxRowsetStringBytes);
+  return std::max(
+      static_cast<double>(blocks.size()) / static_cast<double>(max_block_count),
+      static_cast<double>(string_bytes) / static_cast<double>(options.max_rowset_string_bytes));
 }
 
 size_t RowsetVersion::get_row_count() const {

@@ -17,7 +17,16 @@ Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> row
     const std::string_view key = keys_.store_string(keys.read_key(row));
     rows_.push_back({get_string_prefix(key), key, source_index, row});
   }
+  charge_memory(0);
   return {};
+}
+
+void RowsetBuilder::charge_memory(size_t page_bytes) {
+  const size_t batch_bytes = rows_.capacity() * sizeof(SourceRow) + keys_.get_size_bytes() +
+                             sources_.size() * sizeof(BlockReader);
+  state_.context.charge_working_memory(
+      working_memory_,
+      batch_bytes + page_bytes + (writer_ != nullptr ? DataFileWriter::kMaxBufferBytes : 0));
 }
 
 bool RowsetBuilder::cut_blocks(std::vector<OutputBlock>& outputs) const {
@@ -62,8 +71,11 @@ Result<std::string> RowsetBuilder::write_batch(bool is_last) {
 Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
                                         std::vector<OutputBlock>& outputs) {
   std::vector<Page> source_pages;
+  size_t page_bytes = 0;
   for (BlockReader& source : sources_) {
     ASSIGN_OR_RETURN(source_pages.emplace_back(), source.read_page(column));
+    page_bytes += source_pages.back().get_size_bytes();
+    charge_memory(page_bytes);
   }
   for (OutputBlock& output : outputs) {
     Page page(column.physical_type, column.dictionary.get(), output.rows.size());

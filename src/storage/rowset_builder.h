@@ -47,6 +47,8 @@ class RowsetBuilder {
   bool cut_blocks(std::vector<OutputBlock>& outputs) const;
   Result<void> copy_column(const ColumnInfo& column, std::vector<OutputBlock>& outputs);
   Result<void> finish_block(OutputBlock& output);
+  /// Charges the batch's keys, the writer's buffer and `page_bytes`.
+  void charge_memory(size_t page_bytes);
 
   StoreState& state_;
   const ColumnLayout& layout_;
@@ -59,6 +61,7 @@ class RowsetBuilder {
   std::vector<SourceRow> rows_;
   StringArena keys_;
   RowsetList rowsets_;
+  MemoryCharge working_memory_{state_.context.working_memory};
 };
 
 }  // namespace nyala::storage

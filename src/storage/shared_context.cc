@@ -42,7 +42,7 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
 StorageMemoryUsage SharedContext::get_memory_usage() const {
   return {.buffer_bytes = accounts.get_buffer_bytes(),
           .metadata_bytes = accounts.metadata.get_bytes(),
-          .block_cache_bytes = accounts.cache.get_bytes()};
+          .block_cache_bytes = accounts.cache.get_bytes() + working_memory.get_bytes()};
 }
 
 void SharedContext::set_block_cache_limit(size_t limit_bytes) {
@@ -65,7 +65,11 @@ void SharedContext::remove_cache_member(MemberHandle handle) {
 }
 
 void SharedContext::evict_excess() {
-  const auto has_excess = [&] { return accounts.cache.get_bytes() > cache_limit_bytes_; };
+  const auto has_excess = [&] {
+    const size_t limit_bytes = cache_limit_bytes_;
+    return accounts.cache.get_bytes() + std::min(working_memory.get_bytes(), limit_bytes / 2) >
+           limit_bytes;
+  };
   if (!has_excess()) return;
   const std::scoped_lock lock(members_mutex_);
   for (size_t swept_count = 0;

@@ -54,6 +54,11 @@ class SharedContext final : public StorageContext {
   void remove_cache_member(MemberHandle handle);
   /// Evicts down to the limit, as far as pins allow. Requires that no store's mutex is held.
   void evict_excess();
+  /// Sets `charge`, which is on working_memory, and evicts. Requires that no store's mutex is held.
+  void charge_working_memory(MemoryCharge& charge, size_t size_bytes) {
+    charge.set_bytes(size_bytes);
+    evict_excess();
+  }
   /// Returns true if the cache can take pages that nobody has asked for.
   bool has_spare_cache() const { return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3; }
   bool has_excess_dirty_pages() const {
@@ -64,6 +69,8 @@ class SharedContext final : public StorageContext {
   const StorageOptions options;
   StorageMetrics metrics;
   MemoryAccounts accounts;
+  /// Of flushes and merges. It displaces up to half of the cache.
+  MemoryAccount working_memory;
   OpenFileCache open_files;
   LayoutRegistry layouts;
 

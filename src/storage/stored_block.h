@@ -56,6 +56,12 @@ struct StoredBlock {
     return slot < pages.size() && pages[slot].base ? &pages[slot] : nullptr;
   }
 
+  size_t get_size_bytes() const {
+    return sizeof(StoredBlock) + pages.size() * sizeof(StoredPage) +
+           undo_segments.size() * sizeof(UndoSegment) + summary.min_key.size() +
+           summary.max_key.size();
+  }
+
   /// Calls `visit` with each present extent other than undo.
   template <class Visit>
   void visit_data_extents(Visit visit) const {

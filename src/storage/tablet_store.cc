@@ -5,6 +5,7 @@
 #include "storage/metadata_prefetch.h"
 #include "storage/operation_applier.h"
 #include "storage/recovery.h"
+#include "storage/scrub.h"
 #include "storage/snapshot.h"
 
 namespace nyala {
@@ -84,11 +85,15 @@ class Store final : public TabletStore {
     state_->log_time = std::max(state_->log_time, timestamp);
   }
 
-  std::unique_ptr<FlushJob> begin_flush(FlushMark mark) override {
-    return storage::begin_flush(state_, std::move(mark));
+  std::unique_ptr<FlushJob> begin_flush(FlushMark mark, CallerStateEncoder finish_state) override {
+    return storage::begin_flush(state_, std::move(mark), std::move(finish_state));
   }
 
   Result<void> run_compaction() override { return run_merge(state_); }
+
+  Result<bool> scrub_files(size_t target_bytes) override {
+    return scrub_blocks(*state_, target_bytes, scrub_position_);
+  }
 
   Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) override {
     const StoreState& state = *state_;
@@ -152,6 +157,7 @@ class Store final : public TabletStore {
 
  private:
   const std::shared_ptr<StoreState> state_;
+  ScrubPosition scrub_position_;
 };
 
 SharedContext& get_shared_context(StorageContext& context) {
@@ -187,8 +193,9 @@ Result<std::unique_ptr<TabletStore>> TabletStore::install_checkpoint(StorageCont
                       "install_checkpoint: wrong manifest: directory={} expected={} actual={}",
                       state->directory, manifest, newest_name);
   }
-  RETURN_IF_ERROR(storage::verify_checksums(*state));
-  return std::make_unique<storage::Store>(std::move(state));
+  auto store = std::make_unique<storage::Store>(std::move(state));
+  RETURN_IF_ERROR(store->scrub_files(SIZE_MAX));
+  return store;
 }
 
 }  // namespace nyala

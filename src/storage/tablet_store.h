@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -35,6 +36,8 @@ struct StorageOptions {
   size_t rows_per_block = kPreferredBlockRows;
   /// The size at which a rowset stops growing. A merge reads at most 8 times as many rows.
   size_t max_rowset_row_count = size_t{1} << 18;
+  /// The same for the strings of a rowset.
+  size_t max_rowset_string_bytes = size_t{64} << 20;
 };
 
 struct StorageMemoryUsage {
@@ -43,7 +46,8 @@ struct StorageMemoryUsage {
   size_t buffer_bytes = 0;
   /// Page directories and dictionaries.
   size_t metadata_bytes = 0;
-  /// Unchanged pages, key indexes and Bloom filters.
+  /// Unchanged pages, key indexes and Bloom filters, and the working memory of flushes and merges,
+  /// which displaces them.
   size_t block_cache_bytes = 0;
 };
 
@@ -133,6 +137,9 @@ struct StoreStatus {
   double cleanup_score = 0;
 };
 
+/// Appends to FlushMark::caller_state.
+using CallerStateEncoder = std::move_only_function<void(std::string&)>;
+
 /// The second half of a flush. Destroying it without running it abandons the flush.
 class FlushJob {
  public:
@@ -207,14 +214,21 @@ class TabletStore {
   /// that later writes have greater timestamps. Ignores a `timestamp` below the log time.
   virtual void advance_log_time(Timestamp timestamp) = 0;
   /// Starts a flush of the present state, in microseconds and without a file operation. The flush
-  /// also discards the history that the policy no longer requires.
-  virtual std::unique_ptr<FlushJob> begin_flush(FlushMark mark) = 0;
+  /// also discards the history that the policy no longer requires. The job runs `finish_state`,
+  /// unless it is null, so that a large state does not delay the writer.
+  virtual std::unique_ptr<FlushJob> begin_flush(FlushMark mark,
+                                                CallerStateEncoder finish_state = nullptr) = 0;
 
   // Maintenance.
 
   /// Merges some rowsets, if compaction_score is at least 1. Blocks for up to a few seconds. The
   /// result becomes durable with the next flush. Errors are those of run_flush.
   virtual Result<void> run_compaction() = 0;
+
+  /// Verifies the checksums of the saved blocks that follow those of the last call, until it has
+  /// read `target_bytes`. Returns true after the last block, and then starts over. Blocks. It may
+  /// overlap any other method but itself. Errors: kCorruption, kIoError.
+  virtual Result<bool> scrub_files(size_t target_bytes) = 0;
 
   // Thread-safe methods.
 

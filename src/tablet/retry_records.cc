@@ -117,7 +117,7 @@ void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& iden
   // A write's first_attempt is at most one retry window after its commit, so no retry is accepted
   // two windows after it. This bounds the results of a client that never finishes a write.
   const Timestamp oldest_commit = add_duration(result.commit_timestamp, -2 * kRetryWindow);
-  std::vector<StoredResult>& results = record.window->results;
+  auto& results = record.window->results;
   auto first_kept = results.begin();
   while (first_kept != results.end() && (first_kept->sequence < lowest_unfinished ||
                                          first_kept->commit_timestamp < oldest_commit)) {
@@ -156,26 +156,35 @@ size_t RetryRecords::get_size_bytes() const {
   return records_.capacity() * (sizeof(decltype(records_)::value_type) + 1) + window_bytes_;
 }
 
-void RetryRecords::write_records(ByteWriter& writer) const {
-  // Sorted, because the table's iteration order differs between runs.
-  std::vector<std::pair<ClientId, const ClientRecord*>> sorted_records;
-  sorted_records.reserve(records_.size());
-  for (const auto& [client_id, record] : records_) sorted_records.emplace_back(client_id, &record);
-  std::ranges::sort(sorted_records, {}, [](const auto& entry) { return entry.first; });
+RetryRecords::Capture RetryRecords::capture_records() const {
+  Capture capture;
+  capture.records_.reserve(records_.size());
+  for (const auto& [client_id, record] : records_) {
+    capture.records_.emplace_back(
+        client_id,
+        ClientRecord{record.highest_sequence, record.commit_timestamp, record.expiry_seconds,
+                     record.outcome,
+                     record.window ? std::make_unique<ResultWindow>(*record.window) : nullptr});
+  }
+  return capture;
+}
 
-  writer.write_varint(sorted_records.size());
-  for (const auto& [client_id, record] : sorted_records) {
+void RetryRecords::Capture::write_records(ByteWriter& writer) {
+  // Sorted, because the table's iteration order differs between runs.
+  std::ranges::sort(records_, {}, [](const auto& entry) { return entry.first; });
+  writer.write_varint(records_.size());
+  for (const auto& [client_id, record] : records_) {
     writer.write_fixed(client_id);
-    writer.write_fixed(record->expiry_seconds);
-    writer.write_varint(record->highest_sequence);
-    writer.write_varint(record->window ? record->window->results.size() : 0);
-    if (!record->window) {
-      writer.write_fixed(record->commit_timestamp);
-      writer.write_fixed(record->outcome);
+    writer.write_fixed(record.expiry_seconds);
+    writer.write_varint(record.highest_sequence);
+    writer.write_varint(record.window ? record.window->results.size() : 0);
+    if (!record.window) {
+      writer.write_fixed(record.commit_timestamp);
+      writer.write_fixed(record.outcome);
       continue;
     }
-    writer.write_varint(record->window->lowest_unfinished_sequence);
-    for (const StoredResult& result : record->window->results) {
+    writer.write_varint(record.window->lowest_unfinished_sequence);
+    for (const StoredResult& result : record.window->results) {
       writer.write_varint(result.sequence);
       writer.write_fixed(result.commit_timestamp);
       writer.write_varint(result.outcomes.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <optional>
@@ -20,6 +21,8 @@ namespace nyala {
 /// Not thread-safe.
 class RetryRecords {
  public:
+  class Capture;
+
   /// Returns the result of a write that must not apply, or nothing if it must.
   std::optional<TabletWriteResult> check_write(const WriteIdentity& identity,
                                                Timestamp log_time) const;
@@ -34,8 +37,9 @@ class RetryRecords {
   size_t get_client_count() const { return records_.size(); }
   size_t get_size_bytes() const;
 
-  void write_records(ByteWriter& writer) const;
-  /// Marks `reader` failed on malformed input.
+  /// Returns a copy that another thread can encode, which takes ten times as long as copying.
+  Capture capture_records() const;
+  /// Reads the output of Capture::write_records. Marks `reader` failed on malformed input.
   static RetryRecords read_records(ByteReader& reader);
 
  private:
@@ -48,7 +52,8 @@ class RetryRecords {
   struct ResultWindow {
     uint64_t lowest_unfinished_sequence = 0;
     /// Every applied write from lowest_unfinished_sequence on, in ascending order. Never empty.
-    std::vector<StoredResult> results;
+    /// The first few are inline, which saves each write a cache miss.
+    absl::InlinedVector<StoredResult, 2> results;
 
     size_t get_size_bytes() const;
   };
@@ -74,6 +79,16 @@ class RetryRecords {
   size_t window_bytes_ = 0;
   Timestamp next_removal_time_;
   bool has_expiring_records_ = false;
+};
+
+class RetryRecords::Capture {
+ public:
+  void write_records(ByteWriter& writer);
+
+ private:
+  friend class RetryRecords;
+
+  std::vector<std::pair<ClientId, ClientRecord>> records_;
 };
 
 }  // namespace nyala

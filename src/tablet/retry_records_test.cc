@@ -16,7 +16,7 @@ constexpr Timestamp kStartTime = make_timestamp(1'800'000'000s);
 std::string encode_records(const RetryRecords& records) {
   std::string encoded;
   ByteWriter writer(encoded);
-  records.write_records(writer);
+  records.capture_records().write_records(writer);
   return encoded;
 }
 

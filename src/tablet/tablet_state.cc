@@ -57,8 +57,11 @@ std::unique_ptr<FlushJob> TabletState::begin_flush() {
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
-  retry_records_.write_records(writer);
-  return store_->begin_flush(std::move(mark));
+  return store_->begin_flush(
+      std::move(mark), [records = retry_records_.capture_records()](std::string& state) mutable {
+        ByteWriter state_writer(state);
+        records.write_records(state_writer);
+      });
 }
 
 Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,

@@ -20,6 +20,8 @@ struct MaintenanceOptions {
   Duration max_unflushed_age = std::chrono::minutes(2);
   /// How often a busy server examines its tablets. Memory pressure and completions do not wait.
   Duration poll_interval = std::chrono::milliseconds(250);
+  /// The pause between two passes that verify the checksums of all files.
+  Duration scrub_interval = std::chrono::hours(24);
   /// The bytes per second that flushes and merges may write together, or 0 for no limit. A limit
   /// leaves disk bandwidth to others, but lowers the sustainable write rate, so set it only on a
   /// shared disk. See journal/backpressure.md.

@@ -28,8 +28,8 @@ class MaintenanceScheduler {
   void handle_write_pressure();
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
   bool is_disk_full() const;
-  /// Returns the write pressure of the backlog at the last poll.
-  double get_backlog_pressure() const { return backlog_monitor_.get_pressure(); }
+  /// Returns the write pressure of the buffers, or that of the backlog at the last poll.
+  double get_admission_pressure() const;
 
  private:
   struct TabletSchedule {
@@ -41,11 +41,21 @@ class MaintenanceScheduler {
     std::array<LogIndex, 4> commit_indexes;
   };
 
+  /// What the last flush has released. Under a rate limit, writers get that gradually, over the time
+  /// until the next operation may start.
+  struct FlushRelease {
+    size_t buffer_bytes = 0;
+    uint64_t unflushed_bytes = 0;
+    MonotonicTime time;
+  };
+
   TabletSchedule& get_schedule(TabletId tablet_id);
   double draw_jitter_factor();
   MaintenanceCandidate make_candidate(const Tablet& tablet, MonotonicTime now);
   /// Returns true while the bytes written so far exceed MaintenanceOptions::max_bytes_per_second.
   bool is_rate_limited(MonotonicTime now);
+  /// Returns the share of last_release_ that writers do not get yet.
+  double get_withheld_share() const;
   void start_operations();
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);
@@ -71,6 +81,7 @@ class MaintenanceScheduler {
   /// At the rate limit, the first charged_bytes_ would be written by rate_limit_time_.
   uint64_t charged_bytes_ = 0;
   MonotonicTime rate_limit_time_;
+  FlushRelease last_release_;
 };
 
 }  // namespace nyala

@@ -1,9 +1,19 @@
 #include "tserver/memory_budget.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 namespace nyala {
 namespace {
+
+/// Memory use rises and falls with each flush, so the shares grow only by what the peaks leave.
+constexpr Duration kPeakHoldTime = std::chrono::seconds(3);
+/// At their initial speed, the shares would take up the free memory in this time.
+constexpr std::chrono::duration<double> kGrowthTime{4};
+/// A merge holds one column of up to 8 rowsets, so under a small limit rowsets shrink in
+/// proportion. The smaller they are, the more often the disorder of a parallel load causes a merge.
+constexpr size_t kMaxRowsetDivisor = 4;
 
 size_t subtract_saturating(size_t left, size_t right) { return left - std::min(left, right); }
 
@@ -14,21 +24,44 @@ size_t MemoryUsage::get_total_bytes() const {
          retry_record_bytes + log_bytes + scan_bytes + throttled_write_bytes;
 }
 
-MemoryBudget::MemoryBudget(size_t limit_bytes)
-    : limit_bytes_(limit_bytes), usable_bytes_(limit_bytes / 4 * 3) {}
+MemoryBudget::MemoryBudget(size_t limit_bytes, size_t base_bytes)
+    : limit_bytes_(limit_bytes),
+      max_usable_bytes_(
+          std::max(limit_bytes / 4, subtract_saturating(limit_bytes / 4 * 3, base_bytes))),
+      usable_bytes_(max_usable_bytes_) {}
 
-void MemoryBudget::observe_resident_bytes(size_t resident_bytes) {
-  // The gains are low because the resident size follows with a delay of several observations.
-  const size_t target_bytes = limit_bytes_ / 10 * 9;
+void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_bytes,
+                                          MonotonicTime now) {
+  if (resident_bytes >= peak_resident_bytes_ || now >= peak_time_ + kPeakHoldTime) {
+    peak_resident_bytes_ = resident_bytes;
+    peak_time_ = now;
+  }
+  const size_t min_usable_bytes = limit_bytes_ / 4;
+  if (!observation_time_ && is_small())
+    usable_bytes_ = std::midpoint(min_usable_bytes, max_usable_bytes_);
+  const Duration elapsed = now - std::exchange(observation_time_, now).value_or(now);
   // Under a large limit, evicted pages leave gaps that the allocator reuses but cannot return, so
   // an excess may never go away. This term bounds the reduction at five times the excess.
-  if (limit_bytes_ >= kSmallLimitBytes)
-    usable_bytes_ += (limit_bytes_ / 4 * 3 - usable_bytes_) / 20;
-  const size_t adjusted_bytes =
-      resident_bytes > target_bytes
-          ? subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4)
-          : usable_bytes_ + (target_bytes - resident_bytes) / 16;
-  usable_bytes_ = std::clamp(adjusted_bytes, limit_bytes_ / 4, limit_bytes_ / 4 * 3);
+  if (!is_small()) usable_bytes_ += (max_usable_bytes_ - usable_bytes_) / 20;
+  // The gains are low because the resident size follows with a delay of several observations.
+  const size_t target_bytes = limit_bytes_ / 10 * 9;
+  if (resident_bytes > target_bytes) {
+    usable_bytes_ = subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4);
+  } else if (!is_small() || used_bytes > usable_bytes_ / 2) {
+    const auto free_bytes =
+        static_cast<double>(subtract_saturating(target_bytes, peak_resident_bytes_));
+    usable_bytes_ += static_cast<size_t>(free_bytes * std::min(elapsed / kGrowthTime, 0.25));
+  }
+  usable_bytes_ = std::clamp(usable_bytes_, min_usable_bytes, max_usable_bytes_);
+}
+
+StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
+  options.block_cache_bytes = get_block_cache_bytes({});
+  options.dirty_page_limit_bytes = get_dirty_page_bytes({});
+  const size_t divisor = std::clamp<size_t>(kSmallLimitBytes / limit_bytes_, 1, kMaxRowsetDivisor);
+  options.max_rowset_row_count /= divisor;
+  options.max_rowset_string_bytes /= divisor;
+  return options;
 }
 
 size_t MemoryBudget::get_log_cache_bytes() const {
@@ -36,7 +69,7 @@ size_t MemoryBudget::get_log_cache_bytes() const {
 }
 
 size_t MemoryBudget::get_unapplied_log_bytes() const {
-  return std::min(limit_bytes_ / 12, size_t{256} << 20);
+  return std::min(limit_bytes_ / 24, size_t{256} << 20);
 }
 
 size_t MemoryBudget::get_buffer_share_bytes(const StorageMemoryUsage& storage,

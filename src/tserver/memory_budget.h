@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "storage/tablet_store.h"
 
@@ -32,19 +33,27 @@ struct MemoryUsage {
 /// Each consumer has a maximum, and the block cache gets what the others do not use at present.
 class MemoryBudget {
  public:
-  explicit MemoryBudget(size_t limit_bytes);
+  /// `base_bytes` is the resident size of the process before it has any data.
+  explicit MemoryBudget(size_t limit_bytes, size_t base_bytes = 0);
 
   /// Corrects for the memory that no account covers, such as what the allocator retains. Above 90%
-  /// of the limit it shrinks the write buffers' and the cache's shares, and below that it slowly
-  /// restores them. Call it a few times a second, and while memory use grows quickly.
-  void observe_resident_bytes(size_t resident_bytes);
+  /// of the limit it shrinks the write buffers' and the cache's shares. It slowly restores them
+  /// while the peaks of the last seconds stay below that. Under a small limit they start low, and
+  /// grow only while `used_bytes`, the total of the accounts, comes near them.
+  /// Call it a few times a second, and while memory use grows quickly.
+  void observe_resident_bytes(size_t resident_bytes, size_t used_bytes, MonotonicTime now);
 
   /// True while observe_resident_bytes holds the shares below their maxima.
-  bool is_reduced() const { return usable_bytes_ < limit_bytes_ / 4 * 3; }
+  bool is_reduced() const { return usable_bytes_ < max_usable_bytes_; }
 
+  /// Sets the limits of the cache and of dirty pages, and bounds rowsets so that a merge fits.
+  StorageOptions fit_storage_options(StorageOptions options) const;
+
+  bool is_small() const { return limit_bytes_ < kSmallLimitBytes; }
   size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_log_cache_bytes() const;
   size_t get_unapplied_log_bytes() const;
+  size_t get_peer_queue_bytes() const { return limit_bytes_ / 256; }
   size_t get_scan_bytes() const { return limit_bytes_ / 5; }
   size_t get_throttled_write_bytes() const { return limit_bytes_ / 32; }
 
@@ -60,8 +69,13 @@ class MemoryBudget {
   size_t get_buffer_share_bytes(const StorageMemoryUsage& storage, size_t retry_record_bytes) const;
 
   size_t limit_bytes_;
-  /// The target for MemoryUsage::get_total_bytes: from a quarter to three quarters of the limit.
+  size_t max_usable_bytes_;
+  /// The target for MemoryUsage::get_total_bytes: at least a quarter of the limit.
   size_t usable_bytes_;
+  /// The highest resident size of the last seconds, and when it was observed.
+  size_t peak_resident_bytes_ = 0;
+  MonotonicTime peak_time_;
+  std::optional<MonotonicTime> observation_time_;
 };
 
 }  // namespace nyala

@@ -38,22 +38,38 @@ TEST(MemoryBudget, gives_unused_memory_to_the_block_cache) {
 TEST(MemoryBudget, settles_below_the_limit_despite_memory_that_is_not_accounted) {
   constexpr size_t kLimitBytes = 1000 * kMebibyte;
   MemoryBudget budget(kLimitBytes);
+  MonotonicTime now;
   for (const size_t unaccounted_bytes : {500 * kMebibyte, 200 * kMebibyte}) {
     for (int step = 0; step < 200; ++step) {
-      budget.observe_resident_bytes(budget.get_block_cache_bytes({}) + unaccounted_bytes);
+      const size_t used_bytes = budget.get_block_cache_bytes({});
+      budget.observe_resident_bytes(used_bytes + unaccounted_bytes, used_bytes, now += 3s);
     }
     EXPECT_NEAR(budget.get_block_cache_bytes({}) + unaccounted_bytes, 900 * kMebibyte, kMebibyte);
     EXPECT_TRUE(budget.is_reduced());
   }
-  for (int step = 0; step < 200; ++step) budget.observe_resident_bytes(500 * kMebibyte);
+  for (int step = 0; step < 200; ++step)
+    budget.observe_resident_bytes(500 * kMebibyte, 500 * kMebibyte, now += 3s);
   EXPECT_FALSE(budget.is_reduced());
+}
+
+TEST(MemoryBudget, grows_only_while_it_is_used_and_no_recent_peak_has_reached_the_target) {
+  constexpr size_t kUsedBytes = 200 * kMebibyte;
+  MemoryBudget budget(500 * kMebibyte);
+  MonotonicTime now;
+  budget.observe_resident_bytes(550 * kMebibyte, kUsedBytes, now);
+  const size_t reduced_bytes = budget.get_block_cache_bytes({});
+  budget.observe_resident_bytes(kUsedBytes, kUsedBytes, now += 1s);
+  budget.observe_resident_bytes(kUsedBytes, 0, now += 1min);
+  EXPECT_EQ(budget.get_block_cache_bytes({}), reduced_bytes);
+  budget.observe_resident_bytes(kUsedBytes, kUsedBytes, now + 1s);
+  EXPECT_GT(budget.get_block_cache_bytes({}), reduced_bytes);
 }
 
 TEST(MemoryBudget, reduces_a_large_cache_in_proportion_to_an_excess_that_persists) {
   MemoryBudget budget(10'000 * kMebibyte);
-  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(9100 * kMebibyte);
+  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(9100 * kMebibyte, 0, {});
   EXPECT_NEAR(budget.get_block_cache_bytes({}), 7000 * kMebibyte, kMebibyte);
-  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(10'000 * kMebibyte);
+  for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(10'000 * kMebibyte, 0, {});
   EXPECT_NEAR(budget.get_block_cache_bytes({}), 2500 * kMebibyte, kMebibyte);
 }
 

@@ -64,17 +64,19 @@ void TabletRegistry::handle_schema_change(Tablet& tablet) {
   callbacks_.on_schema_change(tablet.get_tablet_id());
 }
 
-double TabletRegistry::get_write_pressure() const {
-  return budget_.get_write_pressure(storage_.get_memory_usage(), retry_record_bytes_);
+double TabletRegistry::get_write_pressure(size_t extra_bytes) const {
+  StorageMemoryUsage usage = storage_.get_memory_usage();
+  usage.buffer_bytes += extra_bytes;
+  return budget_.get_write_pressure(usage, retry_record_bytes_);
 }
 
 bool TabletRegistry::admit_apply() {
   ++apply_count_;
   const StorageMemoryUsage usage = storage_.get_memory_usage();
-  min_buffer_bytes_ = std::min(min_buffer_bytes_, usage.buffer_bytes);
-  if (usage.buffer_bytes - min_buffer_bytes_ > budget_.get_limit_bytes() / 64) {
-    min_buffer_bytes_ = usage.buffer_bytes;
-    callbacks_.on_buffer_growth();
+  if (const auto [low, high] = std::minmax(usage.buffer_bytes, reported_buffer_bytes_);
+      high - low > budget_.get_limit_bytes() / 64) {
+    reported_buffer_bytes_ = usage.buffer_bytes;
+    callbacks_.on_buffer_change();
   }
   const double pressure = budget_.get_write_pressure(usage, retry_record_bytes_);
   if (pressure >= kFlushPressure) callbacks_.on_write_pressure();

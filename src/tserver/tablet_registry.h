@@ -3,7 +3,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
 #include <functional>
 
 #include "tablet/tablet.h"
@@ -19,8 +18,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     std::function<void(TabletId)> on_schema_change;
     /// Runs before an apply while the write pressure is at least kFlushPressure.
     std::function<void()> on_write_pressure;
-    /// Runs each time the write buffers have grown by 1/64 of the memory limit.
-    std::function<void()> on_buffer_growth;
+    /// Runs each time the write buffers have grown or shrunk by 1/64 of the memory limit.
+    std::function<void()> on_buffer_change;
   };
 
   TabletRegistry(Environment& environment, StorageContext& storage, const MemoryBudget& budget,
@@ -41,12 +40,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   bool admit_apply() override;
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
-  double get_write_pressure() const;
-  /// Returns the pressure by which leaders admit writes: that of the write buffers or of a backlog.
-  double get_admission_pressure() const {
-    return std::max(get_write_pressure(), backlog_pressure_);
-  }
-  void set_backlog_pressure(double pressure) { backlog_pressure_ = pressure; }
+  /// Returns the pressure of the write buffers if they had `extra_bytes` more.
+  double get_write_pressure(size_t extra_bytes = 0) const;
   /// Recounts the retry records, and resumes suspended applies if the pressure allows it.
   void refresh_memory_usage();
   size_t get_retry_record_bytes() const { return retry_record_bytes_; }
@@ -61,9 +56,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
-  double backlog_pressure_ = 0;
-  /// The least size of the write buffers since on_buffer_growth last ran.
-  size_t min_buffer_bytes_ = 0;
+  /// The size of the write buffers when on_buffer_change last ran.
+  size_t reported_buffer_bytes_ = 0;
   uint64_t apply_count_ = 0;
   bool is_apply_suspended_ = false;
 };

@@ -8,12 +8,15 @@
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
 #include "tserver/read_service.h"
+#include "tserver/scrubber.h"
 #include "tserver/write_service.h"
 
 namespace nyala {
 namespace {
 
 constexpr int kIdlePollFactor = 4;
+/// Under a small limit, a few large requests are a peak that one sample per poll would miss.
+constexpr int kMemorySamplesPerPoll = 10;
 
 Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Partition partition) {
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
@@ -34,15 +37,16 @@ class TabletServer final : public Server, public TabletService {
         poll_interval_(options.maintenance.poll_interval),
         read_resident_bytes_(options.read_resident_bytes),
         release_free_memory_(options.release_free_memory),
-        budget_(options.memory_limit_bytes),
+        budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
         metrics_(environment.get_metrics()),
-        storage_(StorageContext::create_context(environment, options.storage)),
+        storage_(StorageContext::create_context(environment,
+                                                budget_.fit_storage_options(options.storage))),
         registry_(environment, *storage_, budget_, metrics_,
                   {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
                    .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
-                   .on_buffer_growth = [this] { balance_memory(); }}),
-        scheduler_(environment, *storage_, registry_, metrics_, options.maintenance) {
-    storage_->set_block_cache_limit(budget_.get_block_cache_bytes({}));
+                   .on_buffer_change = [this] { balance_memory(); }}),
+        scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
+        scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
   }
 
@@ -52,6 +56,8 @@ class TabletServer final : public Server, public TabletService {
         std::min(replication.log_cache_bytes, budget_.get_log_cache_bytes());
     replication.max_unapplied_bytes =
         std::min(replication.max_unapplied_bytes, budget_.get_unapplied_log_bytes());
+    replication.max_peer_queue_bytes =
+        std::min(replication.max_peer_queue_bytes, budget_.get_peer_queue_bytes());
     replication.wal_target_bytes =
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
@@ -100,40 +106,44 @@ class TabletServer final : public Server, public TabletService {
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
     host_->set_storage_full(scheduler_.is_disk_full());
-    exchange_backlog_pressure();
     balance_memory();
-    if (release_free_memory_ && budget_.is_reduced()) {
-      environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
-    }
     update_tablet_metrics();
     const uint64_t activity_count =
         registry_.get_apply_count() + read_service_->get_started_count();
     const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count &&
-                         registry_.get_admission_pressure() < kFlushPressure;
+                         scheduler_.get_admission_pressure() < kFlushPressure;
+    if (release_free_memory_ && budget_.is_reduced() && !(is_idle && budget_.is_small())) {
+      environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
+    }
+    if (read_resident_bytes_ && budget_.is_small() && !is_idle) {
+      for (int index = 1; index < kMemorySamplesPerPoll; ++index) {
+        environment_.get_loop().start_timer(poll_interval_ * index / kMemorySamplesPerPoll,
+                                            [this] { balance_memory(); });
+      }
+    }
     environment_.get_loop().start_timer(is_idle ? kIdlePollFactor * poll_interval_ : poll_interval_,
                                         [this] { poll_tablets(); });
   }
 
-  /// Lets a follower's backlog slow its leaders, which are the only servers that can refuse a
-  /// write.
-  void exchange_backlog_pressure() {
-    constexpr double kMaxPeerPressure = BacklogMonitor::kMaxIndirectPressure;
-    const double pressure = scheduler_.get_backlog_pressure();
+  /// Lets a follower slow its leaders, which are the only servers that can refuse a write.
+  void report_write_pressure() {
+    const double pressure = std::min(scheduler_.get_admission_pressure(), kRejectPressure);
     // Fewer writes do not help a server whose disk is full.
     const bool is_reported = pressure >= kThrottlePressure && !scheduler_.is_disk_full();
-    host_->set_write_pressure(
-        is_reported ? static_cast<uint8_t>(std::lround(100 * std::min(pressure, 1.0))) : 0);
-    registry_.set_backlog_pressure(
-        std::max(pressure, std::min(host_->get_peer_write_pressure() / 100.0, kMaxPeerPressure)));
+    host_->set_write_pressure(is_reported ? static_cast<uint8_t>(std::lround(100 * pressure)) : 0);
+    metrics_.write_pressure.Set(write_service_->get_write_pressure());
   }
 
   void balance_memory() {
-    if (read_resident_bytes_) budget_.observe_resident_bytes(read_resident_bytes_());
     const MemoryUsage usage{.storage = storage_->get_memory_usage(),
                             .retry_record_bytes = registry_.get_retry_record_bytes(),
                             .log_bytes = host_->get_log_memory_bytes(),
                             .scan_bytes = read_service_->get_memory_bytes(),
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
+    if (read_resident_bytes_) {
+      budget_.observe_resident_bytes(read_resident_bytes_(), usage.get_total_bytes(),
+                                     environment_.get_loop().get_monotonic_time());
+    }
     storage_->set_dirty_page_limit(budget_.get_dirty_page_bytes(usage));
     const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
     Task resize_cache = [this, cache_bytes] { storage_->set_block_cache_limit(cache_bytes); };
@@ -146,7 +156,7 @@ class TabletServer final : public Server, public TabletService {
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
     metrics_.retry_record_bytes.Set(static_cast<double>(usage.retry_record_bytes));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
-    metrics_.write_pressure.Set(registry_.get_admission_pressure());
+    report_write_pressure();
   }
 
   void update_tablet_metrics() {
@@ -181,6 +191,7 @@ class TabletServer final : public Server, public TabletService {
   const std::unique_ptr<StorageContext> storage_;
   TabletRegistry registry_;
   MaintenanceScheduler scheduler_;
+  Scrubber scrubber_;
   uint64_t last_activity_count_ = 0;
   /// These three are set by start_service.
   ReplicaHost* host_ = nullptr;

@@ -12,12 +12,14 @@
 
 #ifdef NYALA_MIMALLOC
 #include <mimalloc.h>
+
+#include "use_mimalloc.h"
 #endif
 
 namespace {
 
 /// A thread of each pool needs about this much for its buffers and its allocator heap.
-constexpr size_t kBytesPerThread = size_t{48} << 20;
+constexpr size_t kBytesPerThread = size_t{32} << 20;
 /// Memory that was returned to the kernel costs a page fault when it is used again, so free memory
 /// stays resident for this long, unless the process nears its limit.
 [[maybe_unused]] constexpr std::chrono::milliseconds kPurgeDelay = std::chrono::minutes(10);
@@ -33,18 +35,11 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
   if (is_limit_small) {
     mi_option_set_default(mi_option_purge_delay, 0);
     mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
+    nyala::share_large_object_heap();
   } else {
     mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
     static const nyala::HeapPrefaulter kPrefaulter(limit_bytes);
   }
-#endif
-}
-
-/// mimalloc's delayed purge can leave gigabytes of free memory resident; only a forced one returns
-/// them. See journal/memory-limit.md.
-void release_free_memory() {
-#ifdef NYALA_MIMALLOC
-  mi_collect(/*force=*/true);
 #endif
 }
 
@@ -53,8 +48,10 @@ void release_free_memory() {
 int main(int argc, char** argv) {
   nyala::TabletServerOptions options{
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
-      .read_resident_bytes = nyala::read_resident_bytes,
-      .release_free_memory = release_free_memory};
+      .read_resident_bytes = nyala::read_resident_bytes};
+#ifdef NYALA_MIMALLOC
+  options.release_free_memory = nyala::release_free_memory;
+#endif
   nyala::ReplicaHostOptions replication;
   const auto add_flags = [&](CLI::App& app) {
     app.add_option("--memory-limit", options.memory_limit_bytes,

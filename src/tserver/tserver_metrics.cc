@@ -34,6 +34,8 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                            "Time that a read waited for its snapshot to be safe")),
       flushes(get_counter(registry, "nyala_flushes_total", "Completed tablet flushes")),
       compactions(get_counter(registry, "nyala_compactions_total", "Completed merge compactions")),
+      scrub_passes(get_counter(registry, "nyala_scrub_passes_total",
+                               "Completed checksum passes over all tablet files")),
       is_disk_full(get_gauge(registry, "nyala_disk_full", "1 while a full disk prevents flushes")),
       replicas(get_gauge(registry, "nyala_tablet_replicas", "Running tablet replicas")),
       leaders(get_gauge(registry, "nyala_tablet_leaders", "Tablet replicas that lead")),

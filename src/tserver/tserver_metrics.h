@@ -28,6 +28,7 @@ struct TabletServerMetrics {
 
   prometheus::Counter& flushes;
   prometheus::Counter& compactions;
+  prometheus::Counter& scrub_passes;
   prometheus::Gauge& is_disk_full;
 
   prometheus::Gauge& replicas;

@@ -132,13 +132,18 @@ void WriteService::handle_write(const SharedBytes& encoded, RpcResponder respond
   queue_.add_write(std::move(write));
 }
 
+double WriteService::get_write_pressure() const {
+  return std::max(scheduler_.get_admission_pressure(),
+                  std::min(host_.get_peer_write_pressure() / 100.0, BacklogMonitor::kMaxIndirectPressure));
+}
+
 Result<void> WriteService::admit_write(ReceivedWrite& write) {
   if (scheduler_.is_disk_full()) {
     return make_error(ErrorCode::kDiskFull, "the tablet server's disk is full");
   }
   const double pressure = environment_.should_inject_fault("tserver.write_pressure")
                               ? 0.8 + environment_.get_random().draw_fraction() / 4
-                              : registry_.get_admission_pressure();
+                              : get_write_pressure();
   const std::optional<MonotonicTime> admission_time =
       queue_.get_queued_bytes() < budget_.get_throttled_write_bytes()
           ? throttle_.admit_request(write.size_bytes, pressure, write.arrival_time)

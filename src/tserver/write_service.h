@@ -18,6 +18,8 @@ class WriteService {
                TabletRegistry& registry, const MaintenanceScheduler& scheduler,
                const MemoryBudget& budget, TabletServerMetrics& metrics);
 
+  /// Returns the pressure by which it admits writes: the higher of its own and its peers'.
+  double get_write_pressure() const;
   size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:

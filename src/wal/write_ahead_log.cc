@@ -7,8 +7,6 @@
 namespace nyala {
 namespace {
 
-/// A larger batch would gain no throughput, and delay its first records.
-constexpr size_t kMaxBatchBytes = 4 << 20;
 /// A batch of this size amortizes its sync without a commit delay.
 constexpr size_t kMaxDelayedBytes = 128 << 10;
 /// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
@@ -59,11 +57,12 @@ WriteAheadLog::Batch& WriteAheadLog::get_open_batch() {
   WalPosition position = submitted_position_;
   if (!queued_batches_.empty()) {
     Batch& last = queued_batches_.back();
-    if (last.bytes.size() < kMaxBatchBytes) return last;
+    if (last.bytes.size() < options_.max_batch_bytes) return last;
     position = last.position + round_to_blocks(last.bytes.size());
   }
   Batch& batch = queued_batches_.emplace_back(position, std::string(), start_position_);
-  batch.bytes.reserve(round_to_blocks(std::min(2 * last_batch_bytes_, kMaxBatchBytes) + 1));
+  batch.bytes.reserve(
+      round_to_blocks(std::min(2 * last_batch_bytes_, options_.max_batch_bytes) + 1));
   batch.bytes.resize(sizeof(BatchHeader));
   return batch;
 }

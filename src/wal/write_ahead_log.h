@@ -20,6 +20,9 @@ struct WalOptions {
   std::function<void(Duration write_time)> on_durable;
   /// Bounds GroupCommitDelay.
   Duration max_commit_delay{};
+  /// A batch takes no further record at this size. A larger one would gain no throughput, and delay
+  /// its first records.
+  size_t max_batch_bytes = 4 << 20;
 };
 
 /// Thread ownership: the event loop. A record is durable once get_durable_position() is above its

@@ -113,6 +113,21 @@ TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_r
   EXPECT_EQ(wait_for_totals(follower, write_keys(0, 1)), (Totals{row_count, row_count + 1}));
 }
 
+TEST_F(OverloadTest, admits_writes_evenly_between_rate_limited_flushes) {
+  options_.tserver.maintenance.max_bytes_per_second = 1 << 20;
+  start_cluster();
+  int64_t row_count = 0;
+  const auto get_flush_count = [&] { return find_leader().get_metric("nyala_flushes_total"); };
+  for (; get_flush_count() < 3; row_count += 50) write_keys(row_count, 50, 1000);
+  // One flush releases nearly the whole buffer, yet the pressure stays where it limits the writer.
+  for (; get_flush_count() < 4; row_count += 50) {
+    write_keys(row_count, 50, 1000);
+    ASSERT_GT(find_leader().get_metric("nyala_write_pressure"), kThrottlePressure);
+  }
+  EXPECT_EQ(sum_metric("nyala_rejected_writes_total"), 0);
+  EXPECT_EQ(scan_totals(find_leader()), (Totals{row_count, row_count}));
+}
+
 TEST_F(OverloadTest, bounds_the_history_of_a_hot_row) {
   start_cluster(1, 2s);
   std::vector<double> history_bytes;
@@ -192,6 +207,20 @@ TEST_F(OverloadTest, rebuilds_a_replica_with_a_corrupt_block) {
   const auto response = check_ok(run_call<ChecksumResponse>(
       follower, kChecksumMethod, ChecksumRequest{kRequestTimeout, timestamp, tablets_}));
   EXPECT_EQ(response.errors.at(0).error.code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(wait_until_replicas_agree(timestamp));
+}
+
+TEST_F(OverloadTest, scrub_finds_damage_that_no_read_reaches) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  options_.tserver.maintenance.scrub_interval = 10s;
+  start_cluster();
+  const Timestamp timestamp = write_keys(0, 1000, 200);
+  ASSERT_TRUE(wait_until([&] { return sum_metric("nyala_flushes_total") >= 3; }));
+  SimulatedNode& follower = find_follower();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(follower.get_machine().corrupt_file(".flush"));
+  }
+  EXPECT_TRUE(wait_until([&] { return follower.get_metric("nyala_tablet_replicas") == 0; }));
   EXPECT_TRUE(wait_until_replicas_agree(timestamp));
 }
 
