@@ -220,7 +220,7 @@ TEST_F(OverloadTest, scrub_finds_damage_that_no_read_reaches) {
   for (int count = 0; count < 20; ++count) {
     ASSERT_TRUE(follower.get_machine().corrupt_file(".flush"));
   }
-  EXPECT_TRUE(wait_until([&] { return follower.get_metric("nyala_tablet_replicas") == 0; }));
+  EXPECT_TRUE(wait_until([&] { return sum_metric("nyala_copy_sent_bytes_total") > 0; }));
   EXPECT_TRUE(wait_until_replicas_agree(timestamp));
 }
 
