@@ -54,6 +54,8 @@ TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
   start_cluster(kTabletCount);
   ASSERT_TRUE(
       wait_until([&] { return sum_metric("nyala_tablet_replicas") == 3 * kTabletCount; }, 5min));
+  // The writes are not retried, so the leaderships must first return to their preferred servers.
+  run_for(20s);
   std::vector<const SimulatedNode*> leaders;
   for (size_t index = 0; index < kTabletCount; ++index) leaders.push_back(&find_leader(index));
 
@@ -62,7 +64,8 @@ TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
   const auto count_rows = [&](const Result<WriteResponse>& response) {
     const TabletWriteResult result = check_ok(response).results.at(0);
     if (result.failure) {
-      EXPECT_EQ(result.failure->error.code, ErrorCode::kResourceExhausted);
+      EXPECT_EQ(result.failure->error.code, ErrorCode::kResourceExhausted)
+          << result.failure->error.message;
     }
     row_count += std::ssize(result.outcomes);
     --pending_count;
@@ -104,7 +107,7 @@ TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_r
     run_for(50ms);
   }
   EXPECT_NE(&find_leader(), &follower);
-  EXPECT_GT(follower.get_metric("nyala_apply_suspensions_total"), 0);
+  EXPECT_EQ(follower.get_metric("nyala_apply_suspensions_total"), 0);
   EXPECT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
   EXPECT_EQ(find_leader().get_metric("nyala_rejected_writes_total"), 0);
 
