@@ -34,6 +34,9 @@ constexpr std::array<std::pair<Oid, TypeKind>, 15> kTypeKinds = {{
     {INTERVALOID, TypeKind::kInterval},
 }};
 
+constexpr std::array<Oid, 8> kTextStoredTypes = {BPCHAROID, JSONOID, JSONBOID, TIMEOID,
+                                                 TIMETZOID, INETOID, CIDROID,  MACADDROID};
+
 // The on-disk format of numeric, which pg_upgrade keeps stable: a 16-bit header, in the long form a
 // 16-bit weight, then base-10000 digits. The first digit has the value 10000^weight.
 constexpr int kNumericBase = 10000;
@@ -191,6 +194,13 @@ PostgresType get_postgres_type(Type type) {
   return result;
 }
 
+bool is_stored_as_text(Oid type_oid) { return std::ranges::contains(kTextStoredTypes, type_oid); }
+
+std::optional<Type> find_column_type(const FormData_pg_attribute& attribute) {
+  if (is_stored_as_text(attribute.atttypid)) return Type{TypeKind::kText};
+  return find_type(attribute.atttypid, attribute.atttypmod);
+}
+
 std::optional<ValueView> convert_datum(Type type, Datum datum) {
   switch (type.kind) {
     case TypeKind::kBoolean:
@@ -229,7 +239,10 @@ std::optional<ValueView> convert_datum(Type type, Datum datum) {
   return std::nullopt;
 }
 
-ValueView convert_column_datum(const ColumnSchema& column, Datum datum) {
+ValueView convert_column_datum(const ColumnSchema& column, Oid type_oid, Datum datum) {
+  if (column.type.kind == TypeKind::kText && type_oid != TEXTOID) {
+    return std::string_view(format_datum(type_oid, datum));
+  }
   if (const std::optional<ValueView> value = convert_datum(column.type, datum)) return *value;
   if (column.type.kind != TypeKind::kDecimal) raise_datetime_overflow("timestamp");
   ereport(ERROR, errcode(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE),
@@ -285,6 +298,14 @@ void make_datums(const Column& column, size_t first_row, std::span<Datum> datums
         datums[index] = make_datum(column, first_row + index);
       }
   }
+}
+
+Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text) {
+  Oid input_function = InvalidOid;
+  Oid io_parameter = InvalidOid;
+  getTypeInputInfo(attribute.atttypid, &input_function, &io_parameter);
+  return OidInputFunctionCall(input_function, pnstrdup(text.data(), text.size()), io_parameter,
+                              attribute.atttypmod);
 }
 
 Datum make_numeric_datum(Int128 unscaled_value, int scale) {

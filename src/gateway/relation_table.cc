@@ -39,15 +39,18 @@ void invalidate_relation(Datum, Oid relation_id) {
 }
 
 ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
-  const std::optional<Type> type = find_type(attribute->atttypid, attribute->atttypmod);
+  const std::optional<Type> type = find_column_type(*attribute);
   if (!type) {
     const char* type_name = pg_call(
         [&] { return format_type_with_typemod(attribute->atttypid, attribute->atttypmod); });
     throw_unsupported(
         fmt::format("column \"{}\" has type {}, which Nyala tables do not support",
                     NameStr(attribute->attname), type_name),
-        "Use boolean, smallint, integer, bigint, real, double precision, numeric(p,s) with "
-        "0 <= s <= p <= 38, text, varchar, bytea, uuid, date, timestamp or timestamptz.");
+        attribute->atttypid == NUMERICOID
+            ? "Declare it as numeric(p, s) with 0 <= s <= p <= 38, such as numeric(18, 4)."
+            : "Use boolean, smallint, integer, bigint, real, double precision, numeric(p, s), "
+              "text, varchar, char, bytea, uuid, date, timestamp, timestamptz, time, timetz, json, "
+              "jsonb, inet, cidr or macaddr.");
   }
   ColumnSchema column{.id = get_column_id(attribute->attnum),
                       .name = NameStr(attribute->attname),
@@ -55,8 +58,8 @@ ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
                       .is_nullable = !attribute->attnotnull};
   if (attribute->atthasmissing) {
     const AttrMissing& missing = RelationGetDescr(relation)->constr->missing[attribute->attnum - 1];
-    column.default_value =
-        copy_value(pg_call([&] { return convert_column_datum(column, missing.am_value); }));
+    column.default_value = copy_value(pg_call(
+        [&] { return convert_column_datum(column, attribute->atttypid, missing.am_value); }));
   }
   return column;
 }

@@ -114,7 +114,8 @@ def test_a_chosen_table_keeps_its_checks_and_defaults(cluster, connection, tmp_p
     name = create_table(
         connection,
         f"id int PRIMARY KEY DEFAULT 5 CHECK ({function}(id)), old int CHECK (old >= 0), "
-        "day date DEFAULT current_date, code int DEFAULT 1, unset int DEFAULT 1",
+        "day date DEFAULT current_date, code int DEFAULT 1, unset int DEFAULT 1, "
+        "document jsonb DEFAULT '[1,2]'",
     )
     connection.execute("SET DateStyle = 'SQL, DMY'")
     connection.execute(f'ALTER TABLE {name} RENAME old TO "New name"')
@@ -133,7 +134,7 @@ def test_a_chosen_table_keeps_its_checks_and_defaults(cluster, connection, tmp_p
         return connection.execute(query, {"name": name}).fetchall()
 
     expected_definitions = read_definitions()
-    assert len(expected_definitions) == 6
+    assert len(expected_definitions) == 7
     cluster.run_command("backup", tmp_path / "backup", name)
     connection.execute(f"DROP TABLE {name}")
     cluster.run_command("restore", tmp_path / "backup")

@@ -127,10 +127,21 @@ void check_table_definition(Relation relation) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
     if (!attribute->attisdropped) check_column(attribute);
   }
-  if (get_relation_table(relation)->schema.key_columns.empty()) {
+  const auto table = get_relation_table(relation);
+  for (const ColumnId id : table->schema.key_columns) {
+    const Form_pg_attribute attribute =
+        TupleDescAttr(RelationGetDescr(relation), get_attribute_number(id) - 1);
+    if (!is_stored_as_text(attribute->atttypid)) continue;
+    throw_unsupported(
+        fmt::format("primary key column \"{}\" cannot have type {}", NameStr(attribute->attname),
+                    pg_call([&] { return format_type_be(attribute->atttypid); })),
+        "Use text or varchar.");
+  }
+  if (table->schema.key_columns.empty()) {
     throw_unsupported(
         fmt::format("table \"{}\" needs a primary key", RelationGetRelationName(relation)),
-        "Declare a PRIMARY KEY that is not deferrable, or use CREATE TEMPORARY TABLE.");
+        "Declare a PRIMARY KEY that is not deferrable in CREATE TABLE itself, such as \"id "
+        "bigserial PRIMARY KEY\", or use CREATE TEMPORARY TABLE.");
   }
   if (list_length(pg_call([&] { return RelationGetIndexList(relation); })) != 1) {
     throw_unsupported("UNIQUE and EXCLUDE constraints are not supported by Nyala",

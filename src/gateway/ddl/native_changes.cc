@@ -65,8 +65,16 @@ Oid find_table_relation(TableId table_id) {
   return InvalidOid;
 }
 
-std::string make_column_definition(const ColumnSchema& column) {
-  std::string sql = fmt::format("{} {}{}", quote_name(column.name), column.type,
+std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules) {
+  for (const pb::SqlRules::Check& check : rules.checks()) {
+    if (!check.column_type().empty() && std::ranges::contains(check.column_ids(), column.id.value))
+      return check.column_type();
+  }
+  return format_as(column.type);
+}
+
+std::string make_column_definition(const ColumnSchema& column, const pb::SqlRules& rules = {}) {
+  std::string sql = fmt::format("{} {}{}", quote_name(column.name), get_type_sql(column, rules),
                                 column.is_nullable ? "" : " NOT NULL");
   if (is_null(column.default_value)) return sql;
   const ValueView value = view_value(column.default_value);
@@ -83,7 +91,7 @@ void create_relation(const pb::TableDefinition& table) {
   for (uint32_t id = 1; id <= std::min<uint32_t>(table.max_column_id(), MaxHeapAttributeNumber + 1);
        ++id) {
     if (const ColumnSchema* column = schema.find_column(ColumnId{id})) {
-      definitions.push_back(make_column_definition(*column));
+      definitions.push_back(make_column_definition(*column, table.sql_rules()));
     } else {
       definitions.push_back(fmt::format("\"unused column {}\" boolean", id));
       gap_removal += fmt::format("; ALTER TABLE {} DROP \"unused column {}\"", name.get_sql(), id);

@@ -59,7 +59,7 @@ std::string encode_bound(FunctionCallInfo fcinfo, int argument_index, const Colu
                       Oid io_parameter = InvalidOid;
                       getTypeInputInfo(type.oid, &input_function, &io_parameter);
                       return convert_column_datum(
-                          column,
+                          column, type.oid,
                           OidInputFunctionCall(input_function, text, io_parameter, type.modifier));
                     }));
   return bound;

@@ -70,6 +70,15 @@ void add_check(Relation relation, const Schema& schema, const ConstrCheck& check
   }
 }
 
+/// The servers take any text for such a column, so only a gateway can check its values.
+void add_type_check(const FormData_pg_attribute& attribute, pb::SqlRules& rules) {
+  pb::SqlRules::Check& rule = *rules.add_checks();
+  rule.set_column_type(
+      pg_call([&] { return format_type_with_typemod(attribute.atttypid, attribute.atttypmod); }));
+  rule.set_name(fmt::format("{} is {}", NameStr(attribute.attname), rule.column_type()));
+  rule.add_column_ids(get_column_id(attribute.attnum).value);
+}
+
 /// Returns the checks, and the defaults that exist, without their constants.
 pb::SqlRules read_rule_expressions(Relation relation) {
   pb::SqlRules rules;
@@ -90,8 +99,9 @@ pb::SqlRules read_rule_expressions(Relation relation) {
   }
   for (const ColumnSchema& column : table->schema.columns) {
     const int index = get_attribute_number(column.id) - 1;
-    if (TupleDescAttr(RelationGetDescr(relation), index)->attidentity != '\0')
-      rules.add_defaults()->set_column_id(column.id.value);
+    const FormData_pg_attribute attribute = *TupleDescAttr(RelationGetDescr(relation), index);
+    if (attribute.attidentity != '\0') rules.add_defaults()->set_column_id(column.id.value);
+    if (is_stored_as_text(attribute.atttypid)) add_type_check(attribute, rules);
   }
   return rules;
 }
@@ -124,7 +134,8 @@ std::optional<Value> find_constant_default(Relation relation, const ColumnSchema
     if (is_builtin_expression(expression)) expression = eval_const_expressions(nullptr, expression);
     is_constant = IsA(expression, Const);
     if (!is_constant || castNode(Const, expression)->constisnull) return {};
-    return convert_column_datum(column, castNode(Const, expression)->constvalue);
+    return convert_column_datum(column, exprType(expression),
+                                castNode(Const, expression)->constvalue);
   });
   return is_constant ? std::optional(copy_value(value)) : std::nullopt;
 }
@@ -154,6 +165,7 @@ pb::SqlRules read_relation_rules(Relation relation) {
 std::vector<std::string> make_rule_actions(const pb::SqlRules& rules, const Schema& schema) {
   std::vector<std::string> actions;
   for (const pb::SqlRules::Check& check : rules.checks()) {
+    if (!check.column_type().empty()) continue;
     actions.push_back(fmt::format("ADD CONSTRAINT {} CHECK ({}) NOT VALID",
                                   quote_sql_identifier(check.name()), check.expression()));
   }

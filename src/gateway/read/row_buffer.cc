@@ -17,13 +17,24 @@ void RowBuffer::set_batch(ColumnBatch batch) {
   next_row_ = window_begin_ = window_end_ = 0;
 }
 
-void RowBuffer::convert_window(size_t column_count) {
+void RowBuffer::convert_window(std::span<const int> slot_indexes, TupleDesc descriptor) {
+  const size_t column_count = slot_indexes.size();
   const size_t row_count = std::min(kWindowRowCount, batch_.row_count - next_row_);
   MemoryContextReset(memory_);
   const MemoryContext caller_context = MemoryContextSwitchTo(memory_);
   datums_ = palloc_array(Datum, row_count * column_count);
   for (size_t index = 0; index < column_count; ++index) {
-    make_datums(batch_.columns[index], next_row_, {datums_ + index * row_count, row_count});
+    const Column& column = batch_.columns[index];
+    const std::span datums(datums_ + index * row_count, row_count);
+    const FormData_pg_attribute& attribute = *TupleDescAttr(descriptor, slot_indexes[index]);
+    if (!is_stored_as_text(attribute.atttypid)) {
+      make_datums(column, next_row_, datums);
+      continue;
+    }
+    for (size_t row = next_row_; Datum& datum : datums) {
+      if (!column.is_null(row)) datum = parse_stored_text(attribute, column.get_bytes(row));
+      ++row;
+    }
   }
   MemoryContextSwitchTo(caller_context);
   window_begin_ = next_row_;

@@ -21,7 +21,7 @@ class RowBuffer {
   /// Stores the next row's leading columns at `slot_indexes` of a cleared slot. They stay valid
   /// until the next call. Requires has_row() and PostgreSQL mode.
   void store_row(std::span<const int> slot_indexes, TupleTableSlot* slot) {
-    if (next_row_ == window_end_) convert_window(slot_indexes.size());
+    if (next_row_ == window_end_) convert_window(slot_indexes, slot->tts_tupleDescriptor);
     const Datum* datum = datums_ + (next_row_ - window_begin_);
     const Column* column = batch_.columns.data();
     for (const int index : slot_indexes) {
@@ -34,7 +34,7 @@ class RowBuffer {
   }
 
  private:
-  void convert_window(size_t column_count);
+  void convert_window(std::span<const int> slot_indexes, TupleDesc descriptor);
 
   MemoryContext memory_;
   ColumnBatch batch_;

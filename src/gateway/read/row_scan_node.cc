@@ -171,10 +171,9 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
     const FormData_pg_attribute* attribute = TupleDescAttr(slot->tts_tupleDescriptor, index);
     if (attribute->attisdropped) continue;
     slot_indexes_.push_back(index);
-    plan.projections.push_back(
-        {.kind = ExpressionKind::kColumn,
-         .type = find_type(attribute->atttypid, attribute->atttypmod).value(),
-         .column = get_column_id(attribute->attnum)});
+    plan.projections.push_back({.kind = ExpressionKind::kColumn,
+                                .type = find_column_type(*attribute).value(),
+                                .column = get_column_id(attribute->attnum)});
   }
 }
 

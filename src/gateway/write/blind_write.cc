@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/datum_conversion.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/row_constraints.h"
 
@@ -62,7 +63,9 @@ std::optional<BlindValue> match_guard(Node* condition, Relation relation) {
   const auto comparison = match_comparison(condition, kTargetVarno, relation);
   // The order of text would depend on the collation.
   if (!comparison || comparison->strategy > BTLessEqualStrategyNumber ||
-      OidIsValid(castNode(OpExpr, condition)->inputcollid)) {
+      OidIsValid(castNode(OpExpr, condition)->inputcollid) ||
+      is_stored_as_text(
+          TupleDescAttr(RelationGetDescr(relation), comparison->attribute - 1)->atttypid)) {
     return std::nullopt;
   }
   return BlindValue{.attribute = comparison->attribute,

@@ -89,20 +89,24 @@ void EvaluatedWriter::load_old_row(const Row& row) {
     const int index = get_attribute_number(column.id) - 1;
     old_row_->tts_isnull[index] = is_null(row[position]);
     if (is_null(row[position])) continue;
-    old_row_->tts_values[index] = make_datum(column.type, view_value(row[position]));
+    const FormData_pg_attribute& attribute = *TupleDescAttr(old_row_->tts_tupleDescriptor, index);
+    old_row_->tts_values[index] =
+        is_stored_as_text(attribute.atttypid)
+            ? parse_stored_text(attribute, std::get<std::string>(row[position]))
+            : make_datum(column.type, view_value(row[position]));
   }
 }
 
-void EvaluatedWriter::check_assumed_values(const Row& row) const {
+void EvaluatedWriter::check_assumed_values() const {
   foreach_node(TargetEntry, entry, plan_.assumed_values) {
     const ColumnSchema* column = schema_.find_column(get_column_id(entry->resno));
     const int index = castNode(Var, entry->expr)->varattno - 1;
-    const ValueView assumed = source_slot_->tts_isnull[index]
-                                  ? ValueView{}
-                                  : convert_column_datum(*column, source_slot_->tts_values[index]);
-    if (!is_same_value(assumed, view_value(row[column - schema_.columns.data()]))) {
-      throw make_conflict_error();
-    }
+    const ValueView assumed =
+        source_slot_->tts_isnull[index]
+            ? ValueView{}
+            : convert_column_datum(*column, castNode(Var, entry->expr)->vartype,
+                                   source_slot_->tts_values[index]);
+    if (!is_same_value(assumed, get_slot_value(old_row_, *column))) throw make_conflict_error();
   }
 }
 
@@ -142,7 +146,7 @@ bool EvaluatedWriter::evaluate_row(const QueuedRow& queued, const PendingRow& pe
   load_old_row(*pending.row);
   context_->ecxt_scantuple = old_row_;
   if (!ExecQual(condition_, context_)) return false;
-  check_assumed_values(*pending.row);
+  check_assumed_values();
   const bool is_deletion = plan_.command == WriteCommand::kDelete;
   if (!is_deletion) compute_new_row();
   returning_.add_row(queued.row_number, old_row_, is_deletion ? nullptr : new_row_);

@@ -42,7 +42,7 @@ class EvaluatedWriter {
   /// These require PostgreSQL mode.
   void initialize_expressions();
   void load_old_row(const Row& row);
-  void check_assumed_values(const Row& row) const;
+  void check_assumed_values() const;
   void compute_new_row();
   /// Leaves the old and the new row in their slots. Returns false if the statement skips the row.
   bool evaluate_row(const QueuedRow& queued, const PendingRow& pending);

@@ -12,6 +12,7 @@
 namespace nyala {
 
 std::optional<ValueView> convert_operand(Type column_type, Oid operand_type, Datum datum) {
+  if (is_stored_as_text(operand_type)) return std::string_view(format_datum(operand_type, datum));
   Type type = column_type;
   if (operand_type == INT2OID) type.kind = TypeKind::kInt16;
   if (operand_type == INT4OID) type.kind = TypeKind::kInt32;
@@ -22,8 +23,9 @@ std::optional<ValueView> convert_operand(Type column_type, Oid operand_type, Dat
 
 ValueView get_slot_value(const TupleTableSlot* row, const ColumnSchema& column) {
   const int index = get_attribute_number(column.id) - 1;
-  return row->tts_isnull[index] ? ValueView{}
-                                : convert_column_datum(column, row->tts_values[index]);
+  if (row->tts_isnull[index]) return {};
+  return convert_column_datum(column, TupleDescAttr(row->tts_tupleDescriptor, index)->atttypid,
+                              row->tts_values[index]);
 }
 
 TupleTableSlot* create_row_slot(Relation relation, EState* executor) {
