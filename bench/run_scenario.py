@@ -13,13 +13,12 @@ from functools import partial
 from pathlib import Path
 
 import scenario_criteria as criteria
-from scenario_criteria import Figure, Report
+from scenario_criteria import SCAN_START_SECONDS, Figure, Report
 
 Flags = dict[str, object]
 DISK_BYTES_PER_ROW = 71
 HOT_ROW_UPDATES_PER_SECOND = 50_000
 UPDATE_FRACTION = 0.95
-SCAN_START_SECONDS = 180
 
 
 @dataclass(frozen=True)
@@ -99,12 +98,12 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
         "long-scans": Scenario(
             long_scans
             | {"duration": 780, "fault": "kill-each", "fault-start": SCAN_START_SECONDS + 240},
-            [partial(criteria.evaluate_long_scans, scan_start=SCAN_START_SECONDS)],
+            [criteria.evaluate_long_scans],
         ),
         "abandoned-scans": Scenario(
             long_scans
             | {"duration": 660, "fault": "pause-scans", "fault-start": 300, "fault-duration": 340},
-            [partial(criteria.evaluate_abandoned_scans, scan_start=SCAN_START_SECONDS)],
+            [criteria.evaluate_abandoned_scans],
         ),
         "follower-reads": Scenario({"follower-reads": True}, [criteria.evaluate_safe_time]),
         "lagging-follower": Scenario(

@@ -8,6 +8,11 @@ from typing import Any
 
 Report = dict[str, Any]
 MEBIBYTE = 2**20
+REPLICA_COUNT = 3
+ACTIVE_ROW_FRACTION = 2 / 30
+# One version of each of the 11 columns that updates set.
+UPDATED_BYTES_PER_ROW = 11 * 8
+SCAN_START_SECONDS = 180
 
 
 @dataclass(frozen=True)
@@ -114,31 +119,34 @@ def evaluate_small_memory(report: Report) -> Iterator[Figure]:
     yield Figure("peak resident memory, MiB per million rows", mebibytes / million_rows)
 
 
-def evaluate_history(report: Report, scan_start: float, end: float) -> Iterator[Figure]:
-    """No snapshot is leased before `scan_start`, nor in the two minutes up to `end`."""
-    window_bytes = max(get_series(report, "metrics", "nyala_history_bytes", end=scan_start))
+def evaluate_history(report: Report, end: float) -> Iterator[Figure]:
+    """No snapshot should be leased in the two minutes up to `end`."""
+    window_bytes = max(get_series(report, "metrics", "nyala_history_bytes", end=SCAN_START_SECONDS))
     yield Figure("peak history before the scans, MiB", window_bytes / MEBIBYTE)
     peak_bytes = max(get_series(report, "metrics", "nyala_history_bytes"))
-    yield Figure("peak history, over that", peak_bytes / window_bytes)
+    active_row_count = report["rows"] * ACTIVE_ROW_FRACTION
+    lease_bytes = report["checks"]["long_scans"] * active_row_count * UPDATED_BYTES_PER_ROW
+    bound = round(1 + REPLICA_COUNT * lease_bytes / window_bytes, 2)
+    yield Figure("peak history, over that", peak_bytes / window_bytes, maximum=bound)
     final_bytes = max(get_series(report, "metrics", "nyala_history_bytes", end - 120, end))
     yield Figure("peak history after the scans, over that", final_bytes / window_bytes, maximum=1.1)
     lease_count = max(get_series(report, "metrics", "nyala_snapshot_leases", end - 120, end))
     yield Figure("leases after the scans", lease_count, maximum=0)
 
 
-def evaluate_long_scans(report: Report, scan_start: float) -> Iterator[Figure]:
+def evaluate_long_scans(report: Report) -> Iterator[Figure]:
     yield Figure("long scans", report["checks"]["long_scans"], minimum=10)
     scans = report["long_scans"]
     yield Figure("query p99 before the scans, ms", scans["query_p99_before_ms"])
     ratio = scans["query_p99_during_ms"] / scans["query_p99_before_ms"]
     yield Figure("query p99 during the scans, over that", ratio, maximum=1.25)
-    yield from evaluate_history(report, scan_start, report["duration_seconds"])
+    yield from evaluate_history(report, report["duration_seconds"])
 
 
-def evaluate_abandoned_scans(report: Report, scan_start: float) -> Iterator[Figure]:
+def evaluate_abandoned_scans(report: Report) -> Iterator[Figure]:
     checks = report["checks"]
     yield Figure("scans that gave SNAPSHOT_TOO_OLD", checks["expired_long_scans"], minimum=10)
-    yield from evaluate_history(report, scan_start, report["fault"]["end_seconds"])
+    yield from evaluate_history(report, report["fault"]["end_seconds"])
 
 
 def evaluate_safe_time(report: Report) -> Iterator[Figure]:

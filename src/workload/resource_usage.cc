@@ -71,7 +71,8 @@ void ResourceMonitor::sample_remote_servers() {
   const auto cluster = masters->run_call(kGetClusterStatusMethod, {}, kRequestTimeout);
   if (!cluster) return;
   for (const pb::ServerStatus& server : cluster->servers()) {
-    if (server.is_live() && !server.http_address().empty()) sample_metrics(server.http_address(), {});
+    if (server.is_live() && !server.http_address().empty())
+      sample_metrics(server.http_address(), {});
   }
 }
 

@@ -1,0 +1,76 @@
+# Queries under CPU overload
+
+## Problem
+
+In the first 30-minute run, other jobs took most of the machine's CPU for six minutes. Queries fell 316 s
+behind their schedule, and one point read took 62 s. Some backlog is unavoidable, because the benchmark is
+open loop. But 100 connections cannot make a point read wait for a minute unless work multiplies.
+
+## Reproduction
+
+`nyala bench --fault overload` runs three busy processes per CPU. On an 8-core VM with a quarter of `dense`,
+each of three tablet servers then gets about 0.27 cores instead of 0.45. Writes take their part first.
+
+With 25 connections the servers still scanned 25% to 46% of the offered rows and recovered when the overload
+ended. With 100 connections, three runs of a 120 s overload collapsed:
+
+| | Normal | Under overload | In the minute after it |
+|---|---|---|---|
+| Reads in progress on the three servers | 0 to 3 | Up to 12,288, their limit | 2,400 to 11,700 |
+| Scan CPU per row | 3 to 4 ns | 490 to 1,230 ns | 2,000 to 7,800 ns |
+| Rows scanned, of those offered | 100% | At most 1% | About 1%, on 7 busy cores |
+
+The slowest query took 225 to 406 s and the slowest write 7 to 66 s. Two runs had 160 and 171 failed queries,
+and one had 26 elections.
+
+## Three causes
+
+1. **A waiting scan gets more expensive.** It reverts every write that is newer than its snapshot, when it reads
+   each block. Over the intervals of one run, scan CPU per row was about 3.7 ns plus 11 ns per second of read
+   latency, or 300 ns per newer write. Each read in progress thus adds 6.6 ms of work per second. Once the
+   reads in progress add more than the server's CPU share, which was 23 reads here, latency grows without bound.
+2. **Reads went on after their caller had its answer.** A reissued call had no timeout and kept its
+   connection, so the server finished it, at that growing cost.
+3. **One query sent the same tablets again and again.** Starved servers miss the 150 ms of a ping in turns,
+   and each miss reissued the tablets to the next replica, which often still had them.
+
+**A wrong guess.** The low-priority pool was the first suspect. But a scan here needs 2 ms of CPU and moves
+to that pool after 50 ms, so it got there only after cause 1 had inflated it. The pool was left unchanged.
+
+## Options
+
+Each row is three or four runs of a 90 s overload with 100 connections, on separate 8-core VMs whose speeds
+differ by up to 2x. The first four rows ran one build on the same three VMs.
+
+| Change | Rows scanned, of those offered | Scan ns per row | Most reads in progress | Slowest query, s | Slowest write, s |
+|---|---|---|---|---|---|
+| None | 2, 3, 5% | 54 to 134 | 3,138 to 12,288 | 146 to 279 | 3 to 30 |
+| Cancellation, for cause 2 | 1, 4, 11% | 24 to 229 | 2,066 to 12,288 | 100 to 182 | 3 to 68 |
+| Admission, for cause 1 | 3, 20, 21% | 8 to 74 | 266 to 4,112 | 77 to 169 | 2 to 25 |
+| Both | 9, 36, 43% | 5 to 27 | 106 to 4,487 | 57 to 112 | 0.7 to 17 |
+| **Both, and one call per tablet and replica** | **20, 32, 46, 76%** | **3 to 10** | **81 to 718** | **26 to 76** | **0.4 to 2.9** |
+
+The run with 4,487 reads from 100 connections revealed cause 3. The last row also has the hedge budget, which
+limits reissues for slow servers but not for silent ones; I did not separate the two. In that row the slowest
+query is the open-loop backlog, which was gone within 20 s of the overload's end.
+
+**Admission** makes a query wait before its snapshot exists. An overloaded server delays its answer to the
+request for the latest snapshot. The snapshot is the greatest of the answers, so it is fresh when the last
+server admits the query. No request fails, and the order is that of arrival.
+
+Not built:
+
+- A queue in front of the executor. The client has chosen the snapshot by then, so it ages all the same.
+- Newest first. It keeps fresh scans cheap, but starves the old ones.
+- A fixed number of reads per server. The right number depends on the CPU share, which the server does not know.
+
+Two mistakes in the first version, both found by tests:
+
+- A refusal was answered through the executor, so it waited in the queue that it was meant to avoid.
+- Cancelled reads counted as overload. One server with a stuck executor then delayed every query, although the
+  clients had already moved its tablets to other replicas.
+
+## Limits
+
+Reads at a given timestamp and long scans are not admitted, so enough of them can still overload a server in
+this way. One server that is slow for most clients delays the queries of all tablets that it leads, by at most 5 s.
