@@ -177,6 +177,7 @@ void TableScanner::confirm_leaders() {
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
   timestamp_ = timestamp;
+  is_proposed_ = snapshot_mode == SnapshotMode::kLatestAtProposed;
   context_.statistics.single_round_count += snapshot_mode != SnapshotMode::kAtTimestamp;
   const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
                               get_retry_timeout()};
@@ -227,6 +228,7 @@ void TableScanner::handle_stream_progress(const Result<void>& result) {
 void TableScanner::handle_read_failure(const Error& error) {
   if (error.code == ErrorCode::kSnapshotNotConfirmed) {
     ++context_.statistics.single_round_failure_count;
+    if (is_proposed_) context_.clock.record_refused_proposal();
     return confirm_leaders();
   }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {

@@ -58,6 +58,7 @@ class TableScanner : public Scanner {
   ScanOptions options_;
   std::shared_ptr<const BoundPlan> bound_plan_;
   std::vector<RemoteTablet*> tablets_;
+  bool is_proposed_ = false;
   bool uses_stream_ = false;
   Timestamp timestamp_;
 
