@@ -7,6 +7,8 @@
 namespace nyala {
 namespace {
 
+/// Twice what the most sessions have in flight.
+constexpr size_t kMaxPendingChunkCount = 16 * kMaxCopySessionCount;
 constexpr uint64_t kSessionExpiryTicks = 60 * kTicksPerFailureTimeout;
 
 Result<std::string> read_chunk(const File& file, uint64_t offset, uint64_t size_bytes) {
@@ -120,17 +122,35 @@ Result<void> CopySource::fetch_chunk(std::string_view request_bytes,
                       "chunk is out of range: file_index={} offset={} size_bytes={}",
                       request.file_index(), offset, size_bytes);
   }
-  if (!omits_bytes) sent_bytes_.Increment(static_cast<double>(size_bytes));
+  if (pending_chunks_.size() >= kMaxPendingChunkCount) {
+    return make_error(ErrorCode::kResourceExhausted, "too many chunks are pending: chunk_count={}",
+                      pending_chunks_.size());
+  }
+  pending_chunks_.push_back({file->file, offset, size_bytes, omits_bytes, responder});
+  if (pending_chunks_.size() == 1) schedule_chunk();
+  return {};
+}
+
+// Only one chunk has a reservation, so that a change of the limit takes effect at once.
+void CopySource::schedule_chunk() {
+  const PendingChunk& next = pending_chunks_.front();
+  if (!next.omits_bytes) sent_bytes_.Increment(static_cast<double>(next.size_bytes));
   const Duration delay = context_.copy_throttle.reserve_bytes(
-      CopyThrottle::Direction::kSend, size_bytes / (omits_bytes ? kHashedBytesPerSentByte : 1),
+      CopyThrottle::Direction::kSend,
+      next.size_bytes / (next.omits_bytes ? kHashedBytesPerSentByte : 1),
       context_.loop.get_monotonic_time());
-  context_.loop.start_timer(delay, [=, this, file = file->file] {
+  context_.loop.start_timer(delay, [this] {
+    const PendingChunk chunk = std::move(pending_chunks_.front());
+    pending_chunks_.pop_front();
     context_.run_blocking(
         kReplicaFilePriority,
-        [=] { return (omits_bytes ? hash_chunk : read_chunk)(*file, offset, size_bytes); },
-        std::bind_front(send_result, responder));
+        [file = chunk.file, offset = chunk.offset, size_bytes = chunk.size_bytes,
+         make_response = chunk.omits_bytes ? hash_chunk : read_chunk] {
+          return make_response(*file, offset, size_bytes);
+        },
+        std::bind_front(send_result, chunk.responder));
+    if (!pending_chunks_.empty()) schedule_chunk();
   });
-  return {};
 }
 
 Result<void> CopySource::end_copy(std::string_view request_bytes, const RpcResponder&) {

@@ -8,14 +8,21 @@ namespace {
 
 constexpr double kInitialRateOverMinimum = 4;
 constexpr double kIncreaseFactor = 1.1;
-constexpr double kDecreaseFactor = 0.8;
+/// A queue takes a few windows to show, and grows meanwhile by what the rate overshoots. So the
+/// rate rises slowly between these multiples of the throughput at which latency last rose.
+constexpr double kSlowIncreaseFactor = 1.02;
+constexpr double kSlowRangeStart = 0.75;
+constexpr double kSlowRangeEnd = 1.25;
+constexpr double kDecreaseFactor = 0.85;
 /// The rate also sizes the chunks, so it may exceed the throughput of a copy with long round trips.
-constexpr double kMaxRateOverThroughput = 8;
+constexpr double kMaxRateOverThroughput = 2;
 constexpr uint64_t kChunksPerSecond = 500;
 constexpr uint64_t kMinChunkBytes = 256;
 constexpr uint64_t kMaxChunkBytes = 2 << 20;
-/// Mean latency is too high above baseline * kToleratedRatio + kToleratedExcess.
-constexpr double kToleratedRatio = 1.5;
+/// Mean latency may exceed its baseline by the greatest of these: a fraction of the highest
+/// baseline, which is about what a write takes; a multiple of its usual deviation; and a constant.
+constexpr double kToleratedFraction = 0.5;
+constexpr int kToleratedDeviationCount = 3;
 constexpr Duration kToleratedExcess = std::chrono::microseconds(300);
 /// The baseline is a moving average over about this many windows.
 constexpr int kBaselineWindowCount = 16;
@@ -48,26 +55,48 @@ uint64_t CopyThrottle::get_chunk_bytes() const {
   return std::clamp(get_bytes_per_second() / kChunksPerSecond, kMinChunkBytes, kMaxChunkBytes);
 }
 
+CopyThrottle::Trend CopyThrottle::end_windows(bool is_normal) {
+  Duration min_tolerance = kToleratedExcess;
+  for (const LatencyWindow& window : windows_) {
+    min_tolerance =
+        std::max(min_tolerance, std::chrono::duration_cast<Duration>(
+                                    window.baseline.value_or(Duration()) * kToleratedFraction));
+  }
+  Trend trend = Trend::kNormal;
+  for (LatencyWindow& window : windows_) {
+    if (window.sample_count < kMinSampleCount) continue;
+    const Duration mean = std::exchange(window.total, {}) / std::exchange(window.sample_count, 0);
+    if (!window.baseline) window.baseline = mean;
+    const Duration excess = mean - *window.baseline;
+    const bool is_falling = mean < std::exchange(window.previous_mean, mean);
+    if (excess > std::max(min_tolerance, window.deviation * kToleratedDeviationCount)) {
+      trend = std::max(trend, is_falling ? Trend::kRecovering : Trend::kRising);
+    }
+    if (!is_normal) continue;
+    *window.baseline += excess / kBaselineWindowCount;
+    window.deviation += (std::chrono::abs(excess) - window.deviation) / kBaselineWindowCount;
+  }
+  return trend;
+}
+
 void CopyThrottle::adjust_rate(MonotonicTime now) {
   const std::chrono::duration<double> window_time = now - std::exchange(window_start_time_, now);
   const uint64_t window_bytes = std::ranges::max(std::exchange(reserved_bytes_, {}));
   const bool is_copying = window_bytes > 0 || now < std::ranges::max(next_transfer_times_);
-  bool is_latency_high = false;
-  for (LatencyWindow& window : windows_) {
-    if (window.sample_count < kMinSampleCount) continue;
-    const Duration mean = window.total / window.sample_count;
-    const Duration baseline = window.baseline.value_or(mean);
-    is_latency_high = is_latency_high || mean > baseline * kToleratedRatio + kToleratedExcess;
-    // At the minimum rate, copies are not the cause: the load has changed.
-    const bool is_normal = !is_copying || rate_ == min_rate_;
-    window = {.baseline = baseline + (mean - baseline) * int{is_normal} / kBaselineWindowCount};
-  }
+  // At the minimum rate, copies are not the cause: the load has changed.
+  const Trend trend = end_windows(/*is_normal=*/!is_copying || rate_ == min_rate_);
   if (window_bytes == 0 || window_time <= Duration()) return;
   const double throughput = static_cast<double>(window_bytes) / window_time.count();
-  if (is_latency_high) {
-    rate_ = std::max(min_rate_, std::min(rate_, throughput) * kDecreaseFactor);
-  } else if (rate_ < kMaxRateOverThroughput * throughput) {
-    rate_ = std::min(max_rate_, rate_ * kIncreaseFactor);
+  const Trend previous_trend = std::exchange(trend_, trend);
+  if (trend == Trend::kRising) {
+    const double used_rate = std::min(rate_, throughput);
+    if (previous_trend == Trend::kNormal) congested_rate_ = used_rate;
+    rate_ = std::max(min_rate_, used_rate * kDecreaseFactor);
+  } else if (trend == Trend::kNormal && rate_ < kMaxRateOverThroughput * throughput) {
+    const bool is_near_congestion =
+        rate_ > congested_rate_ * kSlowRangeStart && rate_ < congested_rate_ * kSlowRangeEnd;
+    rate_ =
+        std::min(max_rate_, rate_ * (is_near_congestion ? kSlowIncreaseFactor : kIncreaseFactor));
   }
 }
 

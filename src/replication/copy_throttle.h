@@ -31,12 +31,23 @@ class CopyThrottle {
   struct LatencyWindow {
     Duration total{};
     int64_t sample_count = 0;
+    Duration previous_mean{};
+    /// Moving averages of the mean without copies, and of its distance from that.
     std::optional<Duration> baseline;
+    Duration deviation{};
   };
+  /// Latency that is too high but falling is a queue that drains, and needs no further decrease.
+  enum class Trend : uint8_t { kNormal, kRecovering, kRising };
+
+  /// Returns the worst trend of the signals. With `is_normal`, their baselines follow the windows.
+  Trend end_windows(bool is_normal);
 
   const double min_rate_;
   const double max_rate_;
   double rate_;
+  /// The throughput at which latency last began to rise.
+  double congested_rate_ = 0;
+  Trend trend_ = Trend::kNormal;
   std::array<LatencyWindow, 2> windows_;
   /// Per direction, when the bytes reserved so far will have been paid for.
   std::array<MonotonicTime, 2> next_transfer_times_;
