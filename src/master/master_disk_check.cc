@@ -80,6 +80,8 @@ std::string_view MasterDiskCheck::describe_missing_witnesses() const {
 }
 
 size_t MasterDiskCheck::count_masters() const {
+  // The configured addresses may include masters that were removed.
+  if (poll_.get_master_count() != 0) return poll_.get_master_count();
   // The configured count matters to an image from the time when the group was still smaller.
   return std::max(core_.get_options().master_addresses.size(),
                   count_known_voters(core_.get_host()));

@@ -35,10 +35,18 @@ ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDire
       directory_(std::move(directory)),
       factory_(factory),
       rpc_server_(environment),
-      witness_(environment, rpc_server_, directory_.get_path() + "/witness",
-               {.get_cluster_id = [this] { return get_cluster_id(); },
-                .get_peers =
-                    [this] { return host_ ? host_->get_peers() : std::vector<PeerStatus>(); }}) {}
+      witness_(
+          environment, rpc_server_, directory_.get_path() + "/witness",
+          {.get_cluster_id = [this] { return get_cluster_id(); },
+           .get_peers = [this] { return host_ ? host_->get_peers() : std::vector<PeerStatus>(); },
+           .count_led_masters = std::bind_front(&ServerCore::count_led_masters, this)}) {}
+
+size_t ServerCore::count_led_masters() const {
+  const auto status = host_ ? host_->get_replica_status(kCatalogTabletId) : std::nullopt;
+  // A new leader knows only an earlier configuration to be committed.
+  if (!status || !status->is_leader || status->has_pending_configuration) return 0;
+  return status->configuration.count_voters();
+}
 
 Result<void> ServerCore::open_host() {
   ReplicaHostOptions host_options = options_.replication;

@@ -41,6 +41,7 @@ class ServerCore {
              StateMachineFactory& factory);
 
   Result<void> open_host();
+  size_t count_led_masters() const;
 
   Environment& environment_;
   ServerOptions options_;

@@ -28,6 +28,8 @@ class Witness {
   struct Callbacks {
     std::function<ClusterId()> get_cluster_id;
     std::function<std::vector<PeerStatus>()> get_peers;
+    /// Returns 0 unless this server leads the masters.
+    std::function<size_t()> count_led_masters;
   };
 
   /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
@@ -80,6 +82,8 @@ class WitnessPoll {
   bool has_current_witness() const { return has_current_witness_; }
   /// The number of witnesses that belong to another cluster.
   size_t get_foreign_count() const { return foreign_count_; }
+  /// The number of voting masters according to their leader, or 0 if no leader has accepted.
+  size_t get_master_count() const { return master_count_; }
   /// The cluster of an accepting witness, or 0 if none of them has joined one.
   ClusterId get_cluster_id() const { return cluster_id_; }
   /// True once every witness has answered or the grace period has ended. A single witness may be
@@ -104,6 +108,7 @@ class WitnessPoll {
   bool has_current_witness_ = false;
   size_t acceptance_count_ = 0;
   size_t foreign_count_ = 0;
+  size_t master_count_ = 0;
   ClusterId cluster_id_;
 };
 

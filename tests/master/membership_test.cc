@@ -242,6 +242,19 @@ TEST_F(MembershipTest, a_server_in_maintenance_keeps_its_replicas_and_gives_up_i
   EXPECT_TRUE(wait_until_balanced(4));
 }
 
+TEST_F(MembershipTest, a_master_restarts_with_the_address_of_a_removed_one) {
+  start_with_rows(4, 3, 1);
+  get_master(0).get_machine().kill_process();
+  run_for(3s);
+  pb::RemoveMasterRequest request;
+  request.set_address(get_master(0).get_address());
+  ASSERT_TRUE(run_call(kRemoveMasterMethod, request));
+  SimulatedNode& follower = get_master(&find_leading_master() == &get_master(1) ? 2 : 1);
+  follower.get_machine().kill_process();
+  check_ok(follower.start_server());
+  EXPECT_TRUE(cluster_->wait_until_ready());
+}
+
 TEST_F(MembershipTest, only_a_stopped_master_can_be_removed) {
   start_cluster(3, 3);
   pb::RemoveMasterRequest request;
