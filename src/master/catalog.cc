@@ -155,7 +155,7 @@ Catalog::Catalog(const pb::CatalogState& state)
 pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
   pb::CatalogState state;
   state.set_cluster_id(cluster_id.value);
-  state.set_next_id(kCatalogTabletId.value + 1);
+  state.set_next_id(kFirstId);
   return state;
 }
 
@@ -284,6 +284,21 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table) {
     tablets_.at(tablet_id).set_is_dropped(true);
     ++unfenced_counts_[table_id];
   }
+}
+
+std::vector<pb::IdRange> Catalog::list_retired_ids() const {
+  std::vector<pb::IdRange> ranges;
+  uint64_t first = kFirstId;
+  const auto end_range = [&](uint64_t end) {
+    if (first < end) {
+      ranges.emplace_back().set_first(first);
+      ranges.back().set_end(end);
+    }
+    first = end + 1;
+  };
+  for (const auto& [tablet_id, tablet] : tablets_) end_range(tablet_id.value);
+  end_range(next_id_);
+  return ranges;
 }
 
 void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {

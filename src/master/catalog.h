@@ -36,6 +36,9 @@ class Catalog {
   ClusterId get_cluster_id() const { return cluster_id_; }
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
+  /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
+  uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
+  std::vector<pb::IdRange> list_retired_ids() const;
   uint64_t get_version() const { return ddl_log_.size(); }
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
@@ -56,6 +59,8 @@ class Catalog {
   bool has_unfenced_tablets(TableId table_id) const { return unfenced_counts_.contains(table_id); }
 
  private:
+  static constexpr uint64_t kFirstId = kCatalogTabletId.value + 1;
+
   class Transaction;
 
   Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);

@@ -191,6 +191,25 @@ TEST_F(CatalogTest, never_reuses_table_tablet_or_column_ids) {
   EXPECT_EQ(schema.version, 3);
 }
 
+TEST_F(CatalogTest, retires_the_ids_of_a_dropped_table_once_its_tablets_are_gone) {
+  const auto format_retired_ids = [&] {
+    std::string text;
+    for (const pb::IdRange& range : catalog_.list_retired_ids()) {
+      text += fmt::format("[{},{})", range.first(), range.end());
+    }
+    return text;
+  };
+  ASSERT_FALSE(apply_changes({make_creation("events"), make_creation("other")}));
+  EXPECT_EQ(format_retired_ids(), "[2,3)[5,6)");
+  ASSERT_FALSE(apply_changes({make_drop("events")}));
+  pb::CatalogEntry entry;
+  entry.mutable_update_cluster()->add_fenced_tablet_ids(3);
+  entry.mutable_update_cluster()->add_fenced_tablet_ids(4);
+  check_ok(catalog_.apply_entry(entry));
+  EXPECT_EQ(format_retired_ids(), "[2,6)");
+  EXPECT_EQ(catalog_.count_retired_ids(), 4);
+}
+
 TEST_F(CatalogTest, refuses_invalid_changes) {
   ASSERT_FALSE(apply_changes({make_creation("events")}));
   EXPECT_EQ(apply_changes({make_creation("")}), ErrorCode::kInvalidArgument);

@@ -129,6 +129,11 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
                                        view.get_stable_duration() >
                                            coordinator_.get_options().liveness_timeout * 2);
+  response.set_retired_id_count(catalog.count_retired_ids());
+  if (request.retired_id_count() != response.retired_id_count()) {
+    const std::vector<pb::IdRange> ranges = catalog.list_retired_ids();
+    response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
+  }
   describe_masters(response);
   reply(response);
 }

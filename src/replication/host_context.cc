@@ -25,6 +25,8 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
                         .max_commit_delay = context->options.max_commit_delay,
                         .max_batch_bytes = context->options.max_peer_queue_bytes},
                        std::bind_front(&WalReplay::replay_record, &replay)));
+  RETURN_IF_ERROR(context->retired_tablets.load_ranges());
+  replay.forget_dropped_replicas(context->retired_tablets);
   ASSIGN_OR_RETURN(replicas, replay.finish_replay());
   ASSIGN_OR_RETURN(CeilingFile ceiling_file, CeilingFile::open_file(environment.get_file_system(),
                                                                     context->options.directory));
@@ -39,6 +41,7 @@ HostContext::HostContext(Environment& environment, StateMachineFactory& factory,
       loop(environment.get_loop()),
       factory(factory),
       options(std::move(options)),
+      retired_tablets(environment, this->options.directory),
       copy_throttle(this->options.min_copy_bytes_per_second,
                     this->options.max_copy_bytes_per_second),
       elections_won(get_counter(environment.get_metrics(), "nyala_raft_elections_won_total",

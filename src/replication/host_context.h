@@ -86,6 +86,7 @@ class HostContext {
   std::unique_ptr<WriteAheadLog> wal;
   std::unique_ptr<ServerClock> clock;
   std::unique_ptr<PeerTransport> transport;
+  RetiredTablets retired_tablets;
   CopyThrottle copy_throttle;
   prometheus::Counter& elections_won;
 

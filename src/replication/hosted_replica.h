@@ -66,7 +66,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void discard_entries_before(WalPosition position, bool honors_anchors);
   /// Returns true if a flush would release entries before `position`, and asks for one.
   bool request_flush_before(WalPosition position);
-  /// Appends the replica's record again if the latest one is before `position`.
+  /// Appends the replica's record again if the latest one is before `position`, unless the replica
+  /// is dropped and its ID retired.
   void rewrite_record_before(WalPosition position);
   /// Waits a few seconds at most for a flush of what is applied.
   void create_checkpoint(CheckpointCallback on_done);

@@ -110,6 +110,17 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     get_or_add_replica(tablet_id).drop_replica(std::move(on_done));
   }
 
+  void retire_tablets(std::span<const TabletIdRange> ranges) override {
+    context_->retired_tablets.add_ranges(ranges, [this] {
+      for (HostedReplica* replica : live_replicas_) {
+        if (replica->get_state() == ReplicaState::kTombstone &&
+            context_->retired_tablets.contains_id(replica->get_tablet_id())) {
+          replica->drop_replica([](const Result<void>&) {});
+        }
+      }
+    });
+  }
+
   void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
                         CompletionCallback on_done) override {
     if (HostedReplica* replica = find_running_replica(tablet_id)) {
@@ -201,7 +212,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   HostedReplica& get_or_add_replica(TabletId tablet_id) {
     HostedReplica* replica = find_hosted_replica(tablet_id);
-    return replica != nullptr ? *replica : add_replica({.record = {.tablet_id = tablet_id}});
+    if (replica != nullptr) return *replica;
+    const bool is_retired = context_->retired_tablets.contains_id(tablet_id);
+    return add_replica(
+        {.record = {tablet_id, is_retired ? StoredState::kDropped : StoredState::kVacant}});
   }
 
   void create_checkpoint(TabletId tablet_id, CheckpointCallback on_done) {
@@ -214,7 +228,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void dispose_of_directory(const std::string& name) {
     if (const auto ids = parse_directory_name(name)) {
       const HostedReplica* replica = find_hosted_replica(ids->first);
-      const bool is_dropped = replica != nullptr && replica->get_state() == ReplicaState::kDropped;
+      const bool is_dropped = replica != nullptr
+                                  ? replica->get_state() == ReplicaState::kDropped
+                                  : context_->retired_tablets.contains_id(ids->first);
       if (!is_dropped && copy_target_.adopt_directory(ids->first, ids->second)) return;
     }
     context_->remove_directory(fmt::format("{}/{}", context_->get_replicas_directory(), name));

@@ -15,6 +15,7 @@
 #include "io/environment.h"
 #include "io/rpc.h"
 #include "raft/configuration.h"
+#include "replication/retired_tablets.h"
 #include "replication/state_machine.h"
 #include "wal/wal_position.h"
 
@@ -214,6 +215,9 @@ class ReplicaHost {
   /// Deletes the data because the whole group is deleted. The replica is never created again.
   virtual void drop_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
 
+  /// Declares that these groups are deleted or will never exist, so that the host need not keep a
+  /// record per tombstone and dropped replica. A replica that has data stays until drop_replica.
+  virtual void retire_tablets(std::span<const TabletIdRange> ranges) = 0;
   /// For the permanent loss of a majority: makes this replica the only member and the leader.
   /// Writes that it lacks are lost, and the other members must never run with their old data again.
   /// Errors: kNotFound unless it is running; kConflict unless `expected_index` is that of

@@ -313,6 +313,27 @@ TEST(Membership, a_dropped_replica_is_never_created_or_copied_again) {
   EXPECT_EQ(cluster.list_files(2, "/data/replicas").size(), 1);
 }
 
+TEST(Membership, a_retired_tombstone_leaves_the_wal_and_is_never_revived) {
+  SmallLogHosts cluster;
+  SimulatedHost& host = cluster.get_host(2);
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kRemoveMember, host));
+  check_ok(cluster.wait_for_result([&](CompletionCallback on_done) {
+    host.host->remove_replica(kTabletId, LogIndex{100}, std::move(on_done));
+  }));
+  const TabletIdRange range{kTabletId, kTabletId + 1};
+  host.host->retire_tablets({&range, 1});
+  cluster.write_values(kOtherTabletId, 1000);
+  EXPECT_EQ(cluster.get_state(2), ReplicaState::kDropped);
+  cluster.restart_host(2);
+  EXPECT_FALSE(host.host->get_replica_status(kTabletId));
+
+  ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, host));
+  cluster.create_group(kTabletId, {2});
+  cluster.write_values(kTabletId, 200);
+  EXPECT_EQ(cluster.get_state(2), ReplicaState::kDropped);
+  EXPECT_EQ(cluster.list_files(2, "/data/replicas").size(), 1);
+}
+
 TEST(Membership, a_group_of_one_grows_and_moves) {
   SimulatedHosts cluster(2, {});
   cluster.create_group(kTabletId, {0});

@@ -58,7 +58,9 @@ bool HostedReplica::request_flush_before(WalPosition position) {
 }
 
 void HostedReplica::rewrite_record_before(WalPosition position) {
-  if (record_position_ && *record_position_ < position) persist_state();
+  const bool is_needed =
+      stored_state_ != StoredState::kDropped || !context_.retired_tablets.contains_id(tablet_id_);
+  if (is_needed && record_position_ && *record_position_ < position) persist_state();
 }
 
 void HostedReplica::create_checkpoint(CheckpointCallback on_done) {

@@ -156,6 +156,14 @@ Result<void> WalReplay::replay_record(WalPosition position, std::string_view con
                     contents.size());
 }
 
+void WalReplay::forget_dropped_replicas(const RetiredTablets& retired_tablets) {
+  // Entries without a replica record remain in a spill file that other replicas still need.
+  std::erase_if(histories_, [&](const auto& entry) {
+    return retired_tablets.contains_id(entry.first) &&
+           entry.second.replica.record.state != StoredState::kPresent;
+  });
+}
+
 Result<std::vector<RecoveredReplica>> WalReplay::finish_replay() {
   std::vector<RecoveredReplica> replicas;
   for (auto& [tablet_id, history] : histories_) {

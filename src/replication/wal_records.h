@@ -8,6 +8,7 @@
 
 #include "raft/raft_group.h"
 #include "replication/replica_host.h"
+#include "replication/retired_tablets.h"
 
 namespace nyala {
 
@@ -59,6 +60,8 @@ struct RecoveredReplica {
 class WalReplay {
  public:
   Result<void> replay_record(WalPosition position, std::string_view contents);
+  /// Discards what is left of the replicas whose records `retired_tablets` has replaced.
+  void forget_dropped_replicas(const RetiredTablets& retired_tablets);
   /// Returns the replicas in the order of their IDs. Fails if any lacks entries that it had.
   Result<std::vector<RecoveredReplica>> finish_replay();
   Timestamp get_clock_ceiling() const { return clock_ceiling_; }

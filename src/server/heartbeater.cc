@@ -104,6 +104,7 @@ void Heartbeater::send_heartbeat() {
   }
   request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
   request.set_refuses_entries(host.is_disk_full());
+  request.set_retired_id_count(retired_id_count_);
   add_peers(request);
   master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
                            std::bind_front(&Heartbeater::handle_response, this));
@@ -186,6 +187,14 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
   master_client_.add_addresses(witness.get_master_addresses());
+  if (retired_id_count_ != response->retired_id_count()) {
+    retired_id_count_ = response->retired_id_count();
+    std::vector<TabletIdRange> ranges;
+    for (const pb::IdRange& range : response->retired_ids()) {
+      ranges.push_back({{range.first()}, {range.end()}});
+    }
+    core_.get_host().retire_tablets(ranges);
+  }
   if (response->can_remove_suspect_data()) core_.get_directory().remove_suspect_data();
   needs_full_report_ = response->needs_full_report();
   const bool has_changes = needs_full_report_ || !changed_tablets_.empty();
