@@ -50,6 +50,28 @@ size_t count_fewest_racks(const ClusterModel& model) {
   return fewest_count;
 }
 
+TEST(ClusterView, ignores_the_term_of_a_former_member_when_it_looks_for_the_leader) {
+  constexpr TabletId kTabletId{5};
+  constexpr ServerId kLeaderId{1};
+  ClusterView view({}, {});
+  for (const ServerId server_id : {kLeaderId, ServerId{2}}) {
+    pb::HeartbeatRequest request;
+    request.set_server_id(server_id.value);
+    request.set_sequence(1);
+    request.set_is_full_report(true);
+    pb::TabletReport& report = *request.add_tablets();
+    report.set_tablet_id(kTabletId.value);
+    report.set_state(pb::REPLICA_STATE_RUNNING);
+    report.set_term(server_id.value);
+    report.set_is_leader(server_id == kLeaderId);
+    *report.mutable_membership() = convert_to_message(Configuration{{7}, {{kLeaderId}}});
+    view.apply_heartbeat(request);
+  }
+  const ReplicaView* leader = view.find_leader(view.get_tablet(kTabletId));
+  ASSERT_NE(leader, nullptr);
+  EXPECT_EQ(leader->server_id, kLeaderId);
+}
+
 TEST(ReconcilerTest, places_whole_rounds_exactly_evenly_within_the_copyset_width) {
   for (const uint32_t width : {4, 8, 10, 12, 58}) {
     ClusterModel model({.copyset_width = width});

@@ -113,6 +113,7 @@ TEST(GroupCommitDelay, applies_only_while_more_records_usually_arrive) {
   }
 }
 
+// KUDU-2260.
 TEST(WriteAheadLog, drops_a_torn_or_zeroed_last_batch) {
   for (const size_t record_count : {1, 5, 9}) {
     for (const int64_t displacement : {kHeaderDisplacement, int64_t{0}, int64_t{10}}) {

@@ -167,6 +167,31 @@ TEST_F(TableTest, every_change_applies_once_across_master_crashes) {
   EXPECT_EQ(check_ok(run_call(kListTablesMethod)).tables_size(), kTableCount);
 }
 
+// KUDU-765.
+TEST_F(TableTest, a_new_leading_master_has_the_change_that_was_just_acknowledged) {
+  start_cluster(3, 3);
+  for (int count = 1; count <= 5; ++count) {
+    SimulatedNode& leader = find_leading_master();
+    ASSERT_TRUE(change_table(make_create_table(fmt::format("table{}", count), 1)));
+    leader.get_machine().kill_process();
+    EXPECT_EQ(check_ok(run_call(kListTablesMethod)).tables_size(), count);
+    check_ok(leader.start_server());
+    ASSERT_TRUE(cluster_->wait_until_ready());
+  }
+}
+
+// A lost server reports no clock, so the truncation could get a timestamp below its last writes.
+TEST_F(TableTest, a_lost_replica_does_not_count_toward_the_majority_of_a_truncation) {
+  start_cluster(1, 3);
+  create_table("events", 1);
+  get_tserver(1).get_machine().set_paused(true);
+  restart_with_disk(get_tserver(0), nullptr);
+  run_for(5s);
+  EXPECT_FALSE(change_table(make_truncation("events"), 10s));
+  get_tserver(1).get_machine().set_paused(false);
+  EXPECT_TRUE(check_ok(get_table("events", 30s)).is_ready());
+}
+
 TEST_F(TableTest, a_deposed_master_answers_no_read) {
   start_cluster(3, 3);
   SimulatedNode& old_leader = find_leading_master();

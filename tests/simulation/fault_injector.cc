@@ -136,6 +136,13 @@ void FaultInjector::inject_fault(FaultKind kind) {
       const std::string host_name = draw_host_name();
       return pause_machine(host_name, draw_fault_duration());
     }
+    case FaultKind::kSlowExecutor: {
+      SimulatedMachine& machine = draw_node().get_machine();
+      machine.set_executor_delay(draw_duration(random_, 300ms));
+      return schedule_undo(draw_fault_duration(), [&machine] { machine.set_executor_delay({}); });
+    }
+    case FaultKind::kIsolationFromPeers:
+      return isolate_from_peers();
     case FaultKind::kClockJump: {
       const auto bound = draw_element<Duration>(random_, {10ms, 300ms, 5s, 5h});
       const Duration offset = draw_duration(random_, bound) - bound;
@@ -184,6 +191,18 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
       block_link(host_name, host_names_[index], duration);
     if (kind == FaultKind::kIsolation || !blocks_output)
       block_link(host_names_[index], host_name, duration);
+  }
+}
+
+void FaultInjector::isolate_from_peers() {
+  const std::string& host_name = draw_node().get_host_name();
+  // Long enough for a repair in the scenarios with a short grace period.
+  const Duration duration = 3 * draw_fault_duration();
+  const auto& masters = cluster_.get_masters();
+  const bool is_master = std::ranges::contains(masters, host_name, &SimulatedNode::get_host_name);
+  for (const SimulatedNode& peer : is_master ? masters : cluster_.get_tservers()) {
+    block_link(host_name, peer.get_host_name(), duration);
+    block_link(peer.get_host_name(), host_name, duration);
   }
 }
 

@@ -42,6 +42,7 @@ class FaultInjector {
   void schedule_fault();
   void inject_fault(FaultKind kind);
   void inject_network_fault(FaultKind kind);
+  void isolate_from_peers();
   void depose_leader();
   void inject_disk_fault(FaultKind kind);
   void destroy_data(FaultKind kind);

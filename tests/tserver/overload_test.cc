@@ -177,11 +177,12 @@ TEST_F(OverloadTest, bounds_the_memory_of_a_follower_that_cannot_flush) {
     ASSERT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
   }
   EXPECT_GT(follower.get_metric("nyala_apply_suspensions_total"), 0);
+  EXPECT_LT(write_large_rows(50'000), kMinMemoryLimitBytes);
 
   follower.get_machine().set_disk_full(false);
   find_leader();
   ASSERT_TRUE(wait_until_replicas_agree(latest_snapshot_));
-  EXPECT_EQ(scan_totals(follower, latest_snapshot_), (Totals{50'000, 80'000}));
+  EXPECT_EQ(scan_totals(follower, latest_snapshot_), (Totals{50'000, 130'000}));
 }
 
 TEST_F(OverloadTest, refuses_a_scan_that_needs_more_memory_than_the_limit_allows) {
