@@ -24,7 +24,8 @@ constexpr Duration kFailureRefreshInterval = 2s;
 
 void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
   const std::vector<TabletRoute>& candidates = routes.table->tablets;
-  for (const auto& [route, tablet] : std::views::zip(old_routes.table->tablets, old_routes.tablets)) {
+  for (const auto& [route, tablet] :
+       std::views::zip(old_routes.table->tablets, old_routes.tablets)) {
     if (!tablet->is_deleted) continue;
     const auto get_order = [](const TabletRoute& candidate) {
       return std::tie(candidate.partition.bucket, candidate.partition.range.lower);
@@ -199,12 +200,16 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
 
 void Router::rotate_leader(RemoteTablet& tablet) {
   // The rotation is independent of hints, so an outdated hint cannot hide a replica.
+  const MonotonicTime now = scheduler_.get_time();
+  const bool has_healthy_replica = std::ranges::any_of(tablet.replicas, [&](const auto* replica) {
+    return replica != tablet.leader && !servers_.is_avoided(*replica, now);
+  });
   for (size_t step = 0; step < tablet.replicas.size(); ++step) {
     RemoteServer& candidate =
         *tablet.replicas[tablet.next_candidate_index++ % tablet.replicas.size()];
-    if (&candidate != tablet.leader && !servers_.is_unresponsive(candidate)) {
-      return set_leader(tablet, candidate);
-    }
+    const bool is_skipped = has_healthy_replica ? servers_.is_avoided(candidate, now)
+                                                : servers_.is_unresponsive(candidate);
+    if (&candidate != tablet.leader && !is_skipped) return set_leader(tablet, candidate);
   }
 }
 

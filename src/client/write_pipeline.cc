@@ -401,6 +401,7 @@ void WritePipeline::check_calls() {
       if (write.tablet->leader == &server && !write.tablet->is_deleted) {
         context_.router.probe_leader(*write.tablet);
       } else {
+        get_queue(write).is_leader_known = true;
         handle_failure(write, server,
                        {.error = {ErrorCode::kConnectionLost, server.address + " is silent"}});
       }
@@ -431,8 +432,8 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
   WriteQueue& queue = session->queues.find(lineage_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
-  if (!queue.has_failed) {
-    queue.is_recovering = false;
+  if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
+    queue.is_recovering = queue.has_failed = false;
     queue.failure_count = 0;
     for (PendingWrite* write = queue.first; write; write = write->next) {
       dispatch_write(*write, queue, now);

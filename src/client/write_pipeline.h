@@ -31,6 +31,8 @@ struct WriteQueue {
   /// An attempt of the current round has failed.
   bool has_failed = false;
   bool is_retry_scheduled = false;
+  /// A probe has found the leader, so the next round need not test it with the first write alone.
+  bool is_leader_known = false;
   MonotonicTime first_failure_time;
   MonotonicTime retry_time;
 };
@@ -125,8 +127,7 @@ class WritePipeline {
   uint64_t last_call_id_ = 0;
   std::optional<Ticker> ticker_;
 
-  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, TabletId>>
-      retries_;
+  std::multimap<MonotonicTime, std::pair<std::shared_ptr<SessionState>, TabletId>> retries_;
   Timer retry_timer_;
   std::vector<std::shared_ptr<Submission>> finished_submissions_;
   Lifetime lifetime_;

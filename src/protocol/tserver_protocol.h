@@ -164,7 +164,8 @@ enum class SnapshotMode : uint8_t {
   /// Any replica serves `timestamp`, after waiting until it is safe.
   kAtTimestamp = 1,
   /// The leader serves `timestamp` if that covers every write acknowledged on the tablet before
-  /// the request was sent. Otherwise the tablet gives kSnapshotNotConfirmed.
+  /// the request was sent. Otherwise, or if another tablet of the request is refused, the tablet
+  /// gives kSnapshotNotConfirmed.
   kLatestAtProposed,
   /// The leader confirms its leadership and chooses one timestamp for all covered tablets.
   kLatest,

@@ -219,6 +219,24 @@ TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
 }
 
+TEST(FailureDetection, a_restarted_host_neither_leads_nor_slows_its_peers_until_it_has_caught_up) {
+  BalancedHosts cluster;
+  SimulatedHost& host = cluster.get_host(0);
+  host.machine->kill_process();
+  cluster.get_simulation().run_for(1s);
+  check_ok(cluster.start_host(host));
+  host.host->set_write_pressure(90);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+  EXPECT_EQ(cluster.get_host(1).host->get_peer_write_pressure(), 0);
+
+  host.host->set_write_pressure(0);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
+  host.host->set_write_pressure(90);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_host(1).host->get_peer_write_pressure() == 90; }));
+}
+
 TEST(FailureDetection, resignation_hands_over_every_leadership_without_failing_a_write) {
   BalancedHosts cluster;
   std::optional<Result<void>> outcome;

@@ -170,6 +170,10 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
 
 void HostedReplica::handle_peer_down(ServerId server_id) {
   if (is_leader() || group_.get_leader_id() == server_id) context_.schedule_worker(*this);
+  if (group_.get_leader_id() == server_id) {
+    // The clients' backlog goes to the winner of the election before a successor takes over.
+    next_transfer_tick_ = context_.tick_count + kTicksPerFailureTimeout;
+  }
   group_.handle_peer_down(server_id);
 }
 

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint8_t kFrameFormatVersion = 2;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
+/// The silence then lasts between 6 and 7 ticks, which leaves one for the election. Saturated
+/// servers have been silent for 4: see journal/failover-stalls.md.
+constexpr size_t kSilentTicksBeforeFailure = kTicksPerFailureTimeout - 1;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
@@ -271,7 +274,7 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
 
 void PeerTransport::handle_tick() {
   for (auto& [server_id, peer] : peers_) {
-    if (++peer.silent_tick_count >= kTicksPerFailureTimeout) peer.is_heard = false;
+    if (++peer.silent_tick_count >= kSilentTicksBeforeFailure) peer.is_heard = false;
     update_peer_state(peer);
     if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
       reconnect_peer(peer);

@@ -33,6 +33,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
                              "nyala_copy_limit_bytes_per_second",
                              "The current limit on replica copy traffic.")) {
     context_->attach_handler(*this, [this] { prepare_frames(); });
+    is_recovering_ = !recovered_replicas.empty();
     for (RecoveredReplica& recovered : recovered_replicas) add_replica(std::move(recovered));
     update_group_members();
   }
@@ -286,7 +287,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
             .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,
-            .write_pressure_percent = write_pressure_percent_};
+            .write_pressure_percent = is_recovering_ ? uint8_t{0} : write_pressure_percent_};
   }
 
   void prepare_frames() {
@@ -302,6 +303,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->transport->handle_tick();
     count_followed_groups();
     for (HostedReplica* replica : live_replicas_) replica->handle_tick();
+    update_stability();
     request_preferred_leaderships();
     // A host that knows a leader has compared its wall clock with its peers'.
     if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
@@ -325,10 +327,18 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     }
   }
 
-  void request_preferred_leaderships() {
+  void update_stability() {
     const ServerHealth health = get_health();
-    const bool is_healthy = !health.is_disk_hung && !health.is_disk_full && !health.is_congested;
-    stable_tick_count_ = is_healthy ? stable_tick_count_ + 1 : 0;
+    const bool is_catching_up =
+        is_recovering_ && (write_pressure_percent_ > 0 ||
+                           std::ranges::any_of(live_replicas_, &HostedReplica::is_replaying));
+    const bool is_stable =
+        !health.is_disk_hung && !health.is_disk_full && !health.is_congested && !is_catching_up;
+    stable_tick_count_ = is_stable ? stable_tick_count_ + 1 : 0;
+    if (stable_tick_count_ >= kStableTicksBeforeLeading) is_recovering_ = false;
+  }
+
+  void request_preferred_leaderships() {
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;
     for (HostedReplica* replica : live_replicas_) {
@@ -353,6 +363,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   WalPosition first_record_position_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
+  /// From a restart until the backlog is applied. Meanwhile the host asks for no leadership, and
+  /// its write pressure is no reason for its peers to slow their writers.
+  bool is_recovering_ = false;
   prometheus::Gauge& copy_rate_;
 };
 

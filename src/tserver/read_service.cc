@@ -147,9 +147,11 @@ void ReadService::start_read(Read read) {
   host_.wait_until_latest(request.tablets, proposal, timeout, std::move(on_grant));
 }
 
-ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
-  ReadGrant grant{.timestamp = host_.read_clock()};
+ReadGrant ReadService::refuse_snapshot(const ScanRequest& request, ReadGrant grant) const {
+  grant.timestamp = host_.read_clock();
+  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
   for (const TabletId tablet_id : request.tablets) {
+    if (refused_tablets.contains(tablet_id)) continue;
     grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
   }
   return grant;
@@ -158,8 +160,11 @@ ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
   read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
   resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
-  if (!grant && read->request.snapshot_mode == SnapshotMode::kLatestAtProposed) {
-    grant = refuse_snapshot(read->request);  // The client's estimate of cluster time is too high.
+  // After an error, the client's estimate of cluster time is too high. After one refusal, it will
+  // discard the whole scan, and the sooner it knows, the less the other servers scan in vain.
+  if (read->request.snapshot_mode == SnapshotMode::kLatestAtProposed &&
+      (!grant || !grant->refusals.empty())) {
+    grant = refuse_snapshot(read->request, grant.value_or({}));
   }
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });

@@ -46,7 +46,8 @@ class ReadService {
   void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
   void start_read(Read read);
   /// Makes the client ask for the snapshot in a request of its own.
-  ReadGrant refuse_snapshot(const ScanRequest& request) const;
+  /// Refuses the tablets that `grant` does not refuse already.
+  ReadGrant refuse_snapshot(const ScanRequest& request, ReadGrant grant = {}) const;
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);

@@ -74,7 +74,7 @@ TEST_F(FailoverTest, a_crash_stalls_only_its_tablets_and_only_briefly) {
 
 TEST_F(FailoverTest, a_silent_failure_stalls_only_its_tablets_for_about_a_second) {
   const Stalls stalls = measure_stalls([](SimulatedMachine& machine) { machine.cut_power(); });
-  EXPECT_LT(stalls.with_replica, 1100ms);
+  EXPECT_LT(stalls.with_replica, 1s);
   EXPECT_LT(stalls.without_replica, 20ms);
 }
 
