@@ -169,7 +169,7 @@ class FaultDriver:
             wait_until(lambda: self._cluster.run_command(*command, check=False).returncode == 0)
         # The majority now includes the new master.
         self._cluster.kill_nodes(other_master)
-        self._cluster.run_command("check")
+        self._create_table()
 
     def wipe_tserver_disk(self) -> None:
         self._lose_disk(self._tservers, has_image=False)

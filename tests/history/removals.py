@@ -17,22 +17,20 @@ class Removal:
     change: CatalogChange
     # The time by which it has taken effect, if it ever does.
     deadline: float
-    # The keys whose writes were acknowledged before it began, and their greatest commit timestamp.
+    # The keys that were acknowledged or read before it began.
     earlier_keys: frozenset[int]
+    # A timestamp that it is known to exceed.
     earlier_timestamp: int
 
     def may_precede(self, read: Read) -> bool:
         return (
             (read.end is None or self.change.start < read.end)
             and (read.timestamp is None or read.timestamp > self.earlier_timestamp)
-            and self.find_returned_key(read) is None
+            and self.earlier_keys.isdisjoint(row[0] for row in read.rows)
         )
 
     def may_remove(self, write: Write) -> bool:
         return self.change.covers_key(write.keys[0]) and write.start < self.deadline
-
-    def find_returned_key(self, read: Read) -> int | None:
-        return next((row[0] for row in read.rows if row[0] in self.earlier_keys), None)
 
 
 class Removals:
@@ -42,6 +40,13 @@ class Removals:
             for write in history.writes
             if write.keys[0] >= PARTITIONED_KEY_BASE
         }
+        self._first_read_ends: dict[int, int] = {}
+        for read in history.reads:
+            if read.end and read.lower_key >= PARTITIONED_KEY_BASE:
+                for key, *_ in read.rows:
+                    self._first_read_ends[key] = min(
+                        read.end, self._first_read_ends.get(key, read.end)
+                    )
         self._removals: list[Removal] = []
         # A change with an unknown outcome cannot take effect after a later, acknowledged TRUNCATE.
         truncation_end = math.inf
@@ -69,16 +74,18 @@ class Removals:
 
     def find_stale_operations(self, reads: list[Read]) -> Iterator[tuple[Read | Write, Removal]]:
         """Finds reads of removed rows, and writes to dropped ranges, after the acknowledgement."""
-        reads = [read for read in reads if read.is_latest and read.upper_key > PARTITIONED_KEY_BASE]
-        for removal in (each for each in self._removals if each.change.error is None):
-            change = removal.change
-            for read in reads:
-                if read.start > change.end and removal.find_returned_key(read) is not None:
+        # The list is in descending order of time, so each key gets its first removal.
+        removals = [removal for removal in self._removals if removal.change.error is None]
+        removals_by_key = {key: removal for removal in removals for key in removal.earlier_keys}
+        for read in (read for read in reads if read.is_latest):
+            for row in read.rows:
+                if (removal := removals_by_key.get(row[0])) and removal.change.end < read.start:
                     yield read, removal
-            if change.kind == "drop_range":
-                for write in self._list_applied_writes(change):
-                    if write.start > change.end:
-                        yield write, removal
+                    break
+        for removal in (each for each in removals if each.change.kind == "drop_range"):
+            for write in self._list_applied_writes(removal.change):
+                if removal.change.end < write.start:
+                    yield write, removal
 
     def _list_applied_writes(self, change: CatalogChange) -> list[Write]:
         return [
@@ -90,5 +97,8 @@ class Removals:
     def _make_removal(self, change: CatalogChange, deadline: float) -> Removal:
         writes = [w for w in self._list_applied_writes(change) if w.end and w.end < change.start]
         timestamps = [write.commit_timestamp or 0 for write in writes if write.is_timestamp_exact]
-        keys = frozenset(write.keys[0] for write in writes)
-        return Removal(change, deadline, keys, max(timestamps, default=0))
+        keys = {write.keys[0] for write in writes}
+        for key, read_end in self._first_read_ends.items():
+            if read_end < change.start and change.covers_key(key):
+                keys.add(key)
+        return Removal(change, deadline, frozenset(keys), max(timestamps, default=0))

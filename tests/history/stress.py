@@ -10,6 +10,13 @@ from cluster_control import Cluster
 from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.workload import run_workload
 
+# These require progress without the masters, which a client with an outdated schema cannot make.
+_MASTER_OUTAGES = [
+    FaultDriver.kill_all_masters_and_minority,
+    FaultDriver.wipe_master_disk,
+    FaultDriver.restore_master_disk,
+]
+
 
 def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> None:
     """Leaves the record, history.jsonl, and the stopped cluster in `directory`."""
@@ -23,7 +30,11 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
     }
     # The shorter window makes the servers discard history, and the streams depend on leases.
     flags = [f"--seed={seed}", f"--history-window={generator.choice([10, 60])}"]
-    flags += generator.choice([[], ["--change-catalog"]])
+    faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, FaultDriver.restart_gateways]
+    if generator.random() < 0.5:
+        flags.append("--change-catalog")
+        faults = [fault for fault in faults if fault not in _MASTER_OUTAGES]
+    generator.shuffle(faults)
     print(flags, options, flush=True)
     directory.mkdir(parents=True)
     cluster = Cluster(directory)
@@ -32,8 +43,6 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
         with run_workload(cluster, directory / "history.jsonl", *flags) as workload:
             driver = FaultDriver(cluster, workload, seed, generator.choice([0, 2, 8]))
             deadline = time.monotonic() + duration_seconds
-            faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, FaultDriver.restart_gateways]
-            generator.shuffle(faults)
             for inject_fault in itertools.cycle(faults):
                 if time.monotonic() > deadline:
                     break

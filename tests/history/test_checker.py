@@ -264,6 +264,13 @@ def test_a_truncation_removes_exactly_the_earlier_rows_at_one_instant(read, expe
     assert check_removals([read], [make_removal()]) == expected
 
 
+def test_rejects_a_retried_write_that_applies_before_and_after_a_truncation():
+    writes = [make_write(10, 1, keys=(LATER_KEY,), end=60, commit_timestamp=None)]
+    reads = [make_partitioned_read(start, [LATER_KEY]) for start in (20, 70)]
+    assert find_failed_checks(writes, reads[1:], [], changes=[make_removal()]) == set()
+    assert find_failed_checks(writes, reads, [], changes=[make_removal()]) == {Check.REMOVAL}
+
+
 def test_rejects_a_write_to_a_dropped_range():
     assert check_removals([], [make_removal("drop_range")]) == {Check.REMOVAL}
 

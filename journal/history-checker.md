@@ -1,0 +1,53 @@
+# The history checker for real processes
+
+**Problem.** A checker that has only ever passed proves little. Its unit tests show that it rejects invented
+histories, but not that the workload and the faults would provoke a real defect.
+
+**Method.** Each safeguard was removed by a patch of one to three lines in a scratch copy of a91c3f3; the product has no
+such switch. The local runs had 3 tablet servers on one loaded machine. The others had 5 machines of 2 cores, with a
+power loss that drops unsynced writes and with clocks set by `date`.
+
+| Removed | Patch | Faults | Violations |
+|---|---|---|---|
+| Retry record | `TabletState` does not call `record_write` | `kill_minority` | 1,328 `exactly_once`; the first is a repeated sequence number of the producer |
+| Old-disk check | `is_claim_outdated` and the masters' two position checks return false | `restore_tserver_disk` | 41 `durability`, 42 `exactly_once`, 172 `linearizability`, 247 `snapshot`, 29 `majority`; `nyala check` fails too |
+| Leadership confirmation | `ReadWaiters` treats every round as acknowledged | 11 of `pause_minority` | **None** |
+| | | 3 more | 27 `linearizability`, 32 `snapshot` |
+| | | 8 isolations of a deposed leader | 3 `linearizability`, 33 `snapshot` |
+| Clock ceiling | The clock restarts from zero | Every server killed, clocks set back 1 hour | `coverage`: the servers abort on an entry that is older than its predecessor |
+| | The clock restarts from the newest entry in the WAL | The same, 10 times | **None** |
+| | | 12 times, frozen at one instant first, with `--delay 0.3` | 71 `snapshot`: writes commit below a snapshot that was read before the restart |
+| WAL sync | No `O_DSYNC` and no `O_DIRECT` | Power loss of all machines | `coverage`: the servers find their WALs empty and take new identities, so no read succeeds |
+| Data file sync | No `fdatasync` of tablet files | The same | `coverage`: the replicas' files have no footer |
+
+## What had to be strengthened
+
+**A pause rarely exposes a missing confirmation.** The resumed leader learns the new term within about a round trip, so
+only a read that is already in its socket can be stale. My first idea was a reader that rotates through 32 clients, so that
+some still have the old route. It caught nothing in 13 pauses or in 6 isolations, and was removed. What works is to keep
+the news from the old leader: `isolate_deposed_leaders` pauses its peers and then resumes it. That exposed the defect in 5
+of 8 injections, so the fault does it to three servers in turn.
+
+**A busy log hides a missing ceiling.** The ceiling matters only for a snapshot above every logged entry. Under load, or when
+the servers die 100 ms apart and the survivors hold elections, the newest entry is always later. The run needs sparse
+operations and servers that stop at one instant. `make test` cannot set clocks, so there only the simulator covers this.
+
+**Lost syncs show as unavailability,** because the old-disk check and the checksums refuse what is left. The power loss of
+these machines keeps `O_DIRECT` writes, so it cannot tear the real WAL. It tests the other files, and torn WAL writes
+are tested by the simulator and `wal_test` only.
+
+## Catalog changes
+
+A row's value identifies its writes only if no earlier ones vanish, which `TRUNCATE` breaks. So removals use a second
+table, in which each key is written once. The same row checks apply, and a read may lack a row only if a removal can lie
+between the two. A read that contains one row from before a removal precedes it, and must contain them all.
+
+## Run time
+
+Each of the 18 runs had its own cluster, and spent about 15 s on starting, loading and the final reads: 515 s in all, on a
+loaded machine. The faults now share 8 runs, with `nyala check` after each fault.
+
+## Defects that the added operations found
+
+- Running clients and gateways never learned the address of a new master, so DDL failed while that master led.
+- After a master was removed, another one that restarted with the old address list waited forever.
