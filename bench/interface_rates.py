@@ -47,6 +47,8 @@ DEPOT_COUNT = 500
 BATCH_ROW_COUNT = 1000
 BATCH_SCRIPT_COUNT = 100
 BATCH_CONNECTION_COUNT = 4
+FEW_CONNECTION_COUNT = 64
+KEY_LIST_LENGTH = 100
 
 type Row = list[str]
 
@@ -201,6 +203,18 @@ class Benchmark:
         ) + make_assertion(f":id = :key AND :depot = :key % {DEPOT_COUNT}")
         return self.run_pgbench([script], connection_count, "reads", *flags)
 
+    def read_key_lists(self) -> Measurement:
+        stride = self.options.rows // KEY_LIST_LENGTH
+        offsets = ",".join(str(index * stride) for index in range(KEY_LIST_LENGTH))
+        script = (
+            f"\\set key random(0, {stride - 1})\n"
+            "SELECT count(trucks), min(id) FROM trucks "
+            f"WHERE id = ANY (ARRAY(SELECT :key + unnest('{{{offsets}}}'::bigint[]))) \\gset\n"
+        ) + make_assertion(f":count = {KEY_LIST_LENGTH} AND :min = :key")
+        measurement = self.run_pgbench([script], FEW_CONNECTION_COUNT, "rows", "-Mprepared")
+        measurement.count *= KEY_LIST_LENGTH
+        return measurement
+
     def run_selective_queries(self) -> Measurement:
         match_count = self.options.rows // DEPOT_COUNT
         script = (
@@ -248,7 +262,9 @@ SCENARIOS: dict[str, Callable[[Benchmark], Measurement]] = {
         benchmark.options.connections, "-Mprepared"
     ),
     "point_text": lambda benchmark: benchmark.read_single_rows(benchmark.options.connections),
+    "point_few": lambda benchmark: benchmark.read_single_rows(FEW_CONNECTION_COUNT, "-Mprepared"),
     "point_alone": lambda benchmark: benchmark.read_single_rows(1, "-Mprepared"),
+    "key_lists": Benchmark.read_key_lists,
     "connect": lambda benchmark: benchmark.read_single_rows(1, "--connect"),
     "selective": Benchmark.run_selective_queries,
     "stream": Benchmark.stream_rows,
@@ -272,7 +288,7 @@ def report_scenario(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tservers", type=int, default=3)
+    parser.add_argument("--tservers", type=int, default=6)
     parser.add_argument("--rows", type=int, default=4_000_000, help="a multiple of 500")
     parser.add_argument("--connections", type=int, default=256, help="for one-row statements")
     parser.add_argument("--seconds", type=int, default=5, help="per scenario")

@@ -54,7 +54,7 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column) {
     }
   }
   const ColumnInfo* const columns[] = {&column};
-  RETURN_IF_ERROR(load_pages(state_, lock, *block_, columns));
+  RETURN_IF_ERROR(load_pages(state_, lock, *block_, columns, load_mode_));
   const Slot& slot = block_->slots[column.slot];
   Page page = slot.page;
   if (!needs_reverts(slot)) return page;
@@ -146,6 +146,7 @@ Result<void> BlockReader::add_saved_records(const StoredBlock& stored, Timestamp
   std::string scratch;
   for (const UndoSegment& segment : stored.undo_segments) {
     if (segment.last_timestamp <= after) continue;
+    if (load_mode_ == LoadMode::kCachedOnly) return make_not_cached_error();
     state_.context.metrics.undo_reads.Increment();
     ASSIGN_OR_RETURN(const std::string_view records, read_undo_segment(segment, scratch));
     RETURN_IF_ERROR(add_records(records, after));

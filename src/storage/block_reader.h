@@ -19,11 +19,13 @@ Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::stri
 class BlockReader {
  public:
   /// `state` and `layout` must outlive the reader.
-  BlockReader(StoreState& state, const ColumnLayout& layout, Timestamp timestamp)
-      : state_(state), timestamp_(timestamp), reverts_(layout) {}
+  BlockReader(StoreState& state, const ColumnLayout& layout, Timestamp timestamp,
+              LoadMode load_mode = LoadMode::kMayBlock)
+      : state_(state), timestamp_(timestamp), load_mode_(load_mode), reverts_(layout) {}
 
   /// Moves to `block` and returns its row count at the timestamp. May release `lock` meanwhile.
   Result<size_t> open_block(StoreLock& lock, Block& block);
+  LoadMode get_load_mode() const { return load_mode_; }
   Block& get_block() const { return *block_; }
   /// Returns false if the page of `slot` has the values at the timestamp. Requires the mutex.
   bool needs_reverts(const Slot& slot) const {
@@ -54,6 +56,7 @@ class BlockReader {
 
   StoreState& state_;
   const Timestamp timestamp_;
+  const LoadMode load_mode_;
   Block* block_ = nullptr;
   size_t row_count_ = 0;
   /// The columns that read_page was called for. A scan reads the same ones from most blocks.

@@ -41,7 +41,8 @@ SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
       selection_(selection),
       part_index_(part_index),
       part_count_(part_count),
-      reader_(state_, layout_, snapshot_->timestamp) {
+      reader_(state_, layout_, snapshot_->timestamp,
+              selection.is_cached_only ? LoadMode::kCachedOnly : LoadMode::kMayBlock) {
   NYALA_CHECK(part_index < part_count, "part_index={} part_count={}", part_index, part_count);
 }
 
@@ -187,7 +188,7 @@ Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
     // A key that a merge has purged since the snapshot may be in the tail too.
     for (const KeySegment& segment : segments) {
       ASSIGN_OR_RETURN(const RowLocation location,
-                       find_row(state_, lock, layout_, segment, key, LoadMode::kMayBlock));
+                       find_row(state_, lock, layout_, segment, key, reader_.get_load_mode()));
       if (location) locations_.push_back(location);
     }
     if (index % kKeysPerLock == kKeysPerLock - 1) run_unlocked(lock, [] {});

@@ -77,6 +77,8 @@ struct RowSelection {
   std::span<const std::string> keys;
   /// Without `keys`: visits the blocks in reverse, which is roughly from the newest to the oldest.
   bool is_descending = false;
+  /// With `keys`: the cursor returns kUnavailable instead of reading a file, for the event loop.
+  bool is_cached_only = false;
 };
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.

@@ -229,6 +229,20 @@ TEST_F(TabletStoreTest, lease_retains_one_version_per_cell_until_it_ends) {
   EXPECT_EQ(ErrorCode::kSnapshotTooOld, store_->open_snapshot(leased).error().code);
 }
 
+TEST_F(TabletStoreTest, a_cached_only_lookup_reads_no_file) {
+  write_rows(kInsert, make_keys(0, 3000));
+  flush_store();
+  check_ok(restart_store());
+  const std::string keys[] = {encode_key(2000)};
+  const double load_count = machine_.get_counter_value("page_loads");
+  EXPECT_EQ(read_store(now_, {.keys = keys, .is_cached_only = true}).error().code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(load_count, machine_.get_counter_value("page_loads"));
+  const TableContents expected = check_ok(read_store(now_, {.keys = keys}));
+  EXPECT_TRUE(are_contents_equal(
+      expected, check_ok(read_store(now_, {.keys = keys, .is_cached_only = true}))));
+}
+
 TEST_F(TabletStoreTest, try_apply_changes_nothing_until_every_page_is_cached) {
   write_rows(kInsert, make_keys(0, 3000));
   flush_store();

@@ -18,7 +18,16 @@ void ReadJob::start_job(OutcomeCallback on_done) {
   on_done_ = std::move(on_done);
   // A refusal must not wait in the queue of an overloaded executor.
   if (input_.targets.empty()) return finish_job();
+  if (input_.runs_on_event_loop) return run_on_event_loop();
   add_worker(nullptr);
+}
+
+void ReadJob::run_on_event_loop() {
+  ++worker_count_;
+  WorkerState state;
+  Result<bool> is_finished = false;
+  while (!is_finished.value_or(true)) is_finished = run_step(state);
+  finish_worker(std::move(state.worker), std::move(is_finished));
 }
 
 void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {

@@ -50,6 +50,9 @@ struct ReadInput {
   std::vector<ReadTarget> targets;
   /// One for each requested tablet that is not a target.
   std::vector<TabletError> errors;
+  /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
+  /// it only looks up a few cached rows.
+  bool runs_on_event_loop = false;
 };
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.
@@ -96,7 +99,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   bool is_cancelled() const { return call_token_.expired(); }
 
  protected:
-  /// Runs first, on the executor. Returns the first worker, which continues in the same task.
+  /// Runs first. Returns the first worker, which continues in the same task.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
   /// Runs after every worker has finished without an error.
   virtual Result<std::string> encode_response() = 0;
@@ -123,6 +126,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
 
   void open_snapshots();
   Result<void> open_snapshot(ReadTarget& target) const;
+  void run_on_event_loop();
   void submit_worker(WorkerState state);
   /// A null worker is the first one, which has yet to prepare the job.
   void run_worker(WorkerState state);

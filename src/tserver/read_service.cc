@@ -14,6 +14,8 @@ namespace {
 
 /// A replica that needs longer to make a snapshot safe is of no use to the client.
 constexpr Duration kMaxSnapshotWait = std::chrono::seconds(10);
+/// Bounds the work of decoding a plan on the event loop.
+constexpr size_t kMaxPointReadPlanBytes = 2048;
 
 Result<void> validate_distinct_tablets(std::vector<TabletId> tablet_ids) {
   std::ranges::sort(tablet_ids);
@@ -88,7 +90,12 @@ void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder
   auto create_job = [this, plan = request->plan](ReadInput input) {
     return create_scan_job(resources_, std::move(input), plan);
   };
+  // An older snapshot may have to revert many writes.
+  const bool may_be_point_read = request->snapshot_mode == SnapshotMode::kLatest &&
+                                 request->tablets.size() == 1 &&
+                                 request->plan.get_size() <= kMaxPointReadPlanBytes;
   start_read({.request = *std::move(request),
+              .may_be_point_read = may_be_point_read,
               .create_job = std::move(create_job),
               .responder = std::move(responder)});
 }
@@ -178,6 +185,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .server_clock = host_.read_clock(),
                   .snapshot = grant.timestamp,
                   .errors = convert_refusals(grant.refusals)};
+  input.runs_on_event_loop = read.may_be_point_read;
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
   input.targets.reserve(read.request.tablets.size());
@@ -204,6 +212,9 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
   admission_.track_job(job);
   job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+    if (!outcome.response && std::exchange(outcome.input.runs_on_event_loop, false)) {
+      return start_job(std::move(read), std::move(outcome.input));
+    }
     log_outcome(*read, outcome);
     if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);
     exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());

@@ -31,6 +31,7 @@ class ReadService {
     ScanRequest request;
     /// False for a checksum, which takes tablets of any table and schema version.
     bool has_plan = true;
+    bool may_be_point_read = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
     std::weak_ptr<void> call_token;

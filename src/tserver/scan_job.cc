@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMorselRowCount = 128 << 10;
 constexpr size_t kMorselKeyCount = 256;
+constexpr size_t kMaxEventLoopKeyCount = 4;
 /// A step ends after this many blocks, or when it has opened kStepMorselCount morsels.
 constexpr size_t kStepBlockCount = 32;
 constexpr size_t kStepMorselCount = 8;
@@ -118,6 +119,10 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   const std::vector<ReadTarget>& targets = get_input().targets;
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
+  const bool runs_on_event_loop = get_input().runs_on_event_loop;
+  if (runs_on_event_loop && (!plan.keys || plan.keys->size() > kMaxEventLoopKeyCount)) {
+    return make_error(ErrorCode::kUnavailable, "the scan is too large for the event loop");
+  }
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
   has_whole_groups_ = can_select_groups_by_tablet(get_scan_plan(*plan_), schema,
                                                   targets.front().descriptor->partition_schema);
@@ -129,7 +134,8 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
       std::vector<std::string>& keys = target_keys_.emplace_back();
       std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
                            [&](const auto& key) { return target.descriptor->contains_key(key); });
-      add_morsels(target, {.keys = keys}, divide_rounding_up(keys.size(), kMorselKeyCount));
+      add_morsels(target, {.keys = keys, .is_cached_only = runs_on_event_loop},
+                  divide_rounding_up(keys.size(), kMorselKeyCount));
     }
   } else if (!selection_.is_empty()) {
     prefetch_metadata(TabletStore::kColumnDepth, get_referenced_columns(get_scan_plan(*plan_)));
