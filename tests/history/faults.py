@@ -13,6 +13,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+import psycopg
 from cluster_control import Cluster, wait_until
 
 from history.record import Fault
@@ -217,7 +218,9 @@ class FaultDriver:
         for gateway in self._gateways:
             with self._cluster.open_connection(gateway) as connection:
                 for table in self._created_tables:
-                    if (rows := connection.execute(f"TABLE {table}").fetchall()) != [(1,)]:
+                    if (rows := self._execute_sql(connection, f"TABLE {table}").fetchall()) != [
+                        (1,)
+                    ]:
                         raise AssertionError(f"{table} has rows={rows}, expected [(1,)]")
 
     def _get_cluster_status(self) -> dict[str, Any]:
@@ -278,9 +281,24 @@ class FaultDriver:
     def _create_table(self) -> None:
         table = f"marker_{len(self._created_tables)}"
         with self._cluster.open_connection() as connection:
-            connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (tablets = 1)")
+            self._execute_sql(
+                connection, f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (tablets = 1)"
+            )
             connection.execute(f"INSERT INTO {table} VALUES (1)")
         self._created_tables.append(table)
+
+    def _execute_sql(self, connection: psycopg.Connection, statement: str) -> psycopg.Cursor:
+        """Other DDL can conflict with `statement`, or delay the gateway's catalog by 30 s."""
+
+        def try_statement() -> psycopg.Cursor | None:
+            try:
+                return connection.execute(statement)
+            except (psycopg.errors.SerializationFailure, psycopg.errors.UndefinedTable):
+                if not self._workload.changes_catalog:
+                    raise
+                return None
+
+        return wait_until(try_statement)
 
     def _shuffle_nodes(self, nodes: list[str]) -> list[str]:
         return self._random.sample(nodes, len(nodes))

@@ -3,6 +3,7 @@
 import itertools
 import random
 import threading
+import time
 
 import nyala
 import pyarrow as pa
@@ -141,8 +142,9 @@ class ProducerSession(NativeSession):
     def execute_write(self, write: Write) -> None:
         self._sequence += 1
         while not (result := self._send_write(write)):
-            if self._should_stop.wait(0.1):
+            if self._should_stop.is_set():
                 return
+            time.sleep(0.1)
         write.error = None
         if result.was_already_delivered:
             write.outcomes = [Outcome.APPLIED] * len(write.keys)

@@ -134,7 +134,10 @@ class Recorder:
         ]
         for thread in threads:
             thread.start()
-        self.should_stop.wait(options.duration_seconds)
+        # The timeout of Event.wait follows the wall clock in some builds of Python.
+        deadline = time.monotonic() + options.duration_seconds
+        while not self.should_stop.is_set() and time.monotonic() < deadline:
+            time.sleep(_RETRY_DELAY_SECONDS)
         self.should_stop.set()
         deadline = time.monotonic() + options.outage_timeout_seconds
         for thread in threads:
@@ -239,10 +242,11 @@ class Recorder:
         generator = random.Random(f"{self._options.seed} {name}")
         delay_seconds = client.delay_seconds or self._options.delay_seconds
         try:
-            while not self.should_stop.wait(generator.uniform(0, 2 * delay_seconds)):
+            while not self.should_stop.is_set():
+                time.sleep(generator.uniform(0, 2 * delay_seconds))
                 call = _Call(name, client.session, generator.choice(client.methods), generator)
                 if not (client.session.connect() and client.run_operation(call)):
-                    self.should_stop.wait(_RETRY_DELAY_SECONDS)
+                    time.sleep(_RETRY_DELAY_SECONDS)
         except BaseException:
             self._failed_clients.append(name)
             raise

@@ -24,7 +24,10 @@ PARTITIONED_CLIENTS = [
 
 
 class Workload:
-    def __init__(self, process: subprocess.Popen[bytes], record_path: Path) -> None:
+    def __init__(
+        self, process: subprocess.Popen[bytes], record_path: Path, changes_catalog: bool
+    ) -> None:
+        self.changes_catalog = changes_catalog
         self._process = process
         self._record_path = record_path
         self._reader = EventReader(record_path)
@@ -87,7 +90,7 @@ def run_workload(cluster: Cluster, record_path: Path, *flags: str) -> Iterator[W
     environment = {**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")}
     with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY / "tests", env=environment) as process:
         try:
-            workload = Workload(process, record_path)
+            workload = Workload(process, record_path, "--change-catalog" in flags)
             workload.wait_for_success([*DEFAULT_CLIENTS, "native_writer_1s", "native_producer"])
             yield workload
             process.terminate()
