@@ -55,10 +55,14 @@ Per-group passes cost in proportion to the group count, so a cycle estimate choo
   was hashed. Concatenating the dictionaries under a stable ID took `referrers` in
   `bench/compare_duckdb.py` from 0.51 to 0.14 of DuckDB's CPU time.
 
+## Distinct values outside a small range
+
+These were pairs in a hash table, rebuilt at each merge. They are now appended, and sorted by group
+and code (Highway's VQSort) whenever they have tripled. For `distinct_users` on 6 million rows, on a
+loaded machine, the CPU time went from 528 ms to 236 ms, while DuckDB's stayed at 800 ms.
+
 ## What remains
 
-With millions of groups, each group is created in a worker, merged on its server and merged again on
-one client thread. DuckDB partitions that merge over all cores, and wins by up to 7 times. An
-overloaded machine hid most of that: the same queries then took 0.3 to 2 times DuckDB's time.
-Partitioning the partial
-results by hash would let the client do the same, but a PostgreSQL backend has one thread.
+With millions of groups of similar size, each group is created in a worker, merged on its server and
+merged again on one client thread, where a third of the time is page faults. DuckDB partitions that
+merge over all cores. [top-groups.md](top-groups.md) has the cases that avoid it.

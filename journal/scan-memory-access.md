@@ -48,8 +48,29 @@ Median ns per row of the query over the whole table:
   1.5 ns, at equal times of the other queries (separate runs). It gains nothing where the column is
   unrelated to insertion order, and then costs one statistics lookup per block.
 
+## Small tablets
+
+A request over 50 tablets of 10,000 rows took 9 ns per row. On the busy machine a cache miss took 400
+to 600 ns, and one core read 30 KB in five pieces in about 5 µs, however they were prefetched. So
+only fewer bytes and fewer dependent misses could help. The figures are CPU time per request for the
+benchmark's mix of queries, with evicted caches.
+
+| Change | Before | After | Method |
+|---|---|---|---|
+| Each level of metadata prefetched for all tablets at once | 631 µs | 600 µs | Alternating in one process |
+| The first 2 KiB of the columns prefetched in turn, line by line | 600 µs | 573 µs | The same |
+| Scaled pages expanded by the executor, after the filter | 865 µs | 631 µs | Simultaneous processes |
+| The pruning conjunct tried and prefetched first, 8 blocks ahead (8 tablets of 625,000 rows) | 4,024 to 4,113 µs | 2,450 to 3,433 µs | Three simultaneous processes each |
+
+Storage had expanded timestamps into a new allocation for each block. mimalloc reuses a freed block
+only after the rest of its page, so that probably wrote to uncached memory every time.
+
 ## Wrong guesses
 
+- Trimming a batch to the run of rows that passed a time filter should have saved 40% of the bytes of
+  small tablets. It gained 3 to 4% on the mix and cost a selective query 30%, so it was dropped.
+- A longer prefetch distance did not speed up pruning. The cursor was prefetching the statistics of the
+  first conjunct, and the second was the one that pruned.
 - A first test of huge pages, on the kernels' microbenchmark in separate processes, showed 5%, and I
   dropped the idea. That was noise. Only the bandwidth table above brought it back.
 - Prefetching the *current* block when it is opened showed no gain: the loads follow too soon.

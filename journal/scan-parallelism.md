@@ -22,6 +22,10 @@ The first guess of 0.3 ms was too low. In its profile, merging the second worker
 threads' time, and waking and sleeping another 8%. The choice is 0.8 ms with the term for the state's size, which
 still gives a 10 ms scan all its threads.
 
+The estimate still gave nearly every small request a second worker, because the first step runs on cold caches.
+It now discounts 0.25 ms. With 12 servers of 50 small tablets, scan CPU went from 7.8 and 8.7 ns per row to 6.9 and
+6.4 (with and without writes; one run each, together with a change to the prefetching of statistics).
+
 **Order of morsels.** They were first claimed tablet by tablet, so all workers read one tablet at a time and shared
 its mutex. Now consecutive morsels are of different tablets and different parts. On 3 servers with 8 leaders of
 500,000 rows and 6 scan threads, in the one pair of runs that had idle cores, a whole-table aggregate fell from 2.8

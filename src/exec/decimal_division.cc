@@ -54,7 +54,7 @@ std::optional<Int128> divide_decimals(const Decimal& dividend, const Decimal& di
   int remaining_digit_count = scale - dividend.scale + divisor.scale;
   do {
     const int step =
-        std::min(remaining_digit_count, kMaxDecimalPrecision - count_digits(remainder));
+        std::clamp(kMaxDecimalPrecision - count_digits(remainder), 0, remaining_digit_count);
     if (step == 0 && remaining_digit_count > 0 && remainder < denominator) return std::nullopt;
     remainder *= get_power_of_ten(step);
     const Int128 digits = remainder / denominator;

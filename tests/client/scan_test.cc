@@ -109,7 +109,7 @@ TEST_F(ClientScanTest, aggregates_in_one_round_without_advancing_cluster_time) {
   EXPECT_LT(get_physical_time(timestamp) - environment_->get_loop().get_wall_time(), 10ms);
 }
 
-TEST_F(ClientScanTest, finds_the_top_groups_in_a_second_round_at_the_same_snapshot) {
+TEST_F(ClientScanTest, finds_the_top_groups_in_a_second_round) {
   constexpr int64_t kGroupCount = 3000;
   start_cluster();
   increment_rows(0, 8 * kGroupCount);
