@@ -28,7 +28,26 @@ root cannot read their working directory, and a PID file does not list orphaned 
 | Keep it without `fsync`, and rebuild after an unclean stop | A power loss after a clean stop would corrupt it unnoticed. |
 | **Always rebuild** | 1.6 s with 1,000 log entries. Every restart tests the replay. A gateway cannot start while the masters are down. |
 
-The log is never compacted, so statements that change nothing (`IF NOT EXISTS`) are left out of it.
+Statements that change nothing (`IF NOT EXISTS`) are left out of the log.
+
+## Compacting the log
+
+**Problem.** Retention adds and drops a range every day, and each entry holds the table's definition.
+The expected harm was a slow start. Ten years of one 40-column table (7,297 entries) showed another:
+
+| | Whole log | Compacted |
+|---|---|---|
+| Gateway start, three runs on a busy machine (1.3 to 2.7 s with an empty log) | 1.3 to 1.5 s | 1.7 to 2.3 s |
+| The masters' catalog file | 6.7 MB | 1.2 MB |
+| Backup | Omits all roles, views and grants, because the log exceeds 6 MiB | Complete; the manifest has 7 KB |
+
+Ten such tables would have lost their roles and views from backups within a year. Replacing a prefix of
+the log by a dump of the catalog would bound everything, but needs a faithful dump of every object type.
+Instead, the masters empty the entries that only change ranges or truncate, 1,000 entries later, and
+backups and gateways skip them. Removing them altogether would let a late retry truncate twice, so the
+request ID stays. The first version skipped an entry for good if its table had unfenced tablets at
+that moment, which daily retention makes true of every second one (4.2 MB). Tables that are created and
+dropped every day still grow the log.
 
 ## Ordering DDL
 

@@ -141,3 +141,42 @@ def test_pandas_appends_and_reads(orders, engine):
     result = pd.read_sql("SELECT count(*), sum(total) FROM orders", engine, coerce_float=False)
     assert result.values.tolist() == [[3, decimal.Decimal("13.75")]]
     assert sorted(pd.read_sql("orders", engine)["customer"]) == ["Ada", "Alan", "Grace"]
+
+
+def test_sqlalchemy_orm_generates_integer_keys(engine):
+    class Base(orm.DeclarativeBase):
+        pass
+
+    class Event(Base):
+        __tablename__ = "events"
+        id: orm.Mapped[int] = orm.mapped_column(primary_key=True)
+        payload: orm.Mapped[dict] = orm.mapped_column(sa.JSON)
+
+    Base.metadata.create_all(engine)
+    with orm.Session(engine) as unit:
+        events = [Event(payload={"number": number}) for number in range(1, 21)]
+        unit.add_all(events)
+        unit.commit()
+        assert [(event.id, event.payload["number"]) for event in events] == [
+            (number, number) for number in range(1, 21)
+        ]
+    Base.metadata.drop_all(engine)
+
+
+def test_pandas_creates_a_table_with_a_key(session, engine):
+    frame = pd.DataFrame({"id": [1, 2], "name": ["a", None], "score": [0.5, 1.5]})
+    session.execute(pd.io.sql.get_schema(frame, "scores", keys="id", con=engine))
+    frame.to_sql("scores", engine, if_exists="append", index=False)
+    assert fetch_rows(session, "TABLE scores ORDER BY id") == [(1, "a", 0.5), (2, None, 1.5)]
+
+
+def test_pg_dump_saves_and_restores_rows(session, schema_name, schema_dsn, tmp_path):
+    session.execute("CREATE TABLE notes (id serial PRIMARY KEY, body jsonb)")
+    session.execute("INSERT INTO notes (body) VALUES ('[1]'), (NULL)")
+    dump_command = ["pg_dump", schema_dsn, "--schema", schema_name]
+    assert "SECURITY LABEL" not in run_program(*dump_command)
+    run_program(*dump_command, "--data-only", "--file", tmp_path / "rows.sql")
+    session.execute("TRUNCATE notes RESTART IDENTITY")
+    run_program("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", tmp_path / "rows.sql", schema_dsn)
+    session.execute("INSERT INTO notes (body) VALUES ('3')")
+    assert fetch_rows(session, "SELECT body FROM notes ORDER BY id") == [([1],), (None,), (3,)]

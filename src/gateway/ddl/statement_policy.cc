@@ -24,6 +24,8 @@ const char* get_refusal_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
       return "Nyala tables have a primary key and no other index or unique constraint.";
+    case T_CreateEnumStmt:
+      return "Use a text column, with a CHECK constraint that lists the values.";
     case T_CreateTableAsStmt:
       return "A permanent table needs a primary key. Use CREATE TABLE and INSERT ... SELECT, a "
              "view, or a temporary table.";
