@@ -75,9 +75,9 @@ void Block::restore_from(std::shared_ptr<const StoredBlock> stored_block) {
   stored = std::move(stored_block);
   summary = stored->summary;
   for (size_t index = 0; index < slots.size(); ++index) {
-    if (const StoredPage* page = stored->find_page(index)) {
-      slots[index].bounds = page->bounds;
-      slots[index].updated_at = page->updated_at;
+    if (const StoredPage page = stored->pages.get_page(index); page.base) {
+      slots[index].bounds = page.bounds;
+      slots[index].updated_at = page.updated_at;
     }
   }
   update_metadata_charge();
@@ -95,8 +95,8 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
     const bool is_unchanged = std::max(slot.updated_at, summary.appended_at) <= flush_timestamp;
     if (layout.find_column_in_slot(index) == nullptr) {
       if (index < layout.get_slot_count()) release_page(slot);
-    } else if (const StoredPage* page = stored->find_page(index)) {
-      if (is_unchanged) slot.bounds = page->bounds;
+    } else if ((slot.is_dirty || slot.has_deferred_cells) && stored->pages.has_page(index)) {
+      if (is_unchanged) slot.bounds = stored->pages.get_page(index).bounds;
       // Without undo, every later change is deferred and has not reached the page.
       if (slot.is_dirty && (is_unchanged || undo.is_empty())) {
         slot.usage.record_use();

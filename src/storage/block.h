@@ -151,6 +151,15 @@ class Block {
   /// Makes the page absent, even if it is dirty.
   void release_page(Slot& slot);
 
+  /// Prefetches the members that a key lookup and an update read, so that their misses overlap.
+  [[gnu::always_inline]] void prefetch_write_state() const {
+    __builtin_prefetch(this);
+    __builtin_prefetch(&deferred);
+    __builtin_prefetch(&undo);
+    __builtin_prefetch(&keys);
+    __builtin_prefetch(&keys.usage);
+  }
+
   // These require that the page is present, and write no undo.
   [[gnu::always_inline]] void set_cell(const ColumnInfo& column, size_t row, const ValueView& value,
                                        Timestamp timestamp) {

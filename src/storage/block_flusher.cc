@@ -24,13 +24,14 @@ Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t ro
 }
 
 bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const {
-  bool is_stale = !may_grow && !stored.bloom_filter;
-  if (!target_.emptied_files.empty()) {
-    stored.visit_data_extents([&](const Extent& extent) { is_stale |= target_.must_move(extent); });
+  bool is_stale = (!may_grow && !stored.bloom_filter) || target_.must_move(stored.bloom_filter);
+  for (const StoredPageList::FileShare& share : stored.pages.get_file_shares()) {
+    is_stale |= target_.must_empty(*share.file);
   }
   if (target_.layout.get_columns().size() < target_.layout.get_slot_count()) {
-    for (size_t slot = 0; slot < stored.pages.size(); ++slot) {
-      is_stale |= stored.pages[slot].base && target_.layout.find_column_in_slot(slot) == nullptr;
+    for (size_t slot = 0; slot < stored.pages.get_slot_count(); ++slot) {
+      is_stale |=
+          stored.pages.has_page(slot) && target_.layout.find_column_in_slot(slot) == nullptr;
     }
   }
   return is_stale || undo_flusher_.must_rewrite(stored.undo_segments);
@@ -55,22 +56,13 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
   summary.deleted_row_count = stored->summary.deleted_row_count;
   summary.appended_at = std::min(summary.appended_at, target_.timestamp);
   stored->summary = std::move(summary);
-  stored->pages.resize(target_.layout.get_slot_count());
   written_rows_ = {};
   ASSIGN_OR_RETURN(std::string deferred_undo, apply_deferred_writes(deferred_chunks, *stored));
   if (!deferred_undo.empty()) {
     undo_chunks.push_back(
         {SharedBytes(std::move(deferred_undo)), deferred_chunks.front().first_timestamp});
   }
-  for (const ColumnInfo& column : target_.layout.get_columns()) {
-    if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, *stored));
-  }
-  for (size_t slot = 0; slot < stored->pages.size(); ++slot) {
-    StoredPage& page = stored->pages[slot];
-    if (target_.layout.find_column_in_slot(slot) == nullptr) page = {};
-    RETURN_IF_ERROR(move_extent(page.base));
-    RETURN_IF_ERROR(move_extent(page.delta));
-  }
+  RETURN_IF_ERROR(write_pages(*stored));
   RETURN_IF_ERROR(move_extent(stored->bloom_filter));
   if (!may_grow && !stored->bloom_filter) {
     ASSIGN_OR_RETURN(stored->bloom_filter, write_bloom_filter(block));
@@ -125,17 +117,29 @@ Result<Page> BlockFlusher::read_page(const ColumnInfo& column) {
   return page ? page : reader_.read_page(column);
 }
 
-Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredBlock& stored_block) {
-  const CapturedSlot& dirty = slots_[column.slot];
-  const size_t row_count = stored_block.summary.row_count;
+Result<void> BlockFlusher::write_pages(StoredBlock& stored) {
+  std::vector<StoredPage> pages(target_.layout.get_slot_count());
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    StoredPage& page = pages[column.slot] = stored.pages.get_page(column.slot);
+    if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, stored.summary, page));
+    RETURN_IF_ERROR(move_extent(page.base));
+    RETURN_IF_ERROR(move_extent(page.delta));
+  }
+  stored.pages = StoredPageList(pages);
+  return {};
+}
+
+Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& summary,
+                                        StoredPage& stored) {
+  const CapturedSlot& slot = slots_[column.slot];
+  const size_t row_count = summary.row_count;
   ASSIGN_OR_RETURN(const Page page, read_page(column));
-  StoredPage& stored = stored_block.pages[column.slot];
-  stored.bounds = dirty.bounds;
-  stored.updated_at = std::min(dirty.updated_at, target_.timestamp);
+  stored.bounds = slot.bounds;
+  stored.updated_at = std::min(slot.updated_at, target_.timestamp);
 
   if (column.id == kDeletedColumnId) {
     // A deletion does not set the last-write timestamp, so this column never has a delta.
-    uint32_t& deleted_row_count = stored_block.summary.deleted_row_count = 0;
+    uint32_t& deleted_row_count = summary.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
   } else if (stored.base) {
     ASSIGN_OR_RETURN(const auto rows, find_delta_rows(stored, row_count));
@@ -150,7 +154,7 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredBlock& s
     }
   }
   // Only an overwritten value can have left the bounds too wide.
-  if (dirty.updated_at) stored.bounds = compute_bounds(page, row_count);
+  if (slot.updated_at) stored.bounds = compute_bounds(page, row_count);
   return write_base_page(target_.writer, page, row_count, target_.timestamp, stored);
 }
 
@@ -186,7 +190,7 @@ Result<Extent> BlockFlusher::write_bloom_filter(Block& block) {
 }
 
 Result<void> BlockFlusher::move_extent(Extent& extent) {
-  if (!extent || !target_.must_move(extent)) return {};
+  if (!target_.must_move(extent)) return {};
   ASSIGN_OR_RETURN(const std::string contents, extent.read_contents());
   ASSIGN_OR_RETURN(extent, target_.writer.append_extent(contents));
   return {};

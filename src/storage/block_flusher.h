@@ -54,7 +54,8 @@ class BlockFlusher {
   Result<std::string> apply_deferred_writes(std::span<const UndoChunk> chunks, StoredBlock& stored);
   /// Returns the values at the flush's timestamp.
   Result<Page> read_page(const ColumnInfo& column);
-  Result<void> write_column(const ColumnInfo& column, StoredBlock& stored);
+  Result<void> write_pages(StoredBlock& stored);
+  Result<void> write_column(const ColumnInfo& column, BlockSummary& summary, StoredPage& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
   /// for a delta.
   Result<std::optional<std::vector<int64_t>>> find_delta_rows(const StoredPage& stored,

@@ -31,34 +31,36 @@ FileUsage::Entry& FileUsage::get_entry(const std::shared_ptr<const DataFile>& fi
 
 void FileUsage::add_file(const std::shared_ptr<const DataFile>& file) { get_entry(file); }
 
-void FileUsage::add_history(const Extent& extent, Timestamp expires_at,
-                            const TimestampSet& retained) {
-  Entry& entry = get_entry(extent.file);
-  history_bytes_ += extent.size;
+void FileUsage::add_history(const std::shared_ptr<const DataFile>& file, uint64_t size_bytes,
+                            Timestamp expires_at, const TimestampSet& retained) {
+  Entry& entry = get_entry(file);
+  history_bytes_ += size_bytes;
   if (expires_at <= retained.horizon) {
-    entry.data_bytes += extent.size;
-    leased_bytes_ += extent.size;
+    entry.data_bytes += size_bytes;
+    leased_bytes_ += size_bytes;
   } else {
-    entry.expiring_bytes += extent.size;
+    entry.expiring_bytes += size_bytes;
     entry.expires_at = std::max(entry.expires_at, expires_at);
   }
 }
 
 void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredBlockList& blocks,
                            const TimestampSet& retained) {
-  const auto add_data = [&](const Extent& extent) {
+  const auto add_data = [&](const std::shared_ptr<const DataFile>& file, uint64_t size_bytes) {
     if (rowset.retired_at <= kMaxTimestamp) {
-      add_history(extent, rowset.retired_at, retained);
+      add_history(file, size_bytes, rowset.retired_at, retained);
     } else {
-      get_entry(extent.file).data_bytes += extent.size;
+      get_entry(file).data_bytes += size_bytes;
     }
   };
-  add_data(rowset.directory);
+  add_data(rowset.directory.file, rowset.directory.size);
   directory_bytes_ += rowset.directory.size;
   for (const auto& block : blocks) {
-    block->visit_data_extents(add_data);
+    for (const auto& [file, size_bytes] : block->pages.get_file_shares())
+      add_data(file, size_bytes);
+    if (block->bloom_filter) add_data(block->bloom_filter.file, block->bloom_filter.size);
     for (const UndoSegment& segment : block->undo_segments) {
-      add_history(segment.extent, segment.last_timestamp, retained);
+      add_history(segment.extent.file, segment.extent.size, segment.last_timestamp, retained);
     }
   }
 }

@@ -50,7 +50,8 @@ class FileUsage {
   };
 
   Entry& get_entry(const std::shared_ptr<const DataFile>& file);
-  void add_history(const Extent& extent, Timestamp expires_at, const TimestampSet& retained);
+  void add_history(const std::shared_ptr<const DataFile>& file, uint64_t size_bytes,
+                   Timestamp expires_at, const TimestampSet& retained);
 
   std::map<uint64_t, Entry> files_;
   uint64_t leased_bytes_ = 0;

@@ -50,61 +50,6 @@ Result<Extent> read_footer(const std::shared_ptr<const DataFile>& file) {
   return Extent{file, footer.manifest_offset, footer.manifest_size, footer.manifest_checksum};
 }
 
-void write_extent(ByteWriter& writer, const Extent& extent) {
-  writer.write_varint(extent ? extent.file->number : 0);
-  if (!extent) return;
-  writer.write_varint(extent.offset);
-  writer.write_varint(extent.size);
-  writer.write_fixed(extent.checksum);
-}
-
-Extent read_extent(ByteReader& reader, const FileMap& files) {
-  const uint64_t file_number = reader.read_varint();
-  if (file_number == 0) return {};
-  Extent extent{.offset = reader.read_varint(),
-                .size = static_cast<uint32_t>(reader.read_varint()),
-                .checksum = reader.read_fixed<uint32_t>()};
-  const auto file = files.find(file_number);
-  if (file == files.end() || extent.size > file->second->size_bytes ||
-      extent.offset > file->second->size_bytes - extent.size) {
-    reader.mark_failed();
-    return {};
-  }
-  extent.file = file->second;
-  return extent;
-}
-
-Timestamp read_timestamp(ByteReader& reader) { return {reader.read_varint()}; }
-uint32_t read_uint32(ByteReader& reader) { return static_cast<uint32_t>(reader.read_varint()); }
-bool read_flag(ByteReader& reader) { return reader.read_fixed<uint8_t>() != 0; }
-
-void write_stored_page(ByteWriter& writer, const StoredPage& page) {
-  write_extent(writer, page.base);
-  if (!page.base) return;
-  write_extent(writer, page.delta);
-  writer.write_varint(page.base_timestamp.value);
-  writer.write_varint(page.updated_at.value);
-  writer.write_varint(page.base_row_count);
-  writer.write_varint(page.delta_bytes_written);
-  writer.write_varint(encode_zigzag(page.bounds.min));
-  writer.write_varint(static_cast<uint64_t>(page.bounds.max) - page.bounds.min);
-  writer.write_fixed(page.bounds.has_nulls);
-}
-
-StoredPage read_stored_page(ByteReader& reader, const FileMap& files) {
-  StoredPage page{.base = read_extent(reader, files)};
-  if (!page.base) return page;
-  page.delta = read_extent(reader, files);
-  page.base_timestamp = read_timestamp(reader);
-  page.updated_at = read_timestamp(reader);
-  page.base_row_count = read_uint32(reader);
-  page.delta_bytes_written = read_uint32(reader);
-  page.bounds.min = decode_zigzag(reader.read_varint());
-  page.bounds.max = static_cast<int64_t>(reader.read_varint() + page.bounds.min);
-  page.bounds.has_nulls = read_flag(reader);
-  return page;
-}
-
 void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const StoredBlock& block) {
   const BlockSummary& summary = block.summary;
   writer.write_varint(summary.row_count);
@@ -117,9 +62,7 @@ void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const St
   writer.write_string(summary.max_key);
   write_extent(writer, block.bloom_filter);
   for (const ColumnInfo& column : layout.get_columns()) {
-    static const StoredPage absent_page;
-    const StoredPage* page = block.find_page(column.slot);
-    write_stored_page(writer, page != nullptr ? *page : absent_page);
+    writer.write_raw(block.pages.get_entry(column.slot));
   }
   writer.write_varint(block.undo_segments.size());
   for (const UndoSegment& segment : block.undo_segments) {
@@ -140,19 +83,22 @@ StoredBlock read_stored_block(ByteReader& reader, const ColumnLayout& layout,
                                 .min_key = std::string(reader.read_string()),
                                 .max_key = std::string(reader.read_string())}};
   block.bloom_filter = read_extent(reader, files);
-  block.pages.resize(layout.get_slot_count());
+  std::vector<StoredPage> pages(layout.get_slot_count());
   for (const ColumnInfo* column : columns) {
-    StoredPage page = read_stored_page(reader, files);
+    StoredPage page = read_page_entry(reader, files);
     // A flush rewrites every directory that has a page of a dropped column.
     if (column == nullptr && page.base) reader.mark_failed();
-    if (column != nullptr) block.pages[column->slot] = std::move(page);
+    if (column != nullptr) pages[column->slot] = std::move(page);
   }
+  block.pages = StoredPageList(pages);
   block.undo_segments.resize(reader.read_count());
   for (UndoSegment& segment : block.undo_segments) {
     segment = {read_extent(reader, files), read_timestamp(reader), read_uint32(reader)};
     if (!segment.extent) reader.mark_failed();
   }
-  const auto is_stored = [&](const ColumnInfo* column) { return block.find_page(column->slot); };
+  const auto is_stored = [&](const ColumnInfo* column) {
+    return block.pages.has_page(column->slot);
+  };
   if (block.summary.row_count == 0 || block.summary.row_count > kMaxBlockRows ||
       !std::ranges::all_of(layout.get_key_columns(), is_stored)) {
     reader.mark_failed();

@@ -1,7 +1,6 @@
 // The encoding of a store's metadata. docs/formats/tablet-files.md specifies it.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -14,8 +13,6 @@
 
 namespace nyala::storage {
 
-/// By file number.
-using FileMap = std::map<uint64_t, std::shared_ptr<const DataFile>>;
 using StoredBlockList = std::vector<std::shared_ptr<const StoredBlock>>;
 
 struct RowsetEntry {

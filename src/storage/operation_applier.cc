@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kMaxBatchRows = 32;
 constexpr size_t kMaxCachedPlanCount = 16;
 
+[[gnu::always_inline]] inline void prefetch_slots(const Block& block, const WritePlan& plan) {
+  for (const uint32_t slot : plan.prefetched_slots) __builtin_prefetch(&block.slots[slot]);
+  block.undo.prefetch_end();
+}
+
 /// Up to kMaxBatchRows decoded operations. One per thread is reused, so that stores stay small.
 class OperationBatch {
  public:
@@ -84,6 +89,10 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
         key_index.prefetch_bucket(rows_[index].key.hash);
       }
     }
+    // The only candidate block is known without the index.
+    if (get_segments(index).size() == 1 && get_segments(index).front().block != nullptr) {
+      prefetch_slots(*get_segments(index).front().block, *rows_[index].plan);
+    }
   }
   std::span<const Slot> append_slots;
   for (size_t index = 0; index < rows_.size(); ++index) {
@@ -92,9 +101,7 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
       if (!row.location) row.location = guess_row(segment, row.key.hash);
     }
     if (row.location) {
-      const Block& block = *row.location.block;
-      for (const uint32_t slot : row.plan->prefetched_slots) __builtin_prefetch(&block.slots[slot]);
-      block.undo.prefetch_end();
+      prefetch_slots(*row.location.block, *row.plan);
     } else if (tail != nullptr && row.plan->may_insert()) {
       append_slots = tail->blocks.back()->slots;
     }
@@ -228,6 +235,9 @@ Result<bool> apply_operations(StoreState& state, Timestamp timestamp, std::strin
   NYALA_CHECK(timestamp > state.log_time && timestamp <= kMaxTimestamp, "timestamp={} log_time={}",
               timestamp, state.log_time);
 
+  // These cache misses overlap with the decoding of the first rows.
+  __builtin_prefetch(&state.flush_time);
+  if (const Rowset* tail = state.live->get_tail()) tail->prefetch_lookup_state();
   EntryApplier applier(state, timestamp, operations);
   Result<bool> is_applied = applier.apply_entry(mode, outcomes);
   if (!is_applied) {

@@ -29,19 +29,19 @@ Result<void> try_load_page(StoreState& state, StoreLock& lock, Block& block,
 
 Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
                               const ColumnInfo& column, size_t row_count) {
-  const StoredPage* stored = block != nullptr ? block->find_page(column.slot) : nullptr;
-  if (stored == nullptr) return column.create_default_page(row_count);
+  const StoredPage stored = block != nullptr ? block->pages.get_page(column.slot) : StoredPage();
+  if (!stored.base) return column.create_default_page(row_count);
   context.metrics.page_loads.Increment();
-  ASSIGN_OR_RETURN(const std::string base, stored->base.read_contents());
+  ASSIGN_OR_RETURN(const std::string base, stored.base.read_contents());
   ASSIGN_OR_RETURN(Page page, decode_page(base, column.physical_type, column.dictionary.get()));
-  if (stored->delta) {
-    ASSIGN_OR_RETURN(const std::string delta, stored->delta.read_contents());
+  if (stored.delta) {
+    ASSIGN_OR_RETURN(const std::string delta, stored.delta.read_contents());
     RETURN_IF_ERROR(apply_delta(delta, column.physical_type, page));
   }
   if (page.get_row_count() != block->summary.row_count) {
     return make_error(ErrorCode::kCorruption,
                       "read_stored_page: wrong row count: path={} expected={} actual={}",
-                      stored->base.file->path, block->summary.row_count, page.get_row_count());
+                      stored.base.file->path, block->summary.row_count, page.get_row_count());
   }
   return page;
 }

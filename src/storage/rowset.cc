@@ -66,6 +66,7 @@ void Rowset::append_key(const HashedKey& key) {
 void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& segments) {
   // Probing a block costs about as much as indexing a row.
   if (keys.index || keys.excess_probe_count > row_count) return segments.push_back({this});
+  __builtin_prefetch(&blocks.back());
   const uint64_t prefix = get_string_prefix(key);
   size_t probe_count = 0;
   for (size_t index = 0; index < block_prefixes_.size(); ++index) {
@@ -73,6 +74,7 @@ void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& seg
     if (prefix - min > max - min) continue;
     ++probe_count;
     Block& block = *blocks[index];
+    block.prefetch_write_state();
     if ((prefix != min || key >= block.summary.min_key) &&
         (prefix != max || key <= block.summary.max_key)) {
       segments.push_back({this, &block});
@@ -139,6 +141,7 @@ void RowsetVersion::collect_segments(std::string_view key, std::vector<KeySegmen
     const KeySegment& segment = layer.segments[index];
     if (prefix == layer.min_key_prefixes[index] && key < segment.get_min_key()) continue;
     if (segment.block != nullptr) {
+      segment.block->prefetch_write_state();
       segments.push_back(segment);
     } else {
       segment.rowset->collect_segments(key, segments);

@@ -28,6 +28,13 @@ struct Rowset {
   /// Appends the blocks whose key bounds include `key`. Once that has cost as much as building one
   /// index for the rowset would, and while that index is cached, it appends the whole rowset.
   void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
+  /// Prefetches the members that collect_segments reads.
+  [[gnu::always_inline]] void prefetch_lookup_state() const {
+    __builtin_prefetch(this);
+    __builtin_prefetch(&keys);
+    __builtin_prefetch(&keys.excess_probe_count);
+    __builtin_prefetch(&block_prefixes_);
+  }
   bool is_visible_at(Timestamp timestamp) const {
     return created_at <= timestamp && timestamp < retired_at;
   }

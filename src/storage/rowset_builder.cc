@@ -40,7 +40,7 @@ bool RowsetBuilder::cut_blocks(std::vector<OutputBlock>& outputs) const {
                 string_bytes >= kMaxBlockStringBytes;
     } while (!is_full && row_count < remaining.size());
     outputs.push_back({remaining.first(row_count), state_.create_block(layout_)});
-    outputs.back().stored.pages.resize(layout_.get_slot_count());
+    outputs.back().pages.resize(layout_.get_slot_count());
     remaining = remaining.subspan(row_count);
   }
   return is_full;
@@ -88,7 +88,7 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
       output.block->add_dirty_page(column.slot, std::move(page));
       continue;
     }
-    StoredPage& stored = output.stored.pages[column.slot];
+    StoredPage& stored = output.pages[column.slot];
     stored.bounds = compute_bounds(page, output.rows.size());
     RETURN_IF_ERROR(write_base_page(*writer_, page, output.rows.size(), timestamp_, stored));
     if (state_.context.has_spare_cache()) output.block->cache_page(column.slot, std::move(page));
@@ -108,6 +108,7 @@ Result<void> RowsetBuilder::finish_block(OutputBlock& output) {
     for (const SourceRow& row : output.rows) hashes.push_back(hash_bytes(row.key));
     ASSIGN_OR_RETURN(output.stored.bloom_filter,
                      writer_->append_extent(build_bloom_filter(hashes)));
+    output.stored.pages = StoredPageList(output.pages);
     output.block->restore_from(std::make_shared<const StoredBlock>(std::move(output.stored)));
   }
   if (rowsets_.empty() || rowsets_.back()->get_fullness(state_.context.options) >= 1) {

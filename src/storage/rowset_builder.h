@@ -41,6 +41,8 @@ class RowsetBuilder {
     std::span<const SourceRow> rows;
     std::unique_ptr<Block> block;
     StoredBlock stored;
+    /// By slot.
+    std::vector<StoredPage> pages;
   };
 
   /// Splits the sorted batch into blocks, and returns whether the last one is full.

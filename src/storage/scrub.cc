@@ -13,7 +13,11 @@ bool collect_next_extents(const StoreState& state, ScrubPosition& position,
   if (position.block_index >= blocks.size()) {
     position = {position.rowset_index + 1};
   } else if (const StoredBlock* stored = blocks[position.block_index++]->stored.get()) {
-    stored->visit_data_extents([&](const Extent& extent) { extents.push_back(extent); });
+    for (size_t slot = 0; slot < stored->pages.get_slot_count(); ++slot) {
+      const StoredPage page = stored->pages.get_page(slot);
+      extents.insert(extents.end(), {page.base, page.delta});
+    }
+    extents.push_back(stored->bloom_filter);
     for (const UndoSegment& segment : stored->undo_segments) extents.push_back(segment.extent);
   }
   return true;
@@ -29,6 +33,7 @@ Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPos
     has_more_blocks = collect_next_extents(state, position, extents);
     for (const Extent& extent : std::span(extents).subspan(first_index)) size_bytes += extent.size;
   }
+  std::erase_if(extents, [](const Extent& extent) { return !extent; });
   std::ranges::sort(extents, {}, [](const Extent& extent) {
     return std::pair(extent.file->number, extent.offset);
   });

@@ -5,25 +5,9 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "storage/data_file.h"
-#include "storage/value_bounds.h"
+#include "storage/stored_page.h"
 
 namespace nyala::storage {
-
-/// One column of a block: a full page and at most one delta. Without a base, every row has the
-/// column's default value.
-struct StoredPage {
-  Extent base;
-  /// The latest value of every row that was written after base_timestamp.
-  Extent delta;
-  Timestamp base_timestamp;
-  /// No cell was overwritten after this.
-  Timestamp updated_at;
-  uint32_t base_row_count = 0;
-  /// The total size of the deltas that were written over this base.
-  uint32_t delta_bytes_written = 0;
-  ValueBounds bounds;
-};
 
 struct UndoSegment {
   Extent extent;
@@ -51,30 +35,14 @@ struct BlockSummary {
 
 /// Immutable once it is shared.
 struct StoredBlock {
-  /// Returns nullptr if the page has no base.
-  const StoredPage* find_page(size_t slot) const {
-    return slot < pages.size() && pages[slot].base ? &pages[slot] : nullptr;
-  }
-
   size_t get_size_bytes() const {
-    return sizeof(StoredBlock) + pages.size() * sizeof(StoredPage) +
+    return sizeof(StoredBlock) + pages.get_size_bytes() +
            undo_segments.size() * sizeof(UndoSegment) + summary.min_key.size() +
            summary.max_key.size();
   }
 
-  /// Calls `visit` with each present extent other than undo.
-  template <class Visit>
-  void visit_data_extents(Visit visit) const {
-    for (const StoredPage& page : pages) {
-      if (page.base) visit(page.base);
-      if (page.delta) visit(page.delta);
-    }
-    if (bloom_filter) visit(bloom_filter);
-  }
-
   BlockSummary summary;
-  /// By slot.
-  std::vector<StoredPage> pages;
+  StoredPageList pages;
   /// Absent in a block that could still grow.
   Extent bloom_filter;
   /// In timestamp order.

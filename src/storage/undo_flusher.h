@@ -14,7 +14,8 @@ namespace nyala::storage {
 
 /// What one flush writes, and where.
 struct FlushTarget {
-  bool must_move(const Extent& extent) const { return emptied_files.contains(extent.file->number); }
+  bool must_empty(const DataFile& file) const { return emptied_files.contains(file.number); }
+  bool must_move(const Extent& extent) const { return extent && must_empty(*extent.file); }
 
   const ColumnLayout& layout;
   Timestamp timestamp;
