@@ -205,11 +205,10 @@ class Benchmark:
 
     def read_key_lists(self) -> Measurement:
         stride = self.options.rows // KEY_LIST_LENGTH
-        offsets = ",".join(str(index * stride) for index in range(KEY_LIST_LENGTH))
+        keys = ", ".join(f":key + {index * stride}" for index in range(KEY_LIST_LENGTH))
         script = (
             f"\\set key random(0, {stride - 1})\n"
-            "SELECT count(trucks), min(id) FROM trucks "
-            f"WHERE id = ANY (ARRAY(SELECT :key + unnest('{{{offsets}}}'::bigint[]))) \\gset\n"
+            f"SELECT count(trucks), min(id) FROM trucks WHERE id IN ({keys}) \\gset\n"
         ) + make_assertion(f":count = {KEY_LIST_LENGTH} AND :min = :key")
         measurement = self.run_pgbench([script], FEW_CONNECTION_COUNT, "rows", "-Mprepared")
         measurement.count *= KEY_LIST_LENGTH
@@ -291,7 +290,7 @@ def main() -> None:
     parser.add_argument("--tservers", type=int, default=6)
     parser.add_argument("--rows", type=int, default=4_000_000, help="a multiple of 500")
     parser.add_argument("--connections", type=int, default=256, help="for one-row statements")
-    parser.add_argument("--seconds", type=int, default=5, help="per scenario")
+    parser.add_argument("--seconds", type=int, default=4, help="per scenario")
     parser.add_argument("scenarios", nargs="*", choices=list(SCENARIOS), help="COPY always runs")
     options = parser.parse_args()
     with (
