@@ -81,9 +81,10 @@ class ReplicaBalancer {
 
   bool plan_move(uint32_t max_copies_per_server, PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
+    const auto is_busy = load_.make_copy_limit_test(max_copies_per_server);
     for (ServerLoad* target : servers | std::views::reverse) {
       if (!distribution_.has_gap(*servers.front(), *target)) break;
-      if (target->incoming_copy_count >= max_copies_per_server) continue;
+      if (is_busy(target)) continue;
       const std::optional<Candidate> candidate = find_candidate(servers, *target);
       if (!candidate) continue;
       const TableId table_id{candidate->tablet->table_id()};

@@ -83,6 +83,19 @@ std::vector<ServerLoad*> ClusterLoad::list_assignable_servers() {
   return servers;
 }
 
+std::function<bool(const ServerLoad*)> ClusterLoad::make_copy_limit_test(
+    uint32_t max_copies_per_server) const {
+  constexpr uint32_t kBusyServersPerHost = 4;
+  absl::flat_hash_map<uint32_t, uint32_t> host_counts;
+  for (const ServerLoad& server : servers_) {
+    host_counts[server.host_index] += server.incoming_copy_count;
+  }
+  return [=, host_counts = std::move(host_counts)](const ServerLoad* server) {
+    return server->incoming_copy_count >= max_copies_per_server ||
+           host_counts.at(server->host_index) >= kBusyServersPerHost * max_copies_per_server;
+  };
+}
+
 void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
                              const pb::Membership& membership) {
   for (const pb::Member& member : membership.members()) {

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -68,6 +69,9 @@ class ClusterLoad {
   ServerLoad& get_server(ServerId server_id);
   ServerList list_voters(const pb::Membership& membership);
   std::vector<ServerLoad*> list_assignable_servers();
+  /// Returns a test, valid until a copy is added, for a server that may receive no further copy.
+  /// The servers of one machine share its disks and its link, and so have a limit together too.
+  std::function<bool(const ServerLoad*)> make_copy_limit_test(uint32_t max_copies_per_server) const;
   /// Counts a tablet that has no replicas yet.
   void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
 

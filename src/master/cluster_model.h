@@ -19,13 +19,15 @@ class ClusterModel {
   explicit ClusterModel(const MasterOptions& options = {})
       : options_(options), view_(options, {}) {}
 
-  /// Each server is on a machine of its own.
-  ServerId add_server(const std::string& rack = "") {
+  /// Without a `host`, the server is on a machine of its own.
+  ServerId add_server(const std::string& rack = "", const std::string& host = "") {
     const ServerId server_id{random_.draw_uint64()};
     pb::CatalogEntry entry;
     pb::RegisterServerRequest& request = *entry.mutable_register_server();
     request.mutable_claim()->set_server_id(server_id.value);
-    request.set_address(fmt::format("host{}:7000", catalog_.get_servers().size()));
+    const size_t index = catalog_.get_servers().size();
+    request.set_address(host.empty() ? fmt::format("host{}:7000", index)
+                                     : fmt::format("{}:{}", host, 7000 + index));
     request.set_rack(rack);
     check_ok(catalog_.apply_entry(entry));
     servers_[server_id];

@@ -149,9 +149,7 @@ ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
   std::erase_if(candidates,
                 [&](const ServerLoad* server) { return find_member(members, server->server_id); });
   if (candidates.empty()) return nullptr;
-  const auto is_busy = [&](const ServerLoad* server) {
-    return server->incoming_copy_count >= max_copies_per_server;
-  };
+  const auto is_busy = load.make_copy_limit_test(max_copies_per_server);
   // Repair waits for a busy server rather than share a rack, but not to preserve a copyset.
   ServerLoad* target = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
     return std::tuple(count_domain_conflicts(*server, staying), is_busy(server),

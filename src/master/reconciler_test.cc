@@ -182,6 +182,19 @@ TEST(ReconcilerTest, repairs_the_tablets_with_the_fewest_replicas_first_within_t
   EXPECT_GT(2 * urgent_count, additions.size());
 }
 
+TEST(ReconcilerTest, limits_the_copies_that_the_servers_of_one_machine_receive_together) {
+  ClusterModel model;
+  const ServerId lost_id = model.add_server("", "shared");
+  for (size_t count = 1; count < 20; ++count) model.add_server("", "shared");
+  model.create_table(400);
+  ASSERT_TRUE(model.run_until_idle());
+  model.kill_server(lost_id);
+  while (model.get_copy_count() == 0) model.run_pass();
+  EXPECT_EQ(model.get_copy_count(), 16);
+  ASSERT_TRUE(model.run_until_idle());
+  EXPECT_EQ(model.compute_load().get_server(lost_id).total.replica_count, 0);
+}
+
 TEST(ReconcilerTest, leaves_a_tablet_without_a_majority_alone) {
   ClusterModel model;
   model.add_servers(5);
