@@ -219,6 +219,21 @@ TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
 }
 
+TEST(FailureDetection, an_overloaded_host_may_be_silent_for_longer_until_it_has_recovered) {
+  BalancedHosts cluster;
+  SimulatedMachine& machine = *cluster.get_host(0).machine;
+  for (const Duration pause : {500ms, 650ms, 800ms, 950ms, 1200ms}) {
+    machine.set_paused(true);
+    cluster.get_simulation().run_for(pause);
+    EXPECT_TRUE(cluster.is_balanced()) << "pause=" << pause;
+    machine.set_paused(false);
+    cluster.get_simulation().run_for(100ms);
+  }
+  cluster.get_simulation().run_for(11s);
+  machine.set_paused(true);
+  EXPECT_LT(cluster.measure_failover(), 1s);
+}
+
 TEST(FailureDetection, a_restarted_host_neither_leads_nor_slows_its_peers_until_it_has_caught_up) {
   BalancedHosts cluster;
   SimulatedHost& host = cluster.get_host(0);

@@ -310,10 +310,18 @@ void HostedReplica::choose_quorum() {
   });
 }
 
+bool HostedReplica::has_apply_backlog() const {
+  if (!is_running()) return false;
+  return applier_->is_replaying() ||
+         (applier_->get_applied_index() < applier_->get_delivered_index() &&
+          add_duration(applier_->get_applied_timestamp(), context_.options.failure_timeout) <
+              context_.clock->get_last_timestamp());
+}
+
 bool HostedReplica::request_preferred_leadership() {
   const ServerId preferred_leader = group_.get_configuration().preferred_leader;
   if (!preferred_leader || preferred_leader == group_.get_leader_id() || is_leader() ||
-      !is_running() || !group_.get_leader_id() || applier_->is_replaying() ||
+      !is_running() || !group_.get_leader_id() || has_apply_backlog() ||
       context_.tick_count < next_transfer_tick_ || election_timer_.compute_rank() != 0) {
     return false;
   }

@@ -36,7 +36,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   ReplicaState get_state() const;
   bool is_running() const { return applier_ && !has_failed_; }
-  bool is_replaying() const { return is_running() && applier_->is_replaying(); }
+  /// True while it reads entries back from the WAL, or applies entries that are a second old.
+  bool has_apply_backlog() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }

@@ -11,9 +11,12 @@ namespace {
 
 constexpr uint8_t kFrameFormatVersion = 2;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
-/// The silence then lasts between 6 and 7 ticks, which leaves one for the election. Saturated
-/// servers have been silent for 4: see journal/failover-stalls.md.
-constexpr size_t kSilentTicksBeforeFailure = kTicksPerFailureTimeout - 1;
+/// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
+constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
+/// A peer that has returned from a silence is overloaded. For this long it may be silent for twice
+/// as long again, which prevents election storms. See journal/failover-stalls.md.
+constexpr size_t kOverloadTicks = 10 * kTicksPerFailureTimeout;
+constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
@@ -192,7 +195,11 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   const bool was_heard = std::exchange(peer.is_heard, true);
   peer.boot_id = header.boot_id;
   peer.incoming_session = header.session;
-  peer.silent_tick_count = 0;
+  const size_t silence = std::exchange(peer.silent_tick_count, 0);
+  if (was_heard && 2 * silence > kMinFailureTicks && silence >= peer.longest_silence) {
+    peer.longest_silence = silence;
+    peer.overload_tick_count = kOverloadTicks;
+  }
   peer.hears_us = (header.flags & kHearsTarget) != 0;
   peer.wants_pings = (header.flags & kWantsPings) != 0;
   const bool was_disk_full = peer.health.is_disk_full;
@@ -273,8 +280,16 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
 }
 
 void PeerTransport::handle_tick() {
+  // After a pause of this server, its peers have been waiting for longer than the ticks say.
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  const bool is_late = now - std::exchange(last_tick_time_, now) >
+                       options_.failure_timeout * kTicksPerPing / kTicksPerFailureTimeout;
   for (auto& [server_id, peer] : peers_) {
-    if (++peer.silent_tick_count >= kSilentTicksBeforeFailure) peer.is_heard = false;
+    if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0) peer.longest_silence = 0;
+    if (++peer.silent_tick_count >=
+        std::clamp(2 * peer.longest_silence, kMinFailureTicks, kMaxFailureTicks)) {
+      peer.is_heard = false;
+    }
     update_peer_state(peer);
     if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
       reconnect_peer(peer);
@@ -282,7 +297,7 @@ void PeerTransport::handle_tick() {
       peer.has_told_address = peer.has_told_address && peer.is_heard;
     }
     const bool needs_pings = peer.shares_group || (peer.is_heard && peer.wants_pings);
-    if (++peer.ticks_since_send >= kTicksPerPing && needs_pings) open_frame(peer);
+    if ((++peer.ticks_since_send >= kTicksPerPing || is_late) && needs_pings) open_frame(peer);
   }
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;

@@ -95,6 +95,10 @@ class PeerTransport {
     bool is_heard = false;
     size_t silent_tick_count = 0;
     size_t down_tick_count = 0;
+    /// In ticks, of the recent silences that ended in time. `overload_tick_count` counts down to
+    /// when it is forgotten.
+    size_t longest_silence = 0;
+    size_t overload_tick_count = 0;
 
     // From the peer's latest frame.
     bool hears_us = false;
@@ -139,6 +143,7 @@ class PeerTransport {
   RpcClient rpc_client_;
   const uint64_t boot_id_;
   bool is_started_ = false;
+  MonotonicTime last_tick_time_;
   ServerHealth health_;
   size_t full_peer_count_ = 0;
   std::map<ServerId, Peer> peers_;

@@ -331,7 +331,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const ServerHealth health = get_health();
     const bool is_catching_up =
         is_recovering_ && (write_pressure_percent_ > 0 ||
-                           std::ranges::any_of(live_replicas_, &HostedReplica::is_replaying));
+                           std::ranges::any_of(live_replicas_, &HostedReplica::has_apply_backlog));
     const bool is_stable =
         !health.is_disk_hung && !health.is_disk_full && !health.is_congested && !is_catching_up;
     stable_tick_count_ = is_stable ? stable_tick_count_ + 1 : 0;

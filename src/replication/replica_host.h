@@ -151,7 +151,8 @@ struct ReplicaHostOptions {
   /// learner has caught up. May be null.
   std::function<void(TabletId)> on_status_change;
 
-  /// A silent leader is replaced within this time. Pings are sent at a
+  /// A silent leader is replaced within this time, or twice that if it was overloaded just before.
+  /// Pings are sent at a
   /// quarter of it.
   Duration failure_timeout = std::chrono::milliseconds(1000);
   /// A server gives up its leaderships when one WAL write has taken this long.
