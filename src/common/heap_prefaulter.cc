@@ -76,7 +76,8 @@ void prefault_heap(std::stop_token stop_token, size_t limit_bytes) {
     if (resident_bytes < kMinResidentBytes || resident_bytes > limit_bytes / 4 * 3) continue;
     std::vector<uintptr_t> pages =
         find_next_free_pages(std::min(resident_bytes / 8 / kBlockBytes, kMaxBlockCount));
-    if (pages != resident_pages) advise_huge_pages();
+    if (pages == resident_pages) continue;
+    advise_huge_pages();
     // One page at a time, because each call holds a lock that mmap needs.
     for (const uintptr_t page : pages) advise_range(page, kHugePageBytes, kPopulateAdvice);
     resident_pages = std::move(pages);
