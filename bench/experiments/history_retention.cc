@@ -26,6 +26,8 @@ void retain_history(benchmark::State& state, bool uses_leases, Duration scan_int
     std::vector<Timestamp> scans;
     double peak_history_bytes = 0;
     double peak_scan_time = 0;
+    double peak_repeated_scan_time = 0;
+    std::vector<double> fresh_scan_times;
     double flush_time = 0;
     size_t batch = 0;
     for (Duration elapsed = 0s; elapsed < 2 * kScanDuration; elapsed += kFlushInterval) {
@@ -44,10 +46,15 @@ void retain_history(benchmark::State& state, bool uses_leases, Duration scan_int
       peak_history_bytes =
           std::max(peak_history_bytes, server.sum_status(&StoreStatus::history_bytes));
       peak_scan_time = std::max(peak_scan_time, server.scan_stores(plan, scans.front()));
+      peak_repeated_scan_time =
+          std::max(peak_repeated_scan_time, server.scan_stores(plan, scans.front()));
+      fresh_scan_times.push_back(server.scan_stores(plan, server.now));
     }
     state.counters = {
         {"peak_history_bytes", peak_history_bytes},
         {"peak_old_scan_ms", peak_scan_time / 1e6},
+        {"repeated_old_scan_ms", peak_repeated_scan_time / 1e6},
+        {"fresh_scan_ms", get_median(fresh_scan_times) / 1e6},
         {"flush_ns", flush_time / static_cast<double>(batch * kShape.batch_row_count)}};
   }
 }

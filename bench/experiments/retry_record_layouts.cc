@@ -75,6 +75,13 @@ void measure_writes(benchmark::State& state) {
   for (auto _ : state) apply_write(records, random.draw_below(client_count), ++sequence);
 }
 
+/// The part of a flush during which the tablet applies nothing.
+void measure_capture(benchmark::State& state) {
+  RetryRecords records;
+  for (int64_t index = 0; index < state.range(0); ++index) apply_write(records, index, 1);
+  for (auto _ : state) benchmark::DoNotOptimize(records.capture_records());
+}
+
 void measure_encoding(benchmark::State& state) {
   RetryRecords records;
   for (int64_t index = 0; index < state.range(0); ++index) apply_write(records, index, 1);
@@ -88,6 +95,7 @@ void measure_encoding(benchmark::State& state) {
 
 BENCHMARK(measure_writes<RetryRecords>)->Arg(100)->Arg(90'000);
 BENCHMARK(measure_writes<NestedMapRecords>)->Arg(100)->Arg(90'000);
+BENCHMARK(measure_capture)->Arg(90'000);
 BENCHMARK(measure_encoding)->Arg(90'000);
 
 }  // namespace
