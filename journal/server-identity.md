@@ -41,5 +41,49 @@ accepted it, one of them lagging, and 9 s of acknowledged writes were lost. To t
 loss at the time of the image, so no protocol can serve one case and refuse the other. Without the masters, every peer must
 now accept. The cost is that a restart waits while the masters and one of its peers are all down.
 
+That rule was later relaxed as far as is safe, in the next section.
+
 Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
 only its first configuration to be committed, and in the masters' group that always has one voter.
+
+## No rule restarts every honest majority without the masters
+
+Take a tablet on A, B and C, with the masters down throughout, and two histories:
+
+1. At time t, A and B lose power. Later they start, and C never does.
+2. At time t, A loses power and B's disk is copied. B and C acknowledge a write, and both stop. Later A starts, and B with the copy.
+
+A and B have the same disks and receive the same messages in both, so they decide alike. Serving loses an acknowledged write in the
+second history, and waiting fails an honest majority in the first. More peers do not help, since all of them may be down from t on,
+while B and C must go on as a majority. In general, a restart can spare m witnesses only if every write has m + 1, and a write has one.
+
+A majority of the peers would be safe only while at most a minority of each tablet is down. I rejected it: beyond that, it loses data
+silently, where waiting loses time.
+
+What separates the histories is a witness without a gap. A peer that heard B, and since then has had every connection refused, knows
+that B wrote nothing later. One such peer now suffices. It covers a process that crashes or is restarted while the masters and another
+peer are down. It does not cover a machine that reboots, because silence looks like a partition. Two details matter:
+
+- A frame counts from when it may have been sent, by its round trip. Otherwise a peer that was paused would read old frames and take
+  them for current.
+- A firewall that rejects connections produces refusals too. That is a limit, which docs/guarantees.md states.
+
+## Writes while the masters are down
+
+The masters accepted an image from a time when they were down, as long as the peer that had seen the later writes was down at the
+restart. Peers now report each other's positions in their heartbeats, so the gap closes once any of them has met a master again. By the
+argument above, the rest cannot be closed.
+
+The master cannot apply those positions itself. A server that its peers accepted is already writing when its registration arrives, with
+the position from before its start, and would be refused as old. So the master returns the position, and a server that has not started
+compares it.
+
+I also considered asking the missing peers again after the start. It gains little: if the peer with the write returns first, Raft
+repairs the old disk, and if it returns last, the loss has happened.
+
+## Clock offsets
+
+A frame understates its sender's clock by its delay. Ignoring lower values after a silence left the first frame unprotected, and the
+estimate of a peer that then went silent stayed wrong for good. Frames now echo the receiver's monotonic time, which turns each one into
+an interval. The estimate starts at the local clock and is only ever clamped to those intervals, so a delay widens an interval and moves
+nothing.
