@@ -29,7 +29,8 @@ ConnectOptions make_connect_options() {
 
 BlockingClient* create_backend_client() {
   retain_freed_memory();
-  BlockingClient* client = get_or_throw(BlockingClient::create_client(make_connect_options())).release();
+  BlockingClient* client =
+      get_or_throw(BlockingClient::create_client(make_connect_options())).release();
   // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
   const auto destroy_client = [](int, Datum pointer) {
     delete reinterpret_cast<BlockingClient*>(DatumGetPointer(pointer));

@@ -13,9 +13,9 @@ void define_client_settings();
 /// than a millisecond. Requires C++ mode.
 void preload_client_libraries();
 
-/// Created on first use, after fork, and destroyed when the process exits. A call returns kCancelled when the
-/// statement is cancelled or times out, and get_or_throw then raises PostgreSQL's own error.
-/// Requires C++ mode.
+/// Created on first use, after fork, and destroyed when the process exits. A call returns
+/// kCancelled when the statement is cancelled or times out, and get_or_throw then raises
+/// PostgreSQL's own error. Requires C++ mode.
 BlockingClient& get_backend_client();
 
 }  // namespace nyala

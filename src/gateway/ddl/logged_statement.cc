@@ -1,5 +1,6 @@
 #include "gateway/ddl/logged_statement.h"
 
+#include <algorithm>
 #include <array>
 
 #include "gateway/ddl/ddl_transaction.h"
@@ -97,6 +98,36 @@ void resolve_role_options(Node* statement, std::string& text, int text_offset) {
   }
 }
 
+void check_stored_setting(const VariableSetStmt* setting) {
+  const auto is_named = [&](const char* name) { return pg_strcasecmp(name, setting->name) == 0; };
+  if (setting->kind != VAR_SET_CURRENT || std::ranges::any_of(kLoggedSettings, is_named)) return;
+  throw_unsupported(fmt::format("SET {} FROM CURRENT is not supported by Nyala", setting->name),
+                    "Other gateways do not know this session's value. Use SET name = value.");
+}
+
+void check_function_settings(List* options) {
+  foreach_node(DefElem, option, options) {
+    if (option->arg != nullptr && IsA(option->arg, VariableSetStmt))
+      check_stored_setting(castNode(VariableSetStmt, option->arg));
+  }
+}
+
+/// Throws if `statement` stores the value of a setting that the log does not record.
+void check_stored_settings(Node* statement) {
+  switch (nodeTag(statement)) {
+    case T_AlterDatabaseSetStmt:
+      return check_stored_setting(castNode(AlterDatabaseSetStmt, statement)->setstmt);
+    case T_AlterRoleSetStmt:
+      return check_stored_setting(castNode(AlterRoleSetStmt, statement)->setstmt);
+    case T_AlterFunctionStmt:
+      return check_function_settings(castNode(AlterFunctionStmt, statement)->actions);
+    case T_CreateFunctionStmt:
+      return check_function_settings(castNode(CreateFunctionStmt, statement)->options);
+    default:
+      return;
+  }
+}
+
 void set_setting(const char* name, const char* value) {
   set_config_option(name, value, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR, false);
 }
@@ -104,6 +135,7 @@ void set_setting(const char* name, const char* value) {
 }  // namespace
 
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string) {
+  check_stored_settings(statement->utilityStmt);
   const int offset = std::max(statement->stmt_location, 0);
   const size_t length = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
   LoggedStatement logged{

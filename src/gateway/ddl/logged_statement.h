@@ -8,7 +8,7 @@ namespace nyala {
 
 /// Describes `statement`, which has not run yet. Replaces a password with its verifier both in the
 /// result and in `statement`, so that all gateways share one salt and the log has no password.
-/// Likewise makes VALID UNTIL absolute.
+/// Likewise makes VALID UNTIL absolute. Throws if other gateways could not reproduce a setting.
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string);
 
 /// Runs `statement` with its roles and settings. Call restore_worker_role afterwards.

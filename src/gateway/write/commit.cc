@@ -106,7 +106,8 @@ class WriteSender {
         });
     if (!submission) {
       // Unless the whole table is gone, a range was dropped after the statement had checked it.
-      if (submission.error().code == ErrorCode::kNotFound && get_backend_client().open_table(table->id)) {
+      if (submission.error().code == ErrorCode::kNotFound &&
+          get_backend_client().open_table(table->id)) {
         throw make_missing_range_error(OpenRelation(relation_id_, NoLock).get_relation());
       }
       record_error(submission.error());

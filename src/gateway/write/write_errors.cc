@@ -25,9 +25,9 @@ std::string describe_key(Relation relation, const ColumnBatch& rows, size_t row)
 
 SqlError make_missing_range_error(Relation relation) {
   return {.sqlstate = ERRCODE_CHECK_VIOLATION,
-                   .message = fmt::format("no partition of relation \"{}\" found for row",
-                                          RelationGetRelationName(relation)),
-                   .hint = "Add one with nyala.add_range_partition."};
+          .message = fmt::format("no partition of relation \"{}\" found for row",
+                                 RelationGetRelationName(relation)),
+          .hint = "Add one with nyala.add_range_partition."};
 }
 
 SqlError make_conflict_error() {
