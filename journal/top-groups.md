@@ -44,6 +44,9 @@ The 10 largest of 1.5 million orders (6 million rows, 3 servers, 8 cores) take 2
 order's lines are spread over the tablets, and 49 to 69 ms with `hash_columns = 1`. The first case
 gains nothing from pruning, since the sums are uniform.
 
+Finalizing only the candidates of a top N of 1.5 million uniform groups, chosen by their estimates,
+gained nothing measurable: 180 and 203 ms against 193 and 195.
+
 ## Distinct bitmaps
 
 `depot_join` sends one bitmap of 90,000 trucks per country. On large servers these are almost all ones.

@@ -87,7 +87,7 @@ def test_pushes_prepared_statement(sample_tables, query, arguments, plan_mode):
         "sum(price / 3), avg(medium / 60.0), avg(extract(epoch FROM finished - started) / 60)",
         "avg(price / rate) FILTER (WHERE rate <> 0), sum(length(label)), max(upper(code))",
         "stddev(medium), stddev_pop(large), variance(price), var_pop(small) FILTER (WHERE flag)",
-        "stddev(rate * 0), stddev(rate) FILTER (WHERE id = 1), var_pop(price) FILTER (WHERE id = 1)",
+        "stddev(rate * 0), stddev(rate) FILTER (WHERE id = 1), var_pop(id) FILTER (WHERE id = 1)",
         "stddev(measure + 1e9)::real, var_pop(single)::real, stddev(single) FILTER (WHERE id = 1)",
         "round(100.0 * count(flag) / nullif(count(*), 0), 1), max(price) - min(price)",
     ],
@@ -147,8 +147,8 @@ def test_pushes_grouping(sample_tables, query):
         "SELECT flag, sum(DISTINCT small), count(DISTINCT reverse(label)), count(*) FROM samples"
         " GROUP BY 1 HAVING max(initcap(code)) > 'A'",
         "SELECT string_agg(DISTINCT code, ',' ORDER BY code), sum(price) FROM samples",
-        "SELECT flag, sum(ascii(label)), avg(ascii(label)), count(initcap(code)), sum(sign(price) / 3),"
-        " avg(sign(price) / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
+        "SELECT flag, sum(ascii(label)), avg(ascii(label)), count(initcap(code)),"
+        " sum(sign(price) / 3), avg(sign(price) / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
         "SELECT count(*) FILTER (WHERE code ~ 'b'), min(price) FILTER (WHERE code ~ 'b'),"
         " avg(finished - started) FILTER (WHERE code ~ 'b') FROM samples",
         "SELECT avg(sign(price) / rate) FILTER (WHERE rate <> 0),"
