@@ -76,7 +76,7 @@ class ChunkJob final : public ReadJob {
         request_(std::move(request)),
         target_bytes_(
             std::clamp<size_t>(request_.target_bytes, 1,
-                               std::min(kMaxTargetBytes, resources.memory_limit_bytes / 32))) {}
+                               std::min(kMaxTargetBytes, resources.memory_limit_bytes / 64))) {}
 
  private:
   class Worker;

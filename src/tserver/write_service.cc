@@ -12,6 +12,10 @@ TabletWriteResult make_failed_result(TabletError failure) {
   return {.status = WriteStatus::kFailed, .failure = std::move(failure)};
 }
 
+/// Its payload gets its own allocation. A shared one stays in memory until the last of its entries
+/// is released, and no account covers the rest of it.
+bool is_large_write(const TabletWrite& write) { return write.operations.get_size() >= 4 << 10; }
+
 }  // namespace
 
 /// The commands of one request. It responds when each has a result, or at the timeout, so that a
@@ -133,8 +137,9 @@ void WriteService::handle_write(const SharedBytes& encoded, RpcResponder respond
 }
 
 double WriteService::get_write_pressure() const {
-  return std::max(scheduler_.get_admission_pressure(),
-                  std::min(host_.get_peer_write_pressure() / 100.0, BacklogMonitor::kMaxIndirectPressure));
+  return std::max(
+      scheduler_.get_admission_pressure(),
+      std::min(host_.get_peer_write_pressure() / 100.0, BacklogMonitor::kMaxIndirectPressure));
 }
 
 Result<void> WriteService::admit_write(ReceivedWrite& write) {
@@ -188,17 +193,22 @@ void WriteService::propose_writes(ReceivedWrite write) {
   const auto is_prepared = [&](size_t index) {
     return !write.payloads.empty() && write.payloads[index];
   };
-  // One allocation holds the other payloads. It never grows, so the slices stay valid.
+  // One allocation holds the other small payloads. It never grows, so the slices stay valid.
   const auto payloads = std::make_shared<std::string>();
   size_t payload_bytes = 0;
   for (size_t index = 0; index < writes.size(); ++index) {
-    if (!is_prepared(index))
-      payload_bytes += kMaxWriteHeaderBytes + writes[index].operations.get_size();
+    if (is_prepared(index) || is_large_write(writes[index])) continue;
+    payload_bytes += kMaxWriteHeaderBytes + writes[index].operations.get_size();
   }
   payloads->reserve(payload_bytes);
   for (size_t index = 0; index < writes.size(); ++index) {
     const auto make_payload = [&](const TabletDescriptor& descriptor) -> Result<SharedBytes> {
       if (is_prepared(index)) return *std::move(write.payloads[index]);
+      if (is_large_write(writes[index])) {
+        std::string payload;
+        RETURN_IF_ERROR(append_payload(payload, descriptor, writes[index]));
+        return SharedBytes(std::move(payload));
+      }
       const size_t offset = payloads->size();
       RETURN_IF_ERROR(append_payload(*payloads, descriptor, writes[index]));
       return SharedBytes(payloads, std::string_view(*payloads).substr(offset));
