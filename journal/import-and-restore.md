@@ -37,9 +37,50 @@ Arrow decodes Parquet and splits CSV into fields. Its higher layers do not give 
 Every text value therefore passes through one exact parser. The decimal separator and date order come from the first
 block, since a pass over the whole file for them would add a third parse.
 
-## One writer thread
+## Threads of an import
 
-Conversion is parallel, and one thread submits the batches, which keeps file order without further work. That thread
-used 0.30 µs per row of 10 columns and 1.25 µs per row of 40, for both passes: ceilings of 3.3 and 0.8 million rows/s.
-Measured rates were under half of those, on a machine with twice as many runnable threads as cores. Writers sharded by
-key would raise the ceiling for wide rows, and were not built.
+**Problem.** Conversion was parallel, and one thread read the file, encoded the rows and sent them. It used 1.25 µs per
+row of 40 columns, which caps an import at 0.8 million rows/s; the target is 1 million.
+
+| Option | Result |
+|---|---|
+| Encode on the converting threads, and send from one | Needs a client call that takes encoded rows, and leaves the socket copies on one thread. Not tried |
+| Give whole blocks to several clients in turn | Loses the order of two rows with one key |
+| **Split each block by hash bucket among up to 8 clients** | Keeps that order, and the size of log entries. The extra copy runs on the converting threads |
+
+For 1 million rows of 40 columns on 16 shared cores, with the cluster in memory, one client on its own thread took 1.78 to
+2.03 s and six took 1.48 to 1.54 s, for about the same CPU time. The check pass, 0.2 s of that, still precedes the load.
+
+## Threads of an export
+
+One thread scanned and encoded, and the scan stood still while it encoded. CSV batches are now formatted in parallel.
+Parquet is encoded on another thread in calls of 16 MiB, since each call waits for its slowest column.
+
+A third of the Parquet time built dictionaries for columns of unique values, which Arrow abandons at 1 MiB per row group.
+A limit of 128 KiB alone cut the CPU time from 5.4–6.1 s to 2.7–3.2 s, the peak memory from 810 to 320 MiB, and the file
+from 154 to 133 MiB.
+
+All changes together, for 3 million rows of 40 columns, in three alternating runs on an idle 32-core machine:
+
+| Seconds | Version 0.1.0 | Now |
+|---|---|---|
+| Import Parquet | 5.8 to 7.5 | 2.5 to 2.6 |
+| Export Parquet | 6.2 to 7.8 | 2.4 to 3.4 |
+| Export CSV | 13.7 to 15.1 | 3.1 to 4.0 |
+| Backup | 7.3 to 8.0 | 2.8 to 3.9 |
+| Restore | 4.9 to 5.3 | 2.2 to 2.4 |
+
+The servers also changed between these versions. Import now runs at the rate of one C++ client that starts with converted
+rows. JSON Lines remains bound by its three parses, four with `--create`; a faster parser would be another dependency.
+
+## The Python package
+
+Calls of 1,000 rows and 40 columns reached 74 to 85% of the C++ rate. My first guess was the conversion, so integers and
+doubles are now copied in bulk, text is validated per column, and a table no longer crosses the C stream interface twice.
+Against the noise of a shared machine, that showed no gain. A profile then put 19% of the thread in page faults and `brk`:
+glibc returned each call's buffers to the kernel, which the C++ program's mimalloc does not. Keeping them cut the faults
+from 94 to 1 per call, and gave 87 to 89% on the same machine. Linking mimalloc into the module was not tried, because
+strings cross between it, Arrow and libstdc++.
+
+Arrow's safe cast had rounded keys and filter operands too: `price > 1.006` compared with 1.01, and deleting the key 1.006
+removed the row 1.01. Those values now take the exact path of an import.
