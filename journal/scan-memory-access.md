@@ -53,7 +53,8 @@ Median ns per row of the query over the whole table:
 A request over 50 tablets of 10,000 rows took 9 ns per row. On the busy machine a cache miss took 400
 to 600 ns, and one core read 30 KB in five pieces in about 5 µs, however they were prefetched. So
 only fewer bytes and fewer dependent misses could help. The figures are CPU time per request for the
-benchmark's mix of queries, with evicted caches.
+benchmark's mix of queries, with evicted caches, from a temporary driver over
+`bench/micro/shipment_stores.h`.
 
 | Change | Before | After | Method |
 |---|---|---|---|

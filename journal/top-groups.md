@@ -53,9 +53,11 @@ gained nothing measurable: 180 and 203 ms against 193 and 195.
 
 | Coding of each 256 bits | Bytes, at 4% ones | Merge of 8 |
 |---|---|---|
-| Before: a list of pairs | 253,000 | 0.27 ms |
+| Plain words | 253,000 | 0.27 ms |
 | Bit indexes whenever they are shorter | 88,000 | 1.14 ms |
-| Bit indexes if there are at most 6 (chosen) | 222,000 | 0.58 ms |
+| Bit indexes if there are at most 6 | 222,000 | 0.58 ms |
 
 I expected smaller to be faster, but decoding an index costs more than receiving the bytes that it
-saves. Skipping whole words of ones would not do either: at 97.5% ones, only a fifth of the words are full.
+saves. So the last coding is used only if it applies to two thirds of a sample of the matrix, which
+should take the 8 million rows of a full-size server; at 99% ones it sends under a third of the bytes.
+Skipping whole words of ones would not do: at 97.5% ones, only a fifth of the words are full.

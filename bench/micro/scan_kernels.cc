@@ -19,6 +19,7 @@
 #include "exec/plan_codec.h"
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
+#include "exec/top_groups.h"
 
 namespace nyala {
 namespace {
@@ -209,6 +210,7 @@ ScanPlan make_aggregation(std::optional<Expression> filter, std::vector<Expressi
 ScanPlan add_limit(ScanPlan plan, SortKey sort_key, uint64_t limit) {
   plan.sort_keys = {sort_key};
   plan.limit = limit;
+  plan.allows_group_pruning = is_prunable_plan(plan);
   return plan;
 }
 
@@ -283,6 +285,7 @@ std::string serve_request(std::string_view encoded_plan, std::span<const Tablet>
     MemoryCursor cursor(tablet.get_blocks());
     check_ok(executor.consume_blocks(cursor));
   }
+  executor.prune_groups(exec::PruningMode::kWhenSkewed);
   return executor.take_partial_result();
 }
 
@@ -325,6 +328,7 @@ void measure_merge(benchmark::State& state, const ScanPlan& plan) {
   for (auto iteration : state) {
     ScanMerger merger(plan);
     for (const std::string& result : partial_results) check_ok(merger.add_partial_result(result));
+    state.counters["round_count"] = merger.plan_next_round(plan) ? 2 : 1;
     state.counters["row_count"] = static_cast<double>(check_ok(merger.take_result()).row_count);
   }
 }

@@ -56,6 +56,19 @@ void copy_chunk(const uint64_t* source, size_t remaining_count, uint64_t* target
 
 size_t count_chunks(size_t word_count) { return (word_count + kChunkWords - 1) / kChunkWords; }
 
+/// True if most chunks of a sample need no raw words. Otherwise copying all words is much faster.
+bool is_worth_encoding(std::span<const uint64_t> words) {
+  constexpr size_t kSampleStride = 7 * kChunkWords;
+  size_t sample_count = 0;
+  size_t raw_count = 0;
+  for (size_t first = 0; first + kChunkWords <= words.size(); first += kSampleStride) {
+    const size_t set_count = count_set_bits(&words[first], kChunkWords);
+    raw_count += std::min(set_count, kMatrixChunkBits - set_count) > kMaxIndexCount ? 1 : 0;
+    ++sample_count;
+  }
+  return 3 * raw_count < sample_count;
+}
+
 }  // namespace
 
 void write_bit_matrix(ByteWriter& writer, const BitMatrix& matrix) {
@@ -63,6 +76,9 @@ void write_bit_matrix(ByteWriter& writer, const BitMatrix& matrix) {
   writer.write_varint(matrix.get_row_words());
   writer.write_varint(matrix.get_row_count() - 1);
   const std::span words = std::span(matrix.words).subspan(matrix.get_row_words());
+  const bool has_chunks = is_worth_encoding(words);
+  writer.write_fixed<uint8_t>(has_chunks);
+  if (!has_chunks) return writer.write_array(words);
   writer.write_in_place(count_chunks(words.size()) * (1 + sizeof(Chunk)), [&](char* output) {
     for (size_t first = 0; first < words.size(); first += kChunkWords) {
       Chunk chunk{};
@@ -77,6 +93,7 @@ BitMatrix read_bit_matrix(ByteReader& reader, size_t max_group_count) {
   const int64_t first_word = decode_zigzag(reader.read_varint());
   const uint64_t row_words = reader.read_varint();
   const uint64_t group_count = reader.read_varint();
+  const bool has_chunks = reader.read_fixed<uint8_t>() != 0;
   const UInt128 word_count = UInt128{row_words} * group_count;
   if (word_count == 0 || word_count > kChunkWords * reader.get_remaining().size() ||
       group_count > max_group_count || first_word < kMinInt64 / 2 || first_word > kMaxInt64 / 2) {
@@ -86,6 +103,11 @@ BitMatrix read_bit_matrix(ByteReader& reader, size_t max_group_count) {
   BitMatrix matrix{{first_word, first_word + static_cast<int64_t>(row_words) - 1},
                    std::vector<uint64_t>(row_words * (group_count + 1))};
   const std::span words = std::span(matrix.words).subspan(row_words);
+  if (!has_chunks) {
+    reader.read_raw(words.size_bytes())
+        .copy(reinterpret_cast<char*>(words.data()), words.size_bytes());
+    return matrix;
+  }
   for (size_t first = 0; first < words.size(); first += kChunkWords) {
     copy_chunk(read_chunk(reader).data(), words.size() - first, &words[first]);
   }

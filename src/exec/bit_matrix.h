@@ -34,8 +34,8 @@ struct BitMatrix {
 
 inline constexpr size_t kMatrixChunkBits = 256;
 
-/// Writes the rows from 1 on. Each kMatrixChunkBits take one byte, and one more for each set bit or
-/// for each clear bit, if either are few. Requires a domain and a group.
+/// Writes the rows from 1 on. If nearly all bits are clear or set, each kMatrixChunkBits take one
+/// byte and one more per exception. Requires a domain and a group.
 void write_bit_matrix(ByteWriter& writer, const BitMatrix& matrix);
 /// Malformed input, or more than max_group_count groups, fail `reader`.
 BitMatrix read_bit_matrix(ByteReader& reader, size_t max_group_count);
