@@ -14,6 +14,9 @@ namespace {
 /// Peers are told to send no more entries while the WAL queue exceeds this multiple of
 /// ReplicaHostOptions::max_peer_queue_bytes.
 constexpr uint64_t kCongestedWalFactor = 8;
+/// A restarted server that is still behind after this long slows its peers' writers after all, or
+/// it might never catch up.
+constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
 /// Leaderships return to a server only after it has been healthy for this long, a few per tick.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
@@ -283,11 +286,12 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   ServerHealth get_health() const {
     const WriteAheadLog& wal = *context_->wal;
     const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
+    const bool is_exempt = is_recovering_ && context_->tick_count < kMaxPressureExemptionTicks;
     return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
             .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,
-            .write_pressure_percent = is_recovering_ ? uint8_t{0} : write_pressure_percent_};
+            .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_};
   }
 
   void prepare_frames() {

@@ -100,6 +100,8 @@ TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_r
   follower.get_machine().kill_process();
   cluster_->get_tserver_options().maintenance.max_bytes_per_second = kBytesPerSecond;
   check_ok(follower.start_server());
+  // A server reports no pressure while it recovers from a restart.
+  run_for(10s);
   int64_t row_count = 0;
   for (; find_leader().get_metric("nyala_write_pressure") < 0.9; row_count += 400) {
     ASSERT_LT(row_count, 200'000);
