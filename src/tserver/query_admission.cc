@@ -1,11 +1,19 @@
 #include "tserver/query_admission.h"
 
+#include <algorithm>
+
 namespace nyala {
 namespace {
 
-/// An admitted query's scan arrives a round trip later and counts as slow only after
-/// kSlowJobDuration, so admission has to be gradual.
 constexpr Duration kAdmissionInterval = std::chrono::milliseconds(25);
+constexpr double kInitialQueriesPerSecond = 200;
+/// Admitted even during overload, so that reads which need no admission cannot starve the queries.
+constexpr double kMinQueriesPerSecond = 2;
+/// The changes of the rate per interval. On a starved server an admitted query shows as a slow job
+/// up to a second later, so the rate rises slowly.
+constexpr double kDecreaseFactor = 0.95;
+constexpr double kIncreaseFactor = 1.02;
+constexpr double kIncreaseStep = 0.5;
 
 }  // namespace
 
@@ -40,16 +48,16 @@ void QueryAdmission::admit_query(Task start_query) {
   if (!must_wait()) return start_query();
   metrics_.delayed_queries.Increment();
   if (waiting_queries_.empty()) {
-    batch_size_ = 0;
+    queries_per_second_ = kInitialQueriesPerSecond;
+    admission_credit_ = 0;
     schedule_admission();
   }
-  waiting_queries_.emplace_back(environment_.get_loop().get_monotonic_time(),
-                                std::move(start_query));
+  waiting_queries_.push_back(std::move(start_query));
   if (waiting_queries_.size() > kMaxWaitingCount) admit_oldest_query();
 }
 
 void QueryAdmission::admit_oldest_query() {
-  Task start_query = std::move(waiting_queries_.front().start_query);
+  Task start_query = std::move(waiting_queries_.front());
   waiting_queries_.pop_front();
   start_query();
 }
@@ -59,14 +67,16 @@ void QueryAdmission::schedule_admission() {
 }
 
 void QueryAdmission::admit_waiting_queries() {
-  batch_size_ = count_slow_jobs() == kOverloadJobCount ? 0 : batch_size_ + 1;
-  const MonotonicTime latest_arrival = environment_.get_loop().get_monotonic_time() - kMaxWait;
-  for (size_t count = 0; !waiting_queries_.empty(); ++count) {
-    if (count >= batch_size_ && waiting_queries_.front().arrival_time > latest_arrival) {
-      return schedule_admission();
-    }
+  const bool is_overloaded = count_slow_jobs() == kOverloadJobCount;
+  queries_per_second_ = is_overloaded
+                            ? std::max(kMinQueriesPerSecond, queries_per_second_ * kDecreaseFactor)
+                            : (queries_per_second_ + kIncreaseStep) * kIncreaseFactor;
+  admission_credit_ += (is_overloaded ? kMinQueriesPerSecond : queries_per_second_) *
+                       convert_to_seconds(kAdmissionInterval);
+  for (; admission_credit_ >= 1 && !waiting_queries_.empty(); --admission_credit_) {
     admit_oldest_query();
   }
+  if (!waiting_queries_.empty()) schedule_admission();
 }
 
 }  // namespace nyala

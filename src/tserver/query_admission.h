@@ -17,8 +17,7 @@ class QueryAdmission {
   /// The server is overloaded while this many short jobs have each taken kSlowJobDuration.
   static constexpr size_t kOverloadJobCount = 4;
   static constexpr Duration kSlowJobDuration = std::chrono::milliseconds(100);
-  /// Beyond either limit, the oldest query is admitted although the server is overloaded.
-  static constexpr Duration kMaxWait = std::chrono::seconds(5);
+  /// Beyond this, the oldest query is admitted although the server is overloaded.
   static constexpr size_t kMaxWaitingCount = 4096;
 
   QueryAdmission(Environment& environment, TabletServerMetrics& metrics)
@@ -36,10 +35,6 @@ class QueryAdmission {
     MonotonicTime start_time;
     std::weak_ptr<const ReadJob> job;
   };
-  struct WaitingQuery {
-    MonotonicTime arrival_time;
-    Task start_query;
-  };
 
   /// Stops at kOverloadJobCount. Forgets the older jobs that have ended, been cancelled or become
   /// long scans.
@@ -52,9 +47,11 @@ class QueryAdmission {
   TabletServerMetrics& metrics_;
   /// Both are ordered by time.
   std::list<TrackedJob> jobs_;
-  std::deque<WaitingQuery> waiting_queries_;
-  /// Grows by one with each admission interval without overload.
-  size_t batch_size_ = 0;
+  std::deque<Task> waiting_queries_;
+  /// Falls during overload and rises otherwise, while queries wait.
+  double queries_per_second_ = 0;
+  /// The fraction of a query that the previous intervals have left over.
+  double admission_credit_ = 0;
 };
 
 }  // namespace nyala

@@ -261,7 +261,7 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   start_cluster();
   const Timestamp timestamp = write_keys(0, 10);
   SimulatedNode& leader = find_leader();
-  leader.get_machine().set_executor_delay(1s);
+  leader.get_machine().set_executor_delay(300ms);
   for (size_t count = 0; count < QueryAdmission::kOverloadJobCount; ++count) {
     send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
                             [](const auto&) {});
