@@ -22,7 +22,7 @@ machine, limit 128 MiB:
 
 With a limit of 256 MiB (5 threads) the peak was 279 MiB, settling at 220 to 232.
 
-**Choice.** One thread per pool for every 48 MiB of the limit; below 1 GiB, no huge pages and immediate purging;
+**Choice.** One thread per pool for every 48 MiB of the limit (32 since the second round); below 1 GiB, no huge pages and immediate purging;
 and a controller that shrinks the buffers' and the cache's shares while the resident size is above 90% of the
 limit. Counting every buffer exactly was rejected, because the allocator's part cannot be counted.
 
@@ -46,3 +46,44 @@ requests holds 4 MB.
 
 **Large limits.** At 12.6 GB the controller shrank the cache to its minimum, because eviction did not lower the resident
 size. [separate-machines.md](separate-machines.md) has the figures and the fix.
+
+## Second round: where the rest was
+
+With deferred writes the accounts held 40 MiB of a 128 MiB limit, and the process still peaked at 157 to 180 MiB.
+The guess was the allocator again. A heap profile by call site showed 120 MiB *live* at the peak of a bulk load:
+
+| Live memory | Cause | Change |
+|---|---|---|
+| 35 to 39 MiB of strings | Peer frames, socket queues and WAL batches had fixed bounds of 4 to 32 MiB | They are proportional to the limit |
+| 24 to 33 MiB of received frames | Fixed bounds on unacknowledged and unapplied entries | The same |
+| 14 to 36 MiB of payloads | One buffer held all payloads of a request, and a few accepted entries kept it alive | A large write has its own buffer |
+| 8 MiB | The WAL's aligned copy doubled its capacity | It has the exact size |
+| 27 MiB, during a row stream | Chunks of up to 5 MiB, copied three times | Chunks are at most 1/320 of the limit |
+
+Peak resident size of three servers with a 128 MiB limit, over a bulk load of 1.5 to 7.5 million rows and scattered
+updates. These are single runs on a busy machine, in the order of the changes:
+
+| Change | Peak | Accounted memory in the steady state |
+|---|---|---|
+| Before | 164 MiB | 40 MiB |
+| Queues proportional to the limit | 159 MiB | 33 MiB |
+| ... with 4 threads per pool instead of 2, and smaller chunks | 179 MiB | At the minimum |
+| ... and objects above 8 KiB in one glibc heap | 149 MiB | 55 to 60 MiB, against 33 without it in a paired run |
+| ... and shares that start low and grow only by what recent peaks leave | 157 MiB | 40 MiB |
+| ... and a tighter bound on unacknowledged and unapplied entries | 139 to 156 MiB | 40 MiB |
+| ... and a buffer per large write | 120 to 130 MiB (four runs) | |
+
+No change helped the peak much until the last, because each uncovered the next largest burst. The feedback from the
+resident size could not help either: the shares were already at their minimum.
+
+mimalloc keeps partly used memory per thread and size class, about 25 MiB here. Three settings for reclaiming it
+changed nothing. Sending every object above 1 KiB to glibc made threads contend for its lock: context switches took
+24% of the CPU time instead of 9%. With a threshold of 8 KiB they take 16%, and the saving is as large.
+
+**Metadata.** A block's description took 7.4 KB, a third of what a limit of a tenth of the data leaves per block.
+Keeping its page entries in their file encoding makes that about 5.5 KB, by calculation.
+
+**What remains.** The idle process is 22 MiB, and the last blocks of 12 tablets are 8 MiB of dirty pages. With a limit
+of 68 MiB and 10 million rows, the resident size was 55 to 105 MiB and peaked at 121. Small limits also make bulk loads
+slow: 130,000 to 260,000 rows/s at 128 MiB, against 550,000 at 1 GiB. Rejected requests arrive out of order, which
+makes the smaller rowsets need merges, and small flushes are copied again when their files are combined.

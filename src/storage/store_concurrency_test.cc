@@ -144,6 +144,7 @@ TEST(StoreConcurrencyTest, scans_are_exact_during_writes_flushes_merges_and_evic
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const auto context = StorageContext::create_context(
         *environment, {.block_cache_bytes = seed % 2 == 0 ? size_t{50'000} : size_t{1} << 30,
+                       .dirty_page_limit_bytes = seed % 3 == 0 ? 0 : SIZE_MAX,
                        .max_open_file_count = 3,
                        .rows_per_block = size_t{32} << (seed % 5),
                        .max_rowset_row_count = 512});

@@ -447,6 +447,67 @@ TEST_F(FullSizeStoreTest, sparse_update_writes_deltas_and_not_pages) {
   expect_model_contents(now_);
 }
 
+TEST_F(FullSizeStoreTest, scattered_updates_without_cache_read_only_keys_and_pin_no_page) {
+  constexpr int64_t kBlockCount = 10;
+  constexpr int64_t kRowCount = kBlockCount * kPreferredBlockRows;
+  write_rows(kInsert, make_keys(0, kRowCount), 20);
+  flush_store();
+  machine_.context->set_block_cache_limit(0);
+  const Timestamp loaded_time = now_;
+  const double load_count = machine_.get_counter_value("page_loads");
+  std::vector<int64_t> keys;
+  for (int64_t key = 0; key < kRowCount; key += kPreferredBlockRows) keys.push_back(key + 7);
+  write_rows(kUpdate, keys, 20);
+  EXPECT_EQ(kBlockCount, machine_.get_counter_value("page_loads") - load_count);
+  EXPECT_LT(store_->get_status().buffer_bytes, kBlockCount * 1000);
+  const Timestamp updated_time = now_;
+  write_rows(kDelete, {keys[0]});
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) {
+      flush_store();
+      check_ok(restart_store());
+    }
+    for (const Timestamp timestamp : {loaded_time, updated_time, now_}) {
+      expect_model_contents(timestamp);
+    }
+  }
+}
+
+TEST_F(TabletStoreTest, block_with_many_writes_stops_deferring_them) {
+  write_rows(kInsert, make_keys(0, 1000));
+  flush_store();
+  machine_.context->set_dirty_page_limit(0);
+  write_rows(kUpdate, {1});
+  const Timestamp deferred_time = now_;
+  write_rows(kUpdate, std::vector<int64_t>(500, 1));
+  EXPECT_EQ(machine_.options.rows_per_block / 8, machine_.get_counter_value("deferred_writes"));
+  expect_model_contents(deferred_time);
+  expect_model_contents(now_);
+}
+
+TEST_F(TabletStoreTest, repeated_scan_of_an_old_snapshot_reads_no_undo) {
+  write_rows(kInsert, make_keys(0, 1000));
+  const Timestamp timestamp = now_;
+  for (int round = 0; round < 3; ++round) write_rows(kUpsert, make_keys(0, 1010));
+  flush_store();
+  expect_model_contents(timestamp);
+  const double read_count = machine_.get_counter_value("undo_reads");
+  EXPECT_GT(read_count, 0);
+  write_rows(kUpdate, make_keys(0, 1000));
+  expect_model_contents(timestamp);
+  EXPECT_EQ(read_count, machine_.get_counter_value("undo_reads"));
+}
+
+TEST_F(TabletStoreTest, merge_backlog_counts_overlapping_rowsets_until_they_are_merged) {
+  std::vector<int64_t> keys = make_keys(0, 10 * 1024);
+  std::ranges::shuffle(keys, random_);
+  write_rows(kInsert, keys);
+  flush_store();
+  EXPECT_EQ(10, store_->get_status().merge_backlog);
+  run_due_maintenance();
+  EXPECT_EQ(0, store_->get_status().merge_backlog);
+}
+
 TEST_F(FullSizeStoreTest, blocks_of_large_cells_are_cut_by_size) {
   const auto get_max_block_rows = [&] {
     const auto cursor = check_ok(store_->open_snapshot(now_))->open_cursor();

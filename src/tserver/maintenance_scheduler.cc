@@ -28,7 +28,8 @@ MaintenanceScheduler::MaintenanceScheduler(Environment& environment, const Stora
       registry_(registry),
       metrics_(metrics),
       options_(options),
-      max_flush_count_(std::clamp<size_t>(environment.get_executor().get_thread_count() / 2, 1, options.max_bytes_per_second != 0 ? 1 : 4)),
+      max_flush_count_(std::clamp<size_t>(environment.get_executor().get_thread_count() / 2, 1,
+                                          options.max_bytes_per_second != 0 ? 1 : 4)),
       max_compaction_count_(
           std::clamp<size_t>(environment.get_executor().get_thread_count() / 8, 1, 2)) {}
 
@@ -72,7 +73,8 @@ void MaintenanceScheduler::poll_tablets(Timestamp now) {
   }
   metrics_.merge_backlog.Set(static_cast<double>(backlog.merge_backlog));
   metrics_.unflushed_bytes.Set(static_cast<double>(backlog.unflushed_bytes));
-  backlog.unflushed_bytes += static_cast<uint64_t>(get_withheld_share() * static_cast<double>(last_release_.unflushed_bytes));
+  backlog.unflushed_bytes += static_cast<uint64_t>(
+      get_withheld_share() * static_cast<double>(last_release_.unflushed_bytes));
   backlog_monitor_.observe_backlog(backlog);
   start_operations();
 }
@@ -103,11 +105,13 @@ double MaintenanceScheduler::get_withheld_share() const {
   if (options_.max_bytes_per_second == 0) return 0;
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   if (now >= rate_limit_time_) return 0;
-  return std::chrono::duration<double>(rate_limit_time_ - now) / (rate_limit_time_ - last_release_.time);
+  return std::chrono::duration<double>(rate_limit_time_ - now) /
+         (rate_limit_time_ - last_release_.time);
 }
 
 double MaintenanceScheduler::get_admission_pressure() const {
-  const double withheld_bytes = get_withheld_share() * static_cast<double>(last_release_.buffer_bytes);
+  const double withheld_bytes =
+      get_withheld_share() * static_cast<double>(last_release_.buffer_bytes);
   return std::max(registry_.get_write_pressure(static_cast<size_t>(withheld_bytes)),
                   backlog_monitor_.get_pressure());
 }
@@ -166,25 +170,27 @@ void MaintenanceScheduler::start_operations() {
 void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
   ++running_flush_count_;
   const TaskPriority priority = is_urgent ? TaskPriority::kWrite : TaskPriority::kMaintenance;
-  const FlushRelease release{tablet.get_store()->get_status().buffer_bytes, tablet.get_unflushed_bytes()};
-  tablet.start_flush(priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
-    --running_flush_count_;
-    if (flushed) {
-      metrics_.flushes.Increment();
-      flush_retry_time_.reset();
-      last_release_ = release;
-      last_release_.time = environment_.get_loop().get_monotonic_time();
-      TabletSchedule& schedule = get_schedule(tablet_id);
-      schedule.jitter_factor = draw_jitter_factor();
-      schedule.first_unflushed_time.reset();
-      schedule.next_cleanup_time =
-          environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
-    } else if (is_disk_full_error(flushed)) {
-      if (!is_disk_full()) spdlog::warn("refusing writes: {}", flushed.error());
-      flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
-    }
-    start_operations();
-  });
+  const FlushRelease release{tablet.get_store()->get_status().buffer_bytes,
+                             tablet.get_unflushed_bytes()};
+  tablet.start_flush(
+      priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
+        --running_flush_count_;
+        if (flushed) {
+          metrics_.flushes.Increment();
+          flush_retry_time_.reset();
+          last_release_ = release;
+          last_release_.time = environment_.get_loop().get_monotonic_time();
+          TabletSchedule& schedule = get_schedule(tablet_id);
+          schedule.jitter_factor = draw_jitter_factor();
+          schedule.first_unflushed_time.reset();
+          schedule.next_cleanup_time =
+              environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
+        } else if (is_disk_full_error(flushed)) {
+          if (!is_disk_full()) spdlog::warn("refusing writes: {}", flushed.error());
+          flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
+        }
+        start_operations();
+      });
 }
 
 void MaintenanceScheduler::start_compaction(Tablet& tablet) {

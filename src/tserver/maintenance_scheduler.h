@@ -41,8 +41,8 @@ class MaintenanceScheduler {
     std::array<LogIndex, 4> commit_indexes;
   };
 
-  /// What the last flush has released. Under a rate limit, writers get that gradually, over the time
-  /// until the next operation may start.
+  /// What the last flush has released. Under a rate limit, writers get that gradually, over the
+  /// time until the next operation may start.
   struct FlushRelease {
     size_t buffer_bytes = 0;
     uint64_t unflushed_bytes = 0;
