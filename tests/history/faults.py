@@ -169,8 +169,8 @@ class FaultDriver:
             self._cluster.stop_nodes(old_master)
             wait_until(lambda: self._cluster.run_command(*command, check=False).returncode == 0)
         # The majority now includes the new master.
-        self._cluster.kill_nodes(other_master)
-        self._create_table()
+        with self._kill_nodes([other_master]):
+            self._create_table()
 
     def wipe_tserver_disk(self) -> None:
         self._lose_disk(self._tservers, has_image=False)
@@ -214,7 +214,11 @@ class FaultDriver:
             return not any(count for name, count in health.items() if name != "tablet_count")
 
         wait_until(is_healthy)
-        self._cluster.run_command("check")
+        # The check of a table fails if it is truncated meanwhile.
+        stable_tables = [self._workload.get_table_name(), *self._created_tables]
+        self._cluster.run_command(
+            "check", *(stable_tables if self._workload.is_changing_catalog() else [])
+        )
         for gateway in self._gateways:
             with self._cluster.open_connection(gateway) as connection:
                 for table in self._created_tables:
@@ -294,7 +298,7 @@ class FaultDriver:
             try:
                 return connection.execute(statement)
             except (psycopg.errors.SerializationFailure, psycopg.errors.UndefinedTable):
-                if not self._workload.changes_catalog:
+                if not self._workload.is_changing_catalog():
                     raise
                 return None
 

@@ -27,7 +27,7 @@ class Workload:
     def __init__(
         self, process: subprocess.Popen[bytes], record_path: Path, changes_catalog: bool
     ) -> None:
-        self.changes_catalog = changes_catalog
+        self._changes_catalog = changes_catalog
         self._process = process
         self._record_path = record_path
         self._reader = EventReader(record_path)
@@ -39,6 +39,9 @@ class Workload:
         header = next(EventReader(self._record_path).read_new_events())
         assert isinstance(header, Header)
         return header.table
+
+    def is_changing_catalog(self) -> bool:
+        return self._changes_catalog and self._process.poll() is None
 
     def wait_for_success(self, clients: Iterable[str] = DEFAULT_CLIENTS) -> None:
         """Returns once each client has completed an operation that began after this call."""
