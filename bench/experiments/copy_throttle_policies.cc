@@ -118,9 +118,10 @@ class CopyExperiment {
                             options);
     }
     for (uint64_t group = 0; group <= kCopiedGroupCount; ++group) {
-      const Configuration configuration{.members = {make_member(0), make_member(1), make_member(2)},
-                                        .preferred_leader = {group == 0 ? 1u : 2u}};
-      for (size_t index = 0; index < 3; ++index) {
+      // Host 0 is the only member of the copied groups, and so the only source.
+      Configuration configuration{.members = {make_member(0)}, .preferred_leader = {1}};
+      if (group == 0) configuration.members = {make_member(0), make_member(1), make_member(2)};
+      for (size_t index = 0; index < configuration.members.size(); ++index) {
         hosts_[index]->host->create_replica(kWrittenTabletId + group, configuration, "",
                                             [](Result<void>) {});
       }
@@ -148,7 +149,7 @@ class CopyExperiment {
 
   void start_copies() {
     for (uint64_t group = 1; group <= kCopiedGroupCount; ++group) {
-      hosts_[1]
+      hosts_[0]
           ->host->find_replica(kWrittenTabletId + group)
           ->change_configuration({ConfigurationChange::Kind::kAddLearner, make_member(3).server_id,
                                   make_member(3).address},
