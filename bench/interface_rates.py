@@ -1,4 +1,4 @@
-"""Measures the rate and CPU cost of each interface on a fresh local cluster, and checks the answers.
+"""Measures the rate and CPU cost of each interface on a new local cluster, and checks the answers.
 
 Usage: python bench/interface_rates.py [SCENARIO...]
 
@@ -103,7 +103,7 @@ def read_cpu_seconds(pid: int) -> float:
 @contextmanager
 def run_cluster(directory: Path, tserver_count: int) -> Iterator[dict[str, Any]]:
     """Yields the output of `nyala cluster status`."""
-    command = [BUILD_DIRECTORY / "bin/nyala", "cluster"]
+    command = (BUILD_DIRECTORY / "bin/nyala", "cluster")
     try:
         run_program(*command, "start", "--dir", directory, f"--tservers={tserver_count}")
         yield json.loads(run_program(*command, "status", "--dir", directory, "--json"))
@@ -223,8 +223,8 @@ class Benchmark:
         return self.run_pgbench([script], 300, "queries")
 
     def run_client_program(self, scenario: str) -> dict[str, float]:
-        arguments = [scenario, self.directory / "cluster", "trucks", str(self.options.seconds)]
-        return json.loads(run_program(BUILD_DIRECTORY / "bench/client_rates", *arguments))
+        arguments = (scenario, self.directory / "cluster", "trucks", str(self.options.seconds))
+        return dict(json.loads(run_program(BUILD_DIRECTORY / "bench/client_rates", *arguments)))
 
     def write_with_client_ids(self) -> Measurement:
         result = self.run_client_program("write")

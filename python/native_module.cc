@@ -121,6 +121,21 @@ NativeScanner open_scanner(SharedClient& client, ScanPart part) {
   });
 }
 
+/// Python keeps only a snapshot's timestamp, so that must be the latest for every range, even one
+/// that `table` lacks. A scan at the snapshot finds such a range.
+Result<Snapshot> get_whole_table_snapshot(BlockingClient& client, const TableHandle& table) {
+  const SnapshotTarget target{table};
+  while (true) {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, client.get_latest_snapshot({&target, 1}));
+    if (!table->partition_schema.range_key_index) return snapshot;
+    ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, table->schema.key_columns));
+    plan.limit = 1;
+    const Result<ScanResult> scan = client.collect_rows(table, std::move(plan), {snapshot});
+    if (scan) return snapshot;
+    if (scan.error().code != ErrorCode::kSnapshotNotConfirmed) return std::unexpected(scan.error());
+  }
+}
+
 struct NativeSession {
   std::shared_ptr<WriteSession> session;
 };
@@ -163,8 +178,7 @@ struct NativeTable {
   std::pair<uint64_t, NativeLease> lease_latest_snapshot() const {
     return call_client(
         *client, [&](BlockingClient& blocking) -> Result<std::pair<uint64_t, NativeLease>> {
-          const SnapshotTarget target{table};
-          ASSIGN_OR_RETURN(const Snapshot snapshot, blocking.get_latest_snapshot({&target, 1}));
+          ASSIGN_OR_RETURN(const Snapshot snapshot, get_whole_table_snapshot(blocking, table));
           ASSIGN_OR_RETURN(auto lease, blocking.acquire_lease({table}, snapshot.timestamp));
           return std::pair(snapshot.timestamp.value,
                            NativeLease{client->adopt_object(std::move(lease))});

@@ -100,7 +100,8 @@ class Client {
 
   // Reads.
 
-  /// Returns a snapshot that covers every write to `targets` acknowledged before the call.
+  /// Returns a snapshot that covers every write to `targets` acknowledged before the call. It does
+  /// not confirm a range that the client has yet to learn of; see Snapshot::confirmed_tablets.
   OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                   Callback<Snapshot> on_result);
   /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.

@@ -10,7 +10,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kScanPartFormatVersion = 1;
+constexpr uint64_t kScanPartFormatVersion = 2;
 
 Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPlan& plan,
                                                 const Snapshot& snapshot) {
@@ -27,6 +27,21 @@ Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPl
   }
   std::ranges::sort(ids);
   return ids;
+}
+
+void write_confirmed_tablets(ByteWriter& writer, const Snapshot& snapshot) {
+  writer.write_varint(snapshot.confirmed_tablets != nullptr);
+  if (!snapshot.confirmed_tablets) return;
+  writer.write_varint(snapshot.confirmed_tablets->size());
+  for (const TabletId id : *snapshot.confirmed_tablets) writer.write_varint(id.value);
+}
+
+void read_confirmed_tablets(ByteReader& reader, Snapshot& snapshot) {
+  if (reader.read_varint() == 0) return;
+  auto ids = std::make_shared<std::vector<TabletId>>(reader.read_count());
+  for (TabletId& id : *ids) id = {reader.read_varint()};
+  std::ranges::sort(*ids);
+  snapshot.confirmed_tablets = std::move(ids);
 }
 
 }  // namespace
@@ -46,6 +61,7 @@ Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& 
   prefix_writer.write_string(encode_table(table));
   prefix_writer.write_string(encode_scan_plan(plan));
   prefix_writer.write_fixed(snapshot.timestamp.value);
+  write_confirmed_tablets(prefix_writer, snapshot);
 
   part_count = std::max<size_t>(std::min(part_count, ids.size()), 1);
   const auto get_boundary = [&](size_t part_index) {
@@ -73,6 +89,7 @@ Result<ScanPart> decode_scan_part(std::string_view encoded) {
   ASSIGN_OR_RETURN(part.table, decode_table(reader.read_string()));
   ASSIGN_OR_RETURN(part.plan, decode_scan_plan(reader.read_string()));
   part.options.snapshot = Snapshot{{reader.read_fixed<uint64_t>()}};
+  read_confirmed_tablets(reader, *part.options.snapshot);
   part.options.first_tablet = {reader.read_varint()};
   part.options.end_tablet = {reader.read_varint()};
   if (reader.has_failed() || !reader.is_at_end()) {

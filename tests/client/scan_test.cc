@@ -401,6 +401,22 @@ TEST_F(ClientScanTest, parts_of_a_scan_cover_each_row_once) {
   EXPECT_EQ(counts, make_counts(0, kRowCount, 1));
 }
 
+TEST_F(ClientScanTest, a_part_refuses_a_range_that_its_snapshot_did_not_confirm) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  start_cluster(definition);
+  add_range(0, kRowCount);
+  increment_rows(0, kRowCount);
+  restart_client();
+  const SnapshotTarget target{table_};
+  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  const auto parts = check_ok(split_scan(*table_, make_plan(), snapshot, 1));
+  const ScanPart part = check_ok(decode_scan_part(parts.at(0)));
+  EXPECT_EQ(get_error_code(collect_rows(part.plan, part.options)),
+            ErrorCode::kSnapshotNotConfirmed);
+}
+
 TEST_F(ClientScanTest, cluster_check_reports_a_stopped_server) {
   client_options_.default_timeout = 5s;
   start_with_rows();

@@ -157,6 +157,18 @@ def test_parts_of_a_split_scan_cover_the_snapshot(cluster, trucks):
     assert sorted(ids) == list(range(5000))
 
 
+def test_a_held_snapshot_covers_a_range_that_the_table_object_lacks(cluster, client, table_name):
+    with cluster.open_connection() as connection:
+        connection.execute(
+            f"CREATE TABLE {table_name} (id int PRIMARY KEY) PARTITION BY RANGE (id)"
+        )
+        table = client.open_table(table_name)
+        connection.execute(f"SELECT nyala.add_range_partition('{table_name}', 0, 10)")
+        connection.execute(f"INSERT INTO {table_name} VALUES (1)")
+    with table.hold_snapshot() as snapshot:
+        assert table.scan(timestamp=snapshot.timestamp).read_all().num_rows == 1
+
+
 def test_waiting_call_releases_the_gil_and_is_interruptible(create_cluster):
     stopped_cluster = create_cluster(tservers=1, masters=1, gateways=0)
     client = nyala.connect(stopped_cluster.directory, timeout_seconds=600)
