@@ -9,16 +9,17 @@ foreach(component common io exec client)
 endforeach()
 target_link_libraries(nyala_client_shared PRIVATE nyala_client)
 target_compile_features(nyala_client_shared INTERFACE cxx_std_23)
-target_compile_definitions(nyala_client_shared INTERFACE FMT_HEADER_ONLY)
+target_link_libraries(nyala_client_shared INTERFACE $<INSTALL_INTERFACE:$<INSTALL_PREFIX>/lib/libfmt.so.${fmt_VERSION_MAJOR}>)
 set_target_properties(nyala_client_shared PROPERTIES OUTPUT_NAME nyala EXPORT_NAME client
                       VERSION ${PROJECT_VERSION} LIBRARY_OUTPUT_DIRECTORY lib INSTALL_RPATH $ORIGIN)
 
 install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
         INCLUDES DESTINATION include include/nyala)
 install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h)
-# Outside a conda environment, a consumer also needs these headers and the toolchain's libraries.
+# Outside a conda environment, a consumer also needs these files and the toolchain's libraries.
 if(NOT CMAKE_INSTALL_PREFIX STREQUAL CMAKE_PREFIX_PATH)
   install(DIRECTORY ${CMAKE_PREFIX_PATH}/include/fmt ${CMAKE_PREFIX_PATH}/include/prometheus DESTINATION include)
+  install(IMPORTED_RUNTIME_ARTIFACTS fmt::fmt LIBRARY DESTINATION lib)
   target_link_options(nyala_client_shared INTERFACE LINKER:-rpath-link,${CMAKE_PREFIX_PATH}/lib)
 endif()
 install(EXPORT nyala NAMESPACE nyala:: FILE nyala-config.cmake DESTINATION lib/cmake/nyala)

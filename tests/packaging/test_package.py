@@ -28,6 +28,7 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
     run_program(
         "cmake",
         "-GNinja",
+        "-DCMAKE_VISIBILITY_INLINES_HIDDEN=ON",  # As in an activated conda environment.
         f"-B{producer}",
         f"-DCMAKE_PREFIX_PATH={package}",
         REPOSITORY_DIRECTORY / "examples/cpp_producer",
