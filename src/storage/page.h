@@ -178,14 +178,20 @@ class Page {
   uint64_t* get_nulls() const {
     return reinterpret_cast<uint64_t*>(get_element_address(fields_.capacity)) + 1;
   }
-  /// Branch-free for every width, because the buffer is padded.
+  // These use the aligned word that holds the element, which is branch-free for every width. A word
+  // that started at the element could reach into a cache line that was not prefetched.
   uint64_t load_unsigned(size_t row) const {
-    return load_unaligned<uint64_t>(get_element_address(row)) & get_max_element(fields_.width);
+    const size_t offset = row * fields_.width;
+    const auto word = load_unaligned<uint64_t>(get_elements<char>() + offset / 8 * 8);
+    return (word >> (offset % 8 * 8)) & get_max_element(fields_.width);
   }
   void store_unsigned(size_t row, uint64_t element) {
-    char* address = get_element_address(row);
+    const size_t offset = row * fields_.width;
+    const size_t shift = offset % 8 * 8;
+    char* const address = get_elements<char>() + offset / 8 * 8;
     const uint64_t word =
-        (load_unaligned<uint64_t>(address) & ~get_max_element(fields_.width)) | element;
+        (load_unaligned<uint64_t>(address) & ~(get_max_element(fields_.width) << shift)) |
+        element << shift;
     std::memcpy(address, &word, sizeof word);
   }
   /// Calls `function` with the array of unsigned elements, unless the width is 0.
