@@ -41,6 +41,16 @@ CHANGES = [
     "UPDATE stored SET added = 'changed', price = NULL WHERE id < 100",
 ]
 
+# Since version 0.2.0.
+CREATE_GENERATED_TABLE = """TABLE generated (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, number integer,
+    document jsonb, code char(4), departure time, address inet)"""
+
+GENERATED_ROWS = """INSERT INTO generated (number, document, code, departure, address)
+    SELECT n, jsonb_build_object('n', n), 'c' || n % 3, time '08:00' + n * interval '1 second',
+           inet '10.0.0.0' + n
+    FROM generate_series(1, 2000) n"""
+
 
 def write_fixture(version):
     with tempfile.TemporaryDirectory() as directory:
@@ -54,6 +64,8 @@ def write_fixture(version):
                 for statement in CHANGES:
                     connection.execute(statement)
                 connection.execute("CREATE VIEW stored_view AS SELECT * FROM stored")
+                connection.execute(f"CREATE {CREATE_GENERATED_TABLE} WITH (tablets = 2)")
+                connection.execute(GENERATED_ROWS)
             cluster.kill_nodes(*NODE_NAMES)
         finally:
             cluster.stop_cluster()

@@ -7,15 +7,16 @@ import pytest
 from compatibility.stored_table import (
     CHANGES,
     CLUSTER_OPTIONS,
+    CREATE_GENERATED_TABLE,
     CREATE_TABLE,
     FIXTURE_DIRECTORY,
+    GENERATED_ROWS,
     NODE_NAMES,
 )
 from interchange.table_helpers import assert_refused
 
 
-@pytest.mark.parametrize("version", ["0.1.0"])
-def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
+def start_from_fixture(create_cluster, version):
     cluster = create_cluster(**CLUSTER_OPTIONS)
     cluster.stop_cluster()
     for name in NODE_NAMES:
@@ -23,7 +24,12 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version
     with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz") as archive:
         archive.extractall(cluster.directory, filter="data")
     cluster.start_cluster()
+    return cluster
 
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
+    cluster = start_from_fixture(create_cluster, version)
     (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
     assert_refused(cluster, ["import", "stored", tmp_path / "rows.csv"], "stored_total_check")
 
@@ -34,3 +40,17 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version
             connection.execute(statement)
         assert len(actual_rows) == 9091
         assert actual_rows == connection.execute("SELECT * FROM stored ORDER BY id").fetchall()
+
+
+@pytest.mark.parametrize("version", ["0.2.0"])
+def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
+    query = "SELECT * FROM generated WHERE number IS NOT NULL ORDER BY id"
+    with start_from_fixture(create_cluster, version).open_connection() as connection:
+        actual_rows = connection.execute(query).fetchall()
+        (new_id,) = connection.execute(
+            "INSERT INTO generated DEFAULT VALUES RETURNING id"
+        ).fetchone()
+        connection.execute(f"CREATE TEMPORARY {CREATE_GENERATED_TABLE}")
+        connection.execute(GENERATED_ROWS)
+        assert new_id > len(actual_rows) == 2000
+        assert actual_rows == connection.execute(query).fetchall()
