@@ -5,6 +5,8 @@
 namespace nyala {
 namespace {
 
+/// Ended jobs stay listed behind slow ones. At this count the list is a sufficient sample.
+constexpr size_t kMaxTrackedJobCount = 4096;
 constexpr Duration kAdmissionInterval = std::chrono::milliseconds(25);
 constexpr double kInitialQueriesPerSecond = 200;
 /// Admitted even during overload, so that reads which need no admission cannot starve the queries.
@@ -19,6 +21,7 @@ constexpr double kIncreaseStep = 0.5;
 
 void QueryAdmission::track_job(std::weak_ptr<const ReadJob> job) {
   count_slow_jobs();
+  if (jobs_.size() == kMaxTrackedJobCount) return;
   jobs_.emplace_back(environment_.get_loop().get_monotonic_time(), std::move(job));
 }
 
