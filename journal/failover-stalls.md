@@ -27,7 +27,7 @@ The price is a second line in `ps` that repeats the server's memory.
 
 ## The longest stall came after the restart
 
-In a full run the failover itself stalled writes for 280 ms, and the restart, 4 s later, for 1,111 ms. In a scaled run (458 ms) the
+In a full run the failover itself stalled writes for 280 ms, and the seconds after the restart for 1,111 ms. In a scaled run (458 ms) the
 restarted server won an election and acknowledged that tablet's first write 270 ms later. It had asked for leadership as soon as one
 tablet's log was read, while the entries of all tablets were still being applied. Its backlog could also raise the write pressure
 that its peers throttle by. It now asks only after 2 s without any backlog, and reports no pressure until then: 139 ms.
