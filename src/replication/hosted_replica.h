@@ -66,8 +66,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// Discards the entries before `position` that nothing needs. With `honors_anchors` false, those
   /// that only other replicas need are discarded too.
   void discard_entries_before(WalPosition position, bool honors_anchors);
-  /// Returns true if a flush would release entries before `position`, and asks for one.
-  bool request_flush_before(WalPosition position);
+  /// Returns true if a flush would release entries before `position`.
+  bool needs_flush_before(WalPosition position) const;
+  /// Asks for that flush, at most once a second.
+  void request_flush_before(WalPosition position);
   /// Appends the replica's record again if the latest one is before `position`, unless the replica
   /// is dropped and its ID retired.
   void rewrite_record_before(WalPosition position);
@@ -115,6 +117,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool is_apply_due() const;
   void evict_entries();
   void report_status_change();
+  LogIndex find_committed_index_before(WalPosition position) const;
   /// Returns the index after which other replicas need this one's entries.
   LogIndex get_anchored_index() const;
   /// Anchors the entries after `index` for some seconds, until a leader says what it needs.

@@ -10,6 +10,10 @@ namespace {
 /// bounds replay after a restart, and makes a lightly loaded server recycle its segments.
 constexpr uint64_t kRetainedFractionDivisor = 16;
 constexpr Duration kMaxSegmentAge = std::chrono::seconds(60);
+/// Flushes that only age demands are spread, so that one of every replica takes this long. All
+/// replicas pin the same segments, and would otherwise flush at once. See
+/// journal/failover-stalls.md.
+constexpr size_t kFlushRoundTicks = 40 * kTicksPerFailureTimeout;
 /// After either limit, entries that are not flushed are spilled.
 constexpr size_t kMaxFlushWaitTicks = 20 * kTicksPerFailureTimeout;
 constexpr uint64_t kMaxSizeOverTarget = 2;
@@ -54,6 +58,11 @@ bool LogTrimmer::is_trimming_due() const {
 }
 
 void LogTrimmer::handle_tick() {
+  flush_credit_ = std::min(flush_credit_, kFlushRoundTicks) + replicas_.size();
+  trim_log();
+}
+
+void LogTrimmer::trim_log() {
   while (is_trimming_due() && trim_oldest_segment()) {
   }
   if (!context_.wal->get_spill_files().empty()) trim_spill_files();
@@ -61,15 +70,33 @@ void LogTrimmer::handle_tick() {
   spill_bytes_.Set(static_cast<double>(get_spill_bytes()));
 }
 
+bool LogTrimmer::request_flushes(WalPosition begin, WalPosition end, bool is_paced) {
+  bool awaits_flush = false;
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (replica->get_log_store().get_positions(begin, end).empty() ||
+        !replica->needs_flush_before(end)) {
+      continue;
+    }
+    awaits_flush = true;
+    if (is_paced) {
+      if (flush_credit_ < kFlushRoundTicks || tablet_id <= last_requested_id_) continue;
+      flush_credit_ -= kFlushRoundTicks;
+      last_requested_id_ = tablet_id;
+    }
+    replica->request_flush_before(end);
+  }
+  if (flush_credit_ >= kFlushRoundTicks) last_requested_id_ = {};
+  return awaits_flush;
+}
+
 bool LogTrimmer::trim_oldest_segment() {
   const WalPosition begin = context_.wal->get_segments().front().begin_position;
   const WalPosition end = context_.wal->get_segments().front().end_position;
-  bool awaits_flush = false;
-  for (const auto& replica : replicas_ | std::views::values) {
-    if (replica->get_log_store().get_positions(begin, end).empty()) continue;
-    awaits_flush = replica->request_flush_before(end) || awaits_flush;
-  }
-  if (awaits_flush && ++waiting_tick_count_ <= kMaxFlushWaitTicks &&
+  const bool is_paced =
+      !context_.wal->is_disk_full() && get_segment_bytes() <= context_.options.wal_target_bytes;
+  const bool awaits_flush = request_flushes(begin, end, is_paced);
+  if (awaits_flush &&
+      ++waiting_tick_count_ <= kMaxFlushWaitTicks + (is_paced ? kFlushRoundTicks : 0) &&
       get_segment_bytes() <= kMaxSizeOverTarget * context_.options.wal_target_bytes &&
       !context_.environment.should_inject_fault("replication.early_spill")) {
     return false;
@@ -93,7 +120,7 @@ bool LogTrimmer::trim_oldest_segment() {
     is_spilling_ = false;
     if (spilled) {
       release_oldest_segment();
-      handle_tick();
+      trim_log();
     } else if (spilled.error().code != ErrorCode::kDiskFull) {
       // Recovery finds the same damage, and has the whole server rebuilt.
       context_.environment.abort_process(add_context(spilled.error(), "spill WAL entries").error());

@@ -21,7 +21,10 @@ class LogTrimmer {
   void handle_tick();
 
  private:
+  void trim_log();
   bool is_trimming_due() const;
+  /// Returns true if a flush would release entries in [begin, end).
+  bool request_flushes(WalPosition begin, WalPosition end, bool is_paced);
   /// Returns true if the oldest segment was released within the call.
   bool trim_oldest_segment();
   void release_oldest_segment();
@@ -36,6 +39,10 @@ class LogTrimmer {
   bool is_spilling_ = false;
   /// For which the oldest segment has waited for flushes.
   size_t waiting_tick_count_ = 0;
+  /// Grows by the number of replicas per tick. A paced request costs the ticks of a round.
+  size_t flush_credit_ = 0;
+  /// Paced requests take turns by ID, so that a stuck replica does not get them all.
+  TabletId last_requested_id_;
   prometheus::Gauge& wal_bytes_;
   prometheus::Gauge& spill_bytes_;
 };

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/check.h"
 #include "replication/rpc_methods.h"
@@ -95,6 +96,25 @@ TEST(LogTrimming, one_stuck_replica_does_not_pin_the_log) {
   ASSERT_TRUE(cluster.wait_for_convergence());
   EXPECT_EQ(cluster.get_history(kOtherTabletId).get_entries().size(), 5);
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_wal_files(0, "spill-") == 0; }));
+}
+
+TEST(LogTrimming, the_replicas_that_pin_an_old_segment_do_not_flush_at_once) {
+  constexpr size_t kGroupCount = 80;
+  SimulatedHosts cluster(1, {}, {.max_segment_bytes = 256 << 10, .wal_target_bytes = 8 << 20});
+  for (size_t index = 0; index < kGroupCount; ++index) cluster.create_group(kTabletId + index, {0});
+  for (size_t index = 0; index < 3 * kGroupCount; ++index) {
+    ASSERT_TRUE(cluster.write_value(kTabletId + index % kGroupCount));
+  }
+  const auto count_flushed_replicas = [&] {
+    return std::ranges::count_if(std::views::iota(size_t{0}, kGroupCount), [&](size_t index) {
+      Replica& replica = *cluster.get_host(0).find_replica(kTabletId + index);
+      return replica.get_state_machine().get_flushed_index() > LogIndex{};
+    });
+  };
+  ASSERT_TRUE(cluster.wait_until([&] { return count_flushed_replicas() > 0; }, 2min));
+  cluster.get_simulation().run_for(10s);
+  EXPECT_NEAR(count_flushed_replicas(), kGroupCount / 4, 3);
+  EXPECT_TRUE(cluster.wait_until([&] { return count_flushed_replicas() == kGroupCount; }));
 }
 
 TEST(LogTrimming, a_follower_that_was_briefly_down_catches_up_from_the_log) {

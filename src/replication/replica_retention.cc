@@ -45,16 +45,22 @@ void HostedReplica::discard_entries_before(WalPosition position, bool honors_anc
   context_.schedule_worker(*this);
 }
 
-bool HostedReplica::request_flush_before(WalPosition position) {
+LogIndex HostedReplica::find_committed_index_before(WalPosition position) const {
+  return std::min(store_.find_last_index_before(position), group_.get_commit_index());
+}
+
+bool HostedReplica::needs_flush_before(WalPosition position) const {
   if (!is_running()) return get_state() == ReplicaState::kOpening;
-  const LogIndex index =
-      std::min(store_.find_last_index_before(position), group_.get_commit_index());
-  if (index <= state_machine_->get_flushed_index()) return false;
-  if (applier_->get_applied_index() >= index && context_.tick_count >= next_flush_request_tick_) {
+  return find_committed_index_before(position) > state_machine_->get_flushed_index();
+}
+
+void HostedReplica::request_flush_before(WalPosition position) {
+  if (is_running() && needs_flush_before(position) &&
+      applier_->get_applied_index() >= find_committed_index_before(position) &&
+      context_.tick_count >= next_flush_request_tick_) {
     next_flush_request_tick_ = context_.tick_count + kTicksPerFailureTimeout;
     state_machine_->request_flush();
   }
-  return true;
 }
 
 void HostedReplica::rewrite_record_before(WalPosition position) {
