@@ -23,7 +23,11 @@ def back_up_table(cluster: Cluster, table: str, directory: Path) -> Read:
     read.end = time.monotonic_ns()
     manifest = json.loads((directory / "MANIFEST").read_bytes()[_MANIFEST_HEADER_BYTES:])
     read.timestamp = int(manifest["snapshot_timestamp"])
-    columns = pq.read_table(directory / manifest["tables"][0]["file_name"], columns=_PADDED_COLUMNS)
+    columns = pq.read_table(
+        directory / manifest["tables"][0]["file_name"],
+        columns=_PADDED_COLUMNS,
+        filters=[("id", ">=", MIN_KEY)],
+    )
     append_rows(read, zip(*columns.to_pydict().values(), strict=True))
     return read
 
@@ -33,6 +37,6 @@ def restore_table(cluster: Cluster, table: str, directory: Path, backup: Read) -
     cluster.run_command("restore", directory)
     read = dataclasses.replace(backup, method="restore", rows=[])
     with cluster.open_connection() as connection:
-        query = f"SELECT {', '.join(_PADDED_COLUMNS)} FROM {table}"
+        query = f"SELECT {', '.join(_PADDED_COLUMNS)} FROM {table} WHERE id >= {MIN_KEY}"
         append_rows(read, connection.execute(query, binary=True))
     return read

@@ -9,7 +9,7 @@ import nyala
 import pyarrow as pa
 
 from history.record import Outcome, Read, Write
-from history.schema import COLUMNS, INCREMENTED_COLUMNS, make_padding, make_write_row
+from history.schema import COLUMNS, INCREMENTED_COLUMNS, MIN_KEY, make_padding, make_write_row
 from history.session import Target, append_rows
 
 WRITE_METHODS = ["upsert"]
@@ -17,6 +17,7 @@ LATEST_READ_METHODS = ["get_rows", "scan", "held_scan"]
 PAST_READ_METHODS = ["scan"]
 STREAM_METHODS = ["stream", "split_stream"]
 
+_FILLER_ROW_COUNT = 5000
 _PADDED_COLUMNS = [*COLUMNS, "padding"]
 _OUTCOMES = {
     nyala.RowOutcome.INSERTED: Outcome.APPLIED,
@@ -95,6 +96,16 @@ class NativeSession:
             write.error = str(error)
             return
         _store_result(write, result)
+
+    def churn_filler_rows(self, generator: random.Random) -> bool:
+        """Inserts and deletes rows that no read covers, so that the servers merge rowsets."""
+        keys = {"id": generator.sample(range(2 * MIN_KEY, MIN_KEY), _FILLER_ROW_COUNT)}
+        try:
+            self._table.upsert(keys)
+            self._table.delete(keys)
+        except nyala.Error:
+            return False
+        return True
 
     def execute_read(self, read: Read) -> None:
         try:

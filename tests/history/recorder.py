@@ -33,6 +33,7 @@ _WINDOW_KEY_COUNT = 24
 _WINDOW_KEYS_PER_SECOND = 4
 # The mean delay between two steps of the catalog changer.
 _CATALOG_DELAY_SECONDS = 0.25
+_FILLER_DELAY_SECONDS = 0.5
 _RETRY_DELAY_SECONDS = 0.1
 _DEFAULT_TIMEOUT_SECONDS = 30
 
@@ -210,6 +211,13 @@ class Recorder:
                 ("stream_reader", module.STREAM_METHODS, self._read_stream),
             ):
                 clients[f"{prefix}_{role}"] = _Client(open_session(), methods, run_operation)
+        filler = self._open_native()
+        clients["native_filler"] = _Client(
+            filler,
+            ["churn"],
+            lambda call: filler.churn_filler_rows(call.generator),
+            _FILLER_DELAY_SECONDS,
+        )
         return clients
 
     def _make_catalog_clients(self) -> dict[str, _Client]:

@@ -6,7 +6,7 @@ column is the sum of a prefix of its writes to the row, and the value determines
 
 Rows with negative keys are loaded before the history starts. Their padding makes a row stream
 larger than a client's read-ahead, so that a fault interrupts it. A row from OWNED_KEY_BASE up has
-one writer, which may delete it as its last write to it.
+one writer, which may delete it as its last write to it. Keys below MIN_KEY are never read.
 
 Keys from PARTITIONED_KEY_BASE up belong to a second table with the same columns, which is truncated
 and whose ranges are added and dropped. Each of them is written once.
