@@ -22,6 +22,21 @@ A fresh scan of this tablet takes about 2 ms, so an old snapshot of hot rows is 
 parses about 150 ns of undo per write, for all columns. Undo by column would avoid that, but an
 update would then append to nine logs instead of one.
 
+## Cheaper old snapshots
+
+The same benchmark with one lease, three runs each, taken at the same time:
+
+| | First scan of the oldest snapshot | The same scan again |
+|---|---|---|
+| Every column decoded | 73 to 95 ms | The same work |
+| Only the columns that the scan has read in earlier blocks, and no record of a row that already has them all | 49 to 54 ms | The same work |
+| ... and the reverted pages cached | 49 to 54 ms | 3.0 to 3.4 ms |
+
+A fresh scan took 1.3 ms. The last two rows come from one build, whose first scan finds nothing cached. Caching the
+reverted pages was chosen over caching the first change of each cell, which would still have to be applied by each
+chunk of a scan. The first scan is still 40 times slower than a fresh one, because it reads and decompresses the undo
+of all columns. The peak history was unchanged in all three policies.
+
 ## History across a merge
 
 A merge moves rows, and undo refers to row positions. The options were to rewrite the undo for the

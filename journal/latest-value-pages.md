@@ -26,6 +26,10 @@ Cells written per write, compaction included: REDO at 10 s 19, 142 and 89; REDO 
 23; delete and reinsert 75, 71 and 94. The real store writes 0.8 to 0.9 bytes per byte of log,
 of which 53 bytes per write are undo.
 
+Three later runs, with deferred writes in the store and 8 cores shared only among the experiments, gave the same
+order. Scans per row with the newest 7% active took 3.2 to 3.3 ns in place, 12 to 14 and 60 to 66 ns with REDO, and
+5.2 to 5.3 ns with delete and reinsert.
+
 REDO has the cheapest writes, but its scan cost is proportional to the time since the last
 compaction, and buying that down rewrites columns constantly. Delete and reinsert scans well on a
 small hot set, but it copies 40 columns to change 8, and moving rows spoils the min/max statistics
@@ -50,11 +54,10 @@ copy-on-write pages.
 
 ## The price
 
-An update needs its pages in memory, and pins about 110 KB of them per block until the next flush.
-With 16 MB of cache and 16 MB of buffers for 7.5 million rows and scattered updates, a write costs
-540 µs, flush included, against 2 µs when the pages fit. Blind sparse deltas would need only the
-key and guard pages. They are the next step if tables whose *updated* part exceeds memory matter: a
-list of pending cells on an absent page, resolved into undo when the page is next loaded.
+In the first version an update needed its pages in memory, and pinned about 110 KB of them per block until the next flush.
+With 16 MB of cache and 16 MB of buffers for 7.5 million rows and scattered updates, a write cost
+540 µs, flush included, against 2 µs when the pages fit. [deferred-writes.md](deferred-writes.md)
+describes what removed most of that.
 
 On three servers with 6 million rows (370 MB on disk) and a 128 MiB limit each, one run on an
 overloaded machine acknowledged 57,000 of 62,500 offered writes a second with correct answers. Scans

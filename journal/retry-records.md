@@ -19,10 +19,10 @@ runs on a busy machine:
 | Flat map of 32-byte records, with a result window only for batches and pipelined writes | 66 to 82 ns | 189 to 208 ns | 60 |
 
 The flat map was chosen. Its cost is that a flush sorts the records, so that the saved bytes do not depend on
-hash order: 19 ms for 90,000 clients (2.1 MB), during which that tablet does not apply. That is why a flush
-starts on a pool thread and not on the event loop. At one flush a minute it delays 0.03% of that tablet's
-writes. An insertion-ordered vector with an index would avoid the sort for a second cache miss per write;
-it was not built.
+hash order: 19 ms for 90,000 clients (2.1 MB) on a busy machine and 9 to 10 ms on a quiet core, during which that
+tablet did not apply. Now only a copy of the records stops apply, for 0.7 to 0.8 ms, and the flush job sorts and
+encodes it. An insertion-ordered vector with an index would avoid the sort for a second cache miss per write; it
+was not built.
 
 **Expiry.** A record may go once no retry can be accepted: the first attempt plus 2 minutes, in log time.
 Lookups treat an expired record as absent, so the sweep that frees memory need not be deterministic.

@@ -24,6 +24,20 @@ The first row was a wrong guess: cache misses on the stores looked like the caus
 profile then put 63% of the append loop on one 16-byte load of an `optional` that GCC had just
 written as 8 bytes and 1, which defeats store forwarding.
 
+## Updates
+
+In a saturated `dense` run, `update_row` and `locate_rows` take 12% and 9% of the servers' CPU time, and 40% of the
+first is spent waiting for cells that were prefetched. With 600 small tablets, one row's lookup is a chain of about
+nine dependent cache misses. Two changes aimed at these, and neither gain exceeds the noise:
+
+| Change | Before | After |
+|---|---|---|
+| Prefetch the rowset, the block and its slots as soon as each is known (600 tablets, three paired runs) | 2,070, 2,065, 2,459 ns per write | 1,738, 2,090, 2,405 |
+| Read an element through its aligned word, which never reaches an unprefetched line (12 tablets, three paired runs) | 899, 995, 1,089 | 913, 948, 960 |
+
+The second was a mostly wrong guess: loads that cross a line explained the rate of the stalls well, but two thirds of
+them remained. Overlapping the misses of different tablets would need a staged apply in the replication host.
+
 ## Memory per row
 
 The first cluster run had 440 resident bytes per row, where the store accounted for 239.
