@@ -214,6 +214,8 @@ TEST_F(DiskTest, a_peer_that_was_cut_off_does_not_vouch_for_an_old_image) {
   get_tserver(2).get_machine().cut_power();
   restart_with_disk(get_tserver(1), image);
   get_tserver(1).get_machine().kill_process();
+  // The frames that the partition held back would reveal the later position.
+  cluster_->get_simulation().reset_connections(get_tserver(0).get_host_name());
   cluster_->get_simulation().unblock_links();
   run_for(5s);  // Its connections are refused now, which says nothing about the time before.
   check_ok(get_tserver(1).start_server());
