@@ -194,3 +194,25 @@ def test_keys_and_filter_operands_are_never_rounded(client, table_name):
     assert read_rows(table, filters=[("price", "==", 1.01), ("x", "==", 19.99)]) == [
         {"price": decimal.Decimal("1.01"), "day": noon.date(), "flag": True, "x": 19.99}
     ]
+
+
+def test_numbers_outside_a_floating_point_range_are_refused(client, table_name):
+    schema = pa.schema({"id": "int32", "single": "float32", "double": "float64"})
+    table = client.create_table(table_name, schema, "id")
+    for column, values in [
+        ("single", [0.0, 1e300]),
+        ("single", [float("inf"), -1e-300]),
+        ("single", pa.array([0.0, 1e300]).dictionary_encode()),
+        ("single", ["0e5", "1e300"]),
+        ("double", ["inf", "1e999"]),
+        ("double", pa.array([None, "1e-999"], pa.string_view())),
+    ]:
+        with pytest.raises(nyala.Error, match=f'row 1, column "{column}": out of range'):
+            table.insert({"id": [1, 2], column: values})
+    with pytest.raises(nyala.Error, match="out of range"):
+        table.scan(filters=[("single", "==", 1e300)])
+    table.insert({"id": [1, 2], "single": [float("-inf"), 2.0**-149], "double": ["0.0e9", "inf"]})
+    assert read_rows(table) == [
+        {"id": 1, "single": float("-inf"), "double": 0},
+        {"id": 2, "single": 2.0**-149, "double": float("inf")},
+    ]
