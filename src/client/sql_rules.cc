@@ -35,6 +35,13 @@ Result<void> refuse_affected_write(const SqlRules& rules, const Schema& schema,
         "the write omits column \"{}\", whose default only a SQL gateway can evaluate",
         column->name);
   }
+  for (const ColumnId id : rules.text_stored_columns) {
+    const ColumnSchema* column = schema.find_column(id);
+    if (column == nullptr || !(is_changed(id) || (may_insert && is_set_on_insert(id)))) continue;
+    return make_error(ErrorCode::kUnsupported,
+                      "the write sets column \"{}\", whose type only a SQL gateway can validate",
+                      column->name);
+  }
   return {};
 }
 
@@ -64,6 +71,7 @@ void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
     write_column_ids(writer, check.columns);
   }
   write_column_ids(writer, rules.default_columns);
+  write_column_ids(writer, rules.text_stored_columns);
 }
 
 SqlRules read_sql_rules(ByteReader& reader) {
@@ -72,6 +80,7 @@ SqlRules read_sql_rules(ByteReader& reader) {
     rules.checks.push_back({std::string(reader.read_string()), read_column_ids(reader)});
   }
   rules.default_columns = read_column_ids(reader);
+  rules.text_stored_columns = read_column_ids(reader);
   return rules;
 }
 

@@ -19,6 +19,8 @@ struct SqlRules {
   std::vector<Check> checks;
   /// The columns whose SQL default is not ColumnSchema::default_value.
   std::vector<ColumnId> default_columns;
+  /// The columns that store the text form of another SQL type, such as jsonb.
+  std::vector<ColumnId> text_stored_columns;
 };
 
 /// Returns kUnsupported if a gateway would evaluate one of `rules` for a write with one of `specs`.

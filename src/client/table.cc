@@ -94,8 +94,10 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
 SqlRules convert_sql_rules(const pb::SqlRules& message) {
   SqlRules rules;
   for (const pb::SqlRules::Check& check : message.checks()) {
-    rules.checks.push_back({check.name()});
-    for (const uint32_t id : check.column_ids()) rules.checks.back().columns.push_back({id});
+    std::vector<ColumnId>& columns = check.column_type().empty()
+                                         ? rules.checks.emplace_back(check.name()).columns
+                                         : rules.text_stored_columns;
+    for (const uint32_t id : check.column_ids()) columns.push_back({id});
   }
   for (const pb::SqlRules::Default& rule : message.defaults())
     rules.default_columns.push_back({rule.column_id()});
