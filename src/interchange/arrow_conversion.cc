@@ -210,31 +210,40 @@ int64_t find_first_uncastable_row(const arrow::Array& array,
   return first;
 }
 
-/// Returns the first row that the cast of `source` to the floating-point `column` has turned into
-/// an infinity or zero. Arrow's safe cast allows that, and SQL does not.
+/// Returns the first row of `source` that is outside the range of `column`, and that Arrow's safe
+/// cast has nevertheless converted: to an infinity or zero, or from hexadecimal to a negative
+/// number.
 std::optional<int64_t> find_out_of_range_row(const arrow::Array& source, const Column& column) {
-  const auto find_row = [&](auto is_finite_and_nonzero) -> std::optional<int64_t> {
+  const Type type = column.get_type();
+  const Result<Type> source_type = get_column_type(*source.type());
+  if (!source_type || *source_type == type) return std::nullopt;
+  const auto find_row = [&](auto is_out_of_range) -> std::optional<int64_t> {
     for (int64_t row = 0; row < source.length(); ++row) {
-      const double value = column.get_double(row);
-      if ((value == 0 || std::isinf(value)) && !column.is_null(row) && is_finite_and_nonzero(row))
-        return row;
+      if (!column.is_null(row) && is_out_of_range(row)) return row;
     }
     return std::nullopt;
   };
-  const Result<Type> source_type = get_column_type(*source.type());
-  if (!source_type || *source_type == column.get_type()) return std::nullopt;
-  if (source_type->kind == TypeKind::kFloat64) {
+  const auto is_zero_or_infinite = [](double value) { return value == 0 || std::isinf(value); };
+  if (source_type->kind == TypeKind::kFloat64 && type.kind == TypeKind::kFloat32) {
     const arrow::DoubleArray numbers(
         arrow::compute::Cast(source, arrow::float64()).ValueOrDie()->data());
-    return find_row(
-        [&](int64_t row) { return std::isfinite(numbers.Value(row)) && numbers.Value(row) != 0; });
+    return find_row([&](int64_t row) {
+      return is_zero_or_infinite(column.get_double(row)) &&
+             !is_zero_or_infinite(numbers.Value(row));
+    });
   }
-  if (get_physical_type(*source_type) != PhysicalType::kBytes) return std::nullopt;
+  const bool is_floating_point = get_physical_type(type) == PhysicalType::kDouble;
+  if (get_physical_type(*source_type) != PhysicalType::kBytes ||
+      !(is_floating_point || arrow::is_integer(get_arrow_type(type)->id()))) {
+    return std::nullopt;
+  }
   const arrow::LargeBinaryArray texts(
       arrow::compute::Cast(source, arrow::large_binary()).ValueOrDie()->data());
   return find_row([&](int64_t row) {
     const std::string_view text = texts.GetView(row);
-    return text.find_first_of("123456789") < text.find_first_of("eE");
+    if (!is_floating_point) return column.get_int64(row) < 0 && !text.starts_with('-');
+    return is_zero_or_infinite(column.get_double(row)) &&
+           text.find_first_of("123456789") < text.find_first_of("eE");
   });
 }
 
@@ -351,11 +360,9 @@ std::expected<Column, ConversionError> convert_from_arrow(
         row, convert_status(arrow::compute::Cast(*array->Slice(row, 1), target).status())});
   }
   Column column = copy_array(**cast_array, type);
-  if (get_physical_type(type) == PhysicalType::kDouble) {
-    if (const std::optional<int64_t> row = find_out_of_range_row(*array, column)) {
-      return std::unexpected(ConversionError{
-          *row, {ErrorCode::kInvalidArgument, fmt::format("out of range for {}", type)}});
-    }
+  if (const std::optional<int64_t> row = find_out_of_range_row(*array, column)) {
+    return std::unexpected(ConversionError{
+        *row, {ErrorCode::kInvalidArgument, fmt::format("out of range for {}", type)}});
   }
   const size_t row = ValueValidator(type).find_invalid_row(column);
   if (row == column.get_row_count()) return column;

@@ -46,8 +46,8 @@ struct ConversionError {
 };
 
 /// Casts `array` to `type` as Arrow's safe cast does, so text is parsed and no integer or time is
-/// truncated. Refuses a number that overflows or underflows a floating-point type, and checks every
-/// value with validate_value.
+/// truncated. Refuses a number outside the range of `type`, and checks every value with
+/// validate_value.
 std::expected<Column, ConversionError> convert_from_arrow(
     const std::shared_ptr<arrow::Array>& array, Type type);
 

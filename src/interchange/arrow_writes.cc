@@ -72,12 +72,8 @@ std::expected<WriteBatch, CellError> ArrowWriteConverter::convert_cells(
 Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
                                                       int64_t first_row_number) const {
   auto write = convert_cells(batch, [this](const auto& array, const ColumnSchema& column) {
-    // As in a SQL assignment, a value is rounded to a decimal's scale or truncated to its date.
-    const bool may_round =
-        !schema_.is_key_column(column.id) &&
-        (column.type.kind == TypeKind::kDecimal || column.type.kind == TypeKind::kDate);
-    return may_round ? convert_from_arrow(array, column.type)
-                     : convert_without_rounding(array, column.type);
+    return schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
+                                            : convert_assigned_values(array, column.type);
   });
   if (!write) {
     const auto& [field_index, cause] = write.error();

@@ -141,6 +141,18 @@ Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle 
   return scale_number(number, type);
 }
 
+Result<Int128> parse_rounded_decimal(std::string_view text, Type type) {
+  ASSIGN_OR_RETURN(DecimalNumber number, read_number(text, NumberStyle::kPlain));
+  const int64_t kept_count = std::ssize(number.digits) + number.exponent + type.scale;
+  if (kept_count >= std::ssize(number.digits)) return scale_number(number, type);
+  if (kept_count < 0) return 0;
+  const bool rounds_up = number.digits[kept_count] >= '5';
+  number.digits.resize(kept_count);
+  number.exponent = -type.scale;
+  ASSIGN_OR_RETURN(const Int128 truncated, scale_number(number, type));
+  return rounds_up ? truncated + (number.is_negative ? -1 : 1) : truncated;
+}
+
 Result<double> parse_floating_point(std::string_view text, Type type, NumberStyle style) {
   return type.kind == TypeKind::kFloat32 ? parse_float<float>(text, type, style)
                                          : parse_float<double>(text, type, style);

@@ -1,4 +1,4 @@
-// Parsing of numbers. Integers and decimals are exact or refused, never rounded.
+// Parsing of numbers.
 #pragma once
 
 #include <optional>
@@ -24,8 +24,10 @@ struct DecimalNumber {
 /// `decimal_separator` is '.' or ','.
 std::optional<DecimalNumber> scan_number(std::string_view text, char decimal_separator);
 
-/// Requires an integer or decimal type. Returns the unscaled value.
+/// Requires an integer or decimal type. Returns the unscaled value, and never rounds.
 Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle style);
+/// Requires a decimal type. Returns the unscaled value, with ties rounded away from zero.
+Result<Int128> parse_rounded_decimal(std::string_view text, Type type);
 /// Requires a floating-point type. Returns its nearest value, or an error outside its range.
 Result<double> parse_floating_point(std::string_view text, Type type, NumberStyle style);
 

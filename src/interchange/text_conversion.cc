@@ -134,6 +134,8 @@ Result<void> TextParser::append_bytes(std::string_view text, Column& column) con
 Result<Int128> TextParser::parse_integer(std::string_view text) const {
   if (type_.kind == TypeKind::kBoolean) return parse_boolean(text);
   if (is_datetime(type_)) return parse_datetime(text, type_, format_);
+  if (format_.rounds_decimals && type_.kind == TypeKind::kDecimal)
+    return parse_rounded_decimal(text, type_);
   return parse_exact_number(text, type_, format_.number_style);
 }
 
@@ -168,6 +170,15 @@ std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type) {
   return has_lossy_cast(*array->type(), type) ? convert_input_column(array, type, {})
                                               : convert_from_arrow(array, type);
+}
+
+std::expected<Column, ConversionError> convert_assigned_values(
+    const std::shared_ptr<arrow::Array>& array, Type type) {
+  if (type.kind == TypeKind::kDate) return convert_from_arrow(array, type);
+  // Arrow would round the binary value of a float, which is below the tie for 2.675.
+  return has_lossy_cast(*array->type(), type)
+             ? convert_input_column(array, type, {.rounds_decimals = true})
+             : convert_from_arrow(array, type);
 }
 
 void FormatDetector::observe_values(const arrow::Array& array, Type type) {

@@ -35,6 +35,11 @@ std::expected<Column, ConversionError> convert_input_column(
 std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type);
 
+/// As convert_without_rounding, except that it converts as a SQL assignment does: it rounds a float
+/// to the scale of a decimal, and truncates a timestamp to its date.
+std::expected<Column, ConversionError> convert_assigned_values(
+    const std::shared_ptr<arrow::Array>& array, Type type);
+
 /// Finds the values that only one convention can read.
 class FormatDetector {
  public:

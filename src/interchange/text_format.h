@@ -24,6 +24,8 @@ struct TextFormat {
   /// The zone of a time without an offset, and of the values of a `timestamp` column. If absent, it
   /// is UTC, and a `timestamp` column refuses another offset.
   std::optional<absl::TimeZone> time_zone;
+  /// Rounds a kPlain number to the scale of a decimal column, instead of refusing it.
+  bool rounds_decimals = false;
 };
 
 }  // namespace nyala

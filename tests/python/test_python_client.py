@@ -196,10 +196,26 @@ def test_keys_and_filter_operands_are_never_rounded(client, table_name):
     ]
 
 
-def test_numbers_outside_a_floating_point_range_are_refused(client, table_name):
-    schema = pa.schema({"id": "int32", "single": "float32", "double": "float64"})
+def test_floats_are_rounded_to_a_numeric_as_in_sql(cluster, client, table_name):
+    table = client.create_table(
+        table_name, pa.schema({"id": "int32", "price": pa.decimal128(26, 2)}), "id"
+    )
+    prices = [2.675, -1.005, 0.285, 0.004, -0.005, 0.0005, 9.995, 1e-30, 1e23, 7.0, 0.0, None]
+    table.insert({"id": list(range(len(prices))), "price": prices})
+    with cluster.open_connection() as connection:
+        query = "SELECT unnest(%s::float8[])::numeric(26, 2)"
+        expected_prices = [price for (price,) in connection.execute(query, [prices])]
+    assert [row["price"] for row in read_rows(table)] == expected_prices
+    for price in (1e24, float("nan")):
+        with pytest.raises(nyala.Error, match='row 0, column "price"'):
+            table.upsert([{"id": 1, "price": price}])
+
+
+def test_numbers_outside_the_range_of_their_column_are_refused(client, table_name):
+    schema = pa.schema({"id": "int32", "small": "int16", "single": "float32", "double": "float64"})
     table = client.create_table(table_name, schema, "id")
     for column, values in [
+        ("small", ["-1", "0xFFFF"]),
         ("single", [0.0, 1e300]),
         ("single", [float("inf"), -1e-300]),
         ("single", pa.array([0.0, 1e300]).dictionary_encode()),
@@ -212,7 +228,7 @@ def test_numbers_outside_a_floating_point_range_are_refused(client, table_name):
     with pytest.raises(nyala.Error, match="out of range"):
         table.scan(filters=[("single", "==", 1e300)])
     table.insert({"id": [1, 2], "single": [float("-inf"), 2.0**-149], "double": ["0.0e9", "inf"]})
-    assert read_rows(table) == [
+    assert read_rows(table, columns=["id", "single", "double"]) == [
         {"id": 1, "single": float("-inf"), "double": 0},
         {"id": 2, "single": 2.0**-149, "double": float("inf")},
     ]
