@@ -25,9 +25,26 @@ process's memory before it closes its files, and this server had only 400 MB.
 
 The price is a second line in `ps` that repeats the server's memory.
 
-## The longest stall came after the restart
+## The longest stalls were not caused by the fault
 
-In a full run the failover itself stalled writes for 280 ms, and the seconds after the restart for 1,111 ms. In a scaled run (458 ms) the
+In a full run the failover itself stalled writes for 280 ms, and the seconds after the restart for 1,111 ms. I blamed the restart, fixed
+what the next section describes, and then measured 1,548 and 1,041 ms. Of ten full runs, those with a long load had such a stall and
+those with a short one did not: it came about 60 s after the servers had started, whatever the fault.
+
+That is the age at which a WAL segment is released. Every replica pins the oldest segment, so all 9,000 flushed at once, on one disk.
+These flushes are not urgent, and are now paced at one per replica in 40 s. With 60 servers, 4.5 million rows and 15,000 upserts/s:
+
+| | Most flushes in 10 s | Longest write after the 60th second |
+|---|---|---|
+| At once (6 cores) | 6,614 | 6,689 ms |
+| Paced (8 cores) | 2,703 | 93 ms |
+
+The runs had different cores, and the first also had about twice the latency before that second. The same mechanism may explain the original
+6,667 ms. I did not repeat the full runs afterwards.
+
+## A restarted server led too early
+
+In a scaled run with a stall of 458 ms, the
 restarted server won an election and acknowledged that tablet's first write 270 ms later. It had asked for leadership as soon as one
 tablet's log was read, while the entries of all tablets were still being applied. Its backlog could also raise the write pressure
 that its peers throttle by. It now asks only after 2 s without any backlog, and reports no pressure until then: 139 ms.
@@ -42,7 +59,7 @@ that its peers throttle by. It now asks only after 2 s without any backlog, and 
 
 After the election, a second's worth of blocked queries runs at once, and every round trip of the writers then takes 150 to 300 ms. So
 it paid to remove round trips: a writer resends its whole backlog to a leader that a probe has found, instead of one write first, and
-the transfers that spread the leaderships wait a second. These two were not measured separately.
+the transfers that spread the leaderships wait a second. These two were not measured separately. A full run stalled for 1,211 ms.
 
 **A shorter timeout alone would have caused elections under overload.** With three spinning processes per core, servers were silent
 for 4 ticks 153 times, for 5 ticks 45 times, for 6 ticks 11 times and for 7 ticks 3 times. So a peer that returns from a silence of 4
@@ -60,7 +77,8 @@ deletion and 333 ms with a rename instead. On tmpfs a scaled run still stalled f
 
 The logs showed `copied at index=0`. Small tablets had never flushed, so a copy was an empty checkpoint and then the whole log, which no
 limit applied to: 340 bytes per row instead of 71, read back from one WAL, written to another and applied at the priority of writes, for
-150 replicas at once. The source now flushes first. The master also starts at most 16 copies per machine.
+150 replicas at once. The source now flushes first. The master also starts at most 16 copies per machine. A full run then
+stalled for 237 ms, and query p99 rose from 44 to 119 ms.
 
 **Every moved leader cost each connection a whole scan.** A gateway's backends cache routes separately, and a single-round scan is
 discarded if one of 3,000 leaders has changed. While leaderships move, every query therefore scanned twice. A client that has seen a
