@@ -211,8 +211,7 @@ int64_t find_first_uncastable_row(const arrow::Array& array,
 }
 
 /// Returns the first row of `source` that is outside the range of `column`, and that Arrow's safe
-/// cast has nevertheless converted: to an infinity or zero, or from hexadecimal to a negative
-/// number.
+/// cast has nevertheless converted: to an infinity, to zero or with wraparound.
 std::optional<int64_t> find_out_of_range_row(const arrow::Array& source, const Column& column) {
   const Type type = column.get_type();
   const Result<Type> source_type = get_column_type(*source.type());
@@ -231,6 +230,12 @@ std::optional<int64_t> find_out_of_range_row(const arrow::Array& source, const C
       return is_zero_or_infinite(column.get_double(row)) &&
              !is_zero_or_infinite(numbers.Value(row));
     });
+  }
+  if (type.kind == TypeKind::kDate && source.type_id() == arrow::Type::TIMESTAMP &&
+      static_cast<const arrow::TimestampType&>(*source.type()).unit() <= arrow::TimeUnit::MILLI) {
+    const auto target = get_arrow_type(*source_type);
+    if (arrow::compute::Cast(source, target).ok()) return std::nullopt;
+    return find_first_uncastable_row(source, target);
   }
   const bool is_floating_point = get_physical_type(type) == PhysicalType::kDouble;
   if (get_physical_type(*source_type) != PhysicalType::kBytes ||

@@ -212,10 +212,11 @@ def test_floats_are_rounded_to_a_numeric_as_in_sql(cluster, client, table_name):
 
 
 def test_numbers_outside_the_range_of_their_column_are_refused(client, table_name):
-    schema = pa.schema({"id": "int32", "small": "int16", "single": "float32", "double": "float64"})
-    table = client.create_table(table_name, schema, "id")
+    types = {"small": "int16", "day": "date32", "single": "float32", "double": "float64"}
+    table = client.create_table(table_name, pa.schema({"id": "int32", **types}), "id")
     for column, values in [
         ("small", ["-1", "0xFFFF"]),
+        ("day", pa.array([0, 2**60], pa.timestamp("s"))),
         ("single", [0.0, 1e300]),
         ("single", [float("inf"), -1e-300]),
         ("single", pa.array([0.0, 1e300]).dictionary_encode()),
