@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import takewhile
 from statistics import mean, median
 from typing import Any
 
@@ -171,10 +172,6 @@ def evaluate_cpu_overload(report: Report) -> Iterator[Figure]:
     yield Figure("slowest write batch, ms", report["acknowledgements"]["max_ms"])
     yield Figure("slowest query, ms", report["queries"]["all"]["max_ms"])
     normal_ms = median(get_series(report, "all_queries", "p50_ms", end=fault["start_seconds"]))
-    slow_ends = [
-        interval["end_seconds"]
-        for interval in report["timeline"]
-        if interval["all_queries"]["p50_ms"] > 2 * normal_ms
-    ]
-    seconds = max([fault["end_seconds"], *slow_ends]) - fault["end_seconds"]
-    yield Figure("seconds until query p50 is within twice the normal", round(seconds), maximum=30)
+    medians = get_series(report, "all_queries", "p50_ms", start=fault["end_seconds"])
+    seconds = 10 * len(list(takewhile(lambda median_ms: median_ms > 2 * normal_ms, medians)))
+    yield Figure("seconds until query p50 is within twice the normal", seconds, maximum=30)
