@@ -11,7 +11,7 @@
 namespace nyala {
 
 /// Converts and validates a response of kGetTableMethod. kUnavailable if a tablet is not placed
-/// yet.
+/// yet, or a dropped one is not fenced yet.
 Result<TableHandle> convert_table(const pb::GetTableResponse& response);
 
 /// Runs MasterClient::send_call to its end. After kCancelled, the request may still take effect.

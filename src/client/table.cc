@@ -153,6 +153,10 @@ Result<TableHandle> decode_table(std::string_view encoded) {
 
 Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
   const pb::TableDefinition& definition = response.table();
+  if (response.has_unfenced_tablets()) {
+    return make_error(ErrorCode::kUnavailable, "table {} is waiting for tablets to be dropped",
+                      definition.name());
+  }
   Table table{.id = {definition.table_id()},
               .name = definition.name(),
               .partition_schema = convert_from_message(definition.partition_schema()),

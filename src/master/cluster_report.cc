@@ -68,6 +68,7 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   response.set_catalog_version(catalog.get_version());
   response.set_timestamp(view.get_timestamp().value);
   response.set_is_ready(is_table_ready(catalog, view, table));
+  response.set_has_unfenced_tablets(catalog.has_unfenced_tablets({table.definition().table_id()}));
   *response.mutable_table() = table.definition();
   *response.mutable_statistics() = sum_statistics(view, table);
   for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();

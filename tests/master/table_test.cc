@@ -124,6 +124,29 @@ TEST_F(TableTest, old_handles_see_added_and_dropped_ranges) {
   EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_replicas"), 2);
 }
 
+TEST_F(TableTest, a_scan_that_races_with_the_drop_of_a_range_is_complete_or_refused) {
+  start_cluster(1, 3);
+  get_master(0).get_machine().set_wall_clock_offset(-1h);
+  pb::TableChange change = make_create_table("events", 1);
+  change.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+  *change.mutable_create_table()->add_ranges() = make_range(0, 100);
+  *change.mutable_create_table()->add_ranges() = make_range(100, 200);
+  ASSERT_TRUE(change_table(change));
+  const TableHandle table = open_table("events");
+  // The master then neither learns the time of the write, nor can it drop the tablet.
+  set_disconnected(get_master(0), cluster_->get_tservers(), true);
+  run_for(100ms);
+  const Snapshot snapshot{check_ok(insert_rows(table, 0, 200))};
+  *change.mutable_drop_range() = make_range(0, 100);
+  EXPECT_FALSE(change_table(change, 1s));
+
+  Simulation& simulation = cluster_->get_simulation();
+  simulation.schedule_task(2s, [&] { simulation.unblock_links(); });
+  EXPECT_EQ(count_rows(open_table("events"), {snapshot}).error_or(Error{}).code,
+            ErrorCode::kSnapshotTooOld);
+  EXPECT_EQ(count_rows(table), 100);
+}
+
 TEST_F(TableTest, a_change_waits_for_the_readers_of_the_ddl_log) {
   start_cluster(1, 3);
   pb::ReadDdlLogRequest poll;
