@@ -33,8 +33,8 @@ at a time: resolving into the shared pages would have pinned a whole tablet's ch
 | Before (one run of 50,000 writes) | 180 µs | 360 µs | Not counted | Not counted |
 | After (three runs of 2 million) | 19.9 to 20.4 µs | 5.7 to 5.9 µs | 0.92 | 2.0 |
 
-The write amplification is a third of the estimate, because this run has more updates per block and flush, and
-because a Zipf workload overwrites the same cells. Three servers with 5 million rows and a limit of 128 MiB each
+The write amplification is a third of the estimate, probably because this run has more updates per block and flush,
+and a Zipf workload overwrites the same cells. Three servers with 5 million rows and a limit of 128 MiB each
 sustained 62,500 scattered writes a second with a file write amplification of 3.5 to 3.8.
 
 Key lookups changed together with this, and were not measured apart. Building a block's index takes about as long as

@@ -71,9 +71,10 @@ updates. These are single runs on a busy machine, in the order of the changes:
 | ... and objects above 8 KiB in one glibc heap | 149 MiB | 55 to 60 MiB, against 33 without it in a paired run |
 | ... and shares that start low and grow only by what recent peaks leave | 157 MiB | 40 MiB |
 | ... and a tighter bound on unacknowledged and unapplied entries | 139 to 156 MiB | 40 MiB |
-| ... and a buffer per large write | 120 to 130 MiB (four runs) | |
+| ... and a buffer per large write | 120 to 130 MiB (four runs with few updates); 135 and 145 MiB once a row stream starts | |
+| ... and a target of 85% of the limit instead of 90% | 130, 132 and 136 MiB, with the row stream | |
 
-No change helped the peak much until the last, because each uncovered the next largest burst. The feedback from the
+No change helped the peak much until the payload buffers, because each uncovered the next largest burst. The feedback from the
 resident size could not help either: the shares were already at their minimum.
 
 mimalloc keeps partly used memory per thread and size class, about 25 MiB here. Three settings for reclaiming it
@@ -85,5 +86,5 @@ Keeping its page entries in their file encoding makes that about 5.5 KB, by calc
 
 **What remains.** The idle process is 22 MiB, and the last blocks of 12 tablets are 8 MiB of dirty pages. With a limit
 of 68 MiB and 10 million rows, the resident size was 55 to 105 MiB and peaked at 121. Small limits also make bulk loads
-slow: 130,000 to 260,000 rows/s at 128 MiB, against 550,000 at 1 GiB. Rejected requests arrive out of order, which
+slow: 95,000 to 150,000 rows/s at 128 MiB, against 190,000 to 260,000 before this round and 550,000 at 1 GiB. Rejected requests arrive out of order, which
 makes the smaller rowsets need merges, and small flushes are copied again when their files are combined.

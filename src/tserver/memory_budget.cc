@@ -43,8 +43,9 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
   // Under a large limit, evicted pages leave gaps that the allocator reuses but cannot return, so
   // an excess may never go away. This term bounds the reduction at five times the excess.
   if (!is_small()) usable_bytes_ += (max_usable_bytes_ - usable_bytes_) / 20;
+  // A small limit needs more room for bursts, such as the first chunks of a row stream.
+  const size_t target_bytes = limit_bytes_ / 100 * (is_small() ? 85 : 90);
   // The gains are low because the resident size follows with a delay of several observations.
-  const size_t target_bytes = limit_bytes_ / 10 * 9;
   if (resident_bytes > target_bytes) {
     usable_bytes_ = subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4);
   } else if (!is_small() || used_bytes > usable_bytes_ / 2) {
