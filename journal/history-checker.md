@@ -42,12 +42,28 @@ A row's value identifies its writes only if no earlier ones vanish, which `TRUNC
 table, in which each key is written once. The same row checks apply, and a read may lack a row only if a removal can lie
 between the two. A read that contains one row from before a removal precedes it, and must contain them all.
 
+## Merges
+
+After six minutes under faults with a 256 MiB limit, the servers' counters showed hundreds of flushes and no merge
+compaction: the workload's rows all stayed in the tail rowset. One client now inserts and deletes 5,000 unread rows about
+twice a second, which gives 9 merges per server in 30 s.
+
 ## Run time
 
 Each of the 18 runs had its own cluster, and spent about 15 s on starting, loading and the final reads: 515 s in all, on a
-loaded machine. The faults now share 8 runs, with `nyala check` after each fault.
+loaded machine. With the added operations there are now 8 runs, and `nyala check` follows each fault. They take 421 s on 2
+cores of an idle machine, so the two figures are not comparable.
 
 ## Defects that the added operations found
 
-- Running clients and gateways never learned the address of a new master, so DDL failed while that master led.
-- After a master was removed, another one that restarted with the old address list waited forever.
+| Defect | Found by |
+|---|---|
+| A scan at a timestamp before a range was dropped lacked that range's rows. It had fetched its routes before the range was fenced, with an `earliest_snapshot` from the master's lagging clock | `snapshot`, in a single read among all the runs |
+| A held snapshot, taken through a handle that lacked a new range, missed that range | The recorder with `--change-catalog` |
+| A row stream retried the tablets of a dropped range forever, and its lock blocked DDL | A blocked client, in 2 of 2 runs on separate machines |
+| Running clients and gateways never learned a new master's address, so DDL failed while it led | `replace_master` |
+| After a master was removed, another that restarted with the old address list waited forever | `replace_master` |
+
+Three other failures were the test's. Its DDL met documented behavior: a client with an outdated schema needs the masters, a
+gateway's catalog can be late, and `nyala check` fails on a table that is being truncated. And the recorder stopped early when
+its own machine's clock jumped, because `Event.wait` follows the wall clock in this build of Python.
