@@ -33,9 +33,13 @@ same 8 cores, each with its own cluster and 64 connections, three times.
 | Copy the code of PostgreSQL and the extension to huge pages | Per read -4%, -5%, -11% | No: it remaps running code and hides symbols from profilers |
 | A heap of huge pages, with eager symbol binding | No change per read; -4% per new connection | No |
 | glibc's thread cache at 127 entries, without fast bins | No change | No |
-| `SCHED_BATCH` for backends, which then do not preempt whoever wakes them | Reads/s +11%, +5%, +13%; upserts/s +20%, +18%, +10% | Not as a default: a dashboard's backend would wait for the time slice of a scan on the same machine. `chrt --batch` gives it |
+| `SCHED_BATCH` for backends, which then do not preempt whoever wakes them | Reads/s +11%, +5%, +13%; upserts/s +20%, +18%, +10% | No: on the quiet machine, `chrt --batch` for all processes gave 59,000 to 69,000 reads/s and 43,000 to 51,000 upserts/s, which overlaps the result below |
 
-**Wrong guesses.** `strace` showed 12 system calls for a read where 5 would do, and the timer looked
+**Result.** With 6 tablet servers the quiet machine gave 53,000 to 63,000 reads/s and 45,000 to 51,000
+upserts/s. Before, with 6 servers, 1 million rows instead of 4 and runs of 3 s instead of 4, it gave 42,000 to
+43,000 and 36,000 to 42,000. Those were separate runs, between which the servers changed too.
+
+**Wrong guesses.** `strace` showed 8 to 14 system calls for a read where 5 would do, and the timer looked
 like the cause of the cost. It was within the noise. Translation misses were the next guess, and
 huge pages gave 5%.
 
