@@ -19,13 +19,21 @@ def schema_name(cluster_dsn):
     with psycopg.connect(cluster_dsn, autocommit=True) as connection:
         connection.execute(f"CREATE SCHEMA {name}")
         yield name
+        # An exiting session drops its temporary tables, which can deadlock with the cascade.
+        connection.execute(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+            " WHERE application_name = %s",
+            [name],
+        )
         connection.execute(f"DROP SCHEMA IF EXISTS {name} CASCADE")
 
 
 @pytest.fixture
 def schema_dsn(cluster_dsn, schema_name):
     """A connection string whose search path is the test's schema."""
-    return psycopg.conninfo.make_conninfo(cluster_dsn, options=f"-c search_path={schema_name}")
+    return psycopg.conninfo.make_conninfo(
+        cluster_dsn, options=f"-c search_path={schema_name}", application_name=schema_name
+    )
 
 
 @pytest.fixture
