@@ -24,6 +24,8 @@ struct SharedState {
   uint64_t reader_id = 0;
   /// The local catalog includes at least this position of the DDL log.
   std::atomic<uint64_t> applied_position;
+  /// The backend that is committing DDL, or 0. It holds the DDL lock until its tablets are ready.
+  std::atomic<int> committing_pid;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   std::array<TableSlot, 16384> table_slots;

@@ -9,6 +9,7 @@
 #include "gateway/ddl/native_changes.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
+#include "gateway/shared_state.h"
 
 extern "C" {
 #include <storage/latch.h>
@@ -44,6 +45,8 @@ void terminate_lock_holders() {
        VirtualTransactionIdIsValid(*holder); ++holder) {
     const PGPROC* process = ProcNumberGetProc(holder->procNumber);
     if (process == nullptr || process->vxid.lxid != holder->localTransactionId) continue;
+    // Its own timeouts bound the wait for a session whose entry is already in the log.
+    if (process->pid == get_shared_state().committing_pid) continue;
     ereport(LOG, errmsg("terminating process %d, which blocks the DDL log", process->pid));
     if (const int pid = process->pid; pid > 0) kill(pid, SIGTERM);
   }

@@ -2,6 +2,8 @@
 
 #include "gateway/ddl/ddl_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 #include <vector>
 
@@ -180,6 +182,8 @@ PendingDefinition get_pending_definition(Oid relation_id) {
 
 bool commit_ddl() {
   if (!has_pending_ddl()) return false;
+  get_shared_state().committing_pid = MyProcPid;
+  const absl::Cleanup clear_pid = [] { get_shared_state().committing_pid = 0; };
   // If the local transaction fails after this, the catalog worker replays the entry.
   const pb::DdlEntry entry = append_entry();
   mark_entry_applied(entry);
