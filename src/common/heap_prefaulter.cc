@@ -17,6 +17,9 @@ namespace nyala {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(100);
+/// For a process far below kMinResidentBytes, whose idle cost polling would otherwise raise by a
+/// sixth.
+constexpr std::chrono::milliseconds kSmallProcessPollInterval = std::chrono::seconds(1);
 constexpr uintptr_t kHugePageBytes = 2 << 20;
 /// Huge pages would multiply the size of a smaller process.
 constexpr size_t kMinResidentBytes = 256 << 20;
@@ -70,9 +73,12 @@ void prefault_heap(std::stop_token stop_token, size_t limit_bytes) {
   std::unique_lock lock(mutex);
   std::condition_variable_any wakeup;
   std::vector<uintptr_t> resident_pages;
-  while (!wakeup.wait_for(lock, stop_token, kPollInterval,
+  auto poll_interval = kPollInterval;
+  while (!wakeup.wait_for(lock, stop_token, poll_interval,
                           [&] { return stop_token.stop_requested(); })) {
     const size_t resident_bytes = read_resident_bytes();
+    poll_interval =
+        resident_bytes < kMinResidentBytes / 4 ? kSmallProcessPollInterval : kPollInterval;
     if (resident_bytes < kMinResidentBytes || resident_bytes > limit_bytes / 4 * 3) continue;
     std::vector<uintptr_t> pages =
         find_next_free_pages(std::min(resident_bytes / 8 / kBlockBytes, kMaxBlockCount));
