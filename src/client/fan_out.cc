@@ -49,8 +49,7 @@ void FanOut::start_calls(Callback<void> on_done) {
   send_calls(positions);
 }
 
-RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded,
-                                    MonotonicTime now) {
+RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded) {
   const RemoteTablet& tablet = *tablets_.tablets[position];
   if (options_.routing == Routing::kFixedServer) return *options_.fixed_server;
   if (options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce) {
@@ -67,7 +66,7 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
     RemoteServer& candidate = *tablet.replicas[(first_index + step) % replica_count];
     // Once every replica could have been tried, a recent failure is no reason to skip one.
     const bool is_skipped = attempt_count < replica_count
-                                ? context_.servers.is_avoided(candidate, now)
+                                ? context_.servers.is_avoided(candidate)
                                 : context_.servers.is_unresponsive(candidate);
     if (&candidate != excluded && !is_skipped) return candidate;
   }
@@ -82,7 +81,7 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
   for (const uint32_t position : positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served) continue;
-    RemoteServer& server = choose_server(position, excluded, now);
+    RemoteServer& server = choose_server(position, excluded);
     auto& [call_id, call] = calls_by_server[server.index];
     if (call == nullptr) {
       call_id = ++last_call_id_;
@@ -249,7 +248,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
     if (!may_reissue) continue;
     // A tablet that is slow on a second replica too has more work, which a third would not change.
     if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
-    const RemoteServer& alternative = choose_server(position, &server, now);
+    const RemoteServer& alternative = choose_server(position, &server);
     // Overloaded servers are silent in turns, and would otherwise get the same tablet many times.
     if (!context_.servers.is_unresponsive(alternative) &&
         !has_pending_call(alternative, position)) {

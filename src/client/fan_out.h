@@ -94,7 +94,7 @@ class FanOut {
     RpcCallId rpc_id;
   };
 
-  RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded, MonotonicTime now);
+  RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded);
   void send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded = nullptr);
   void finish_call(uint32_t call_id, const Result<SharedBytes>& response);
   Result<void> account_for_tablets(uint32_t call_id, const Call& call,

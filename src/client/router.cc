@@ -200,15 +200,14 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
 
 void Router::rotate_leader(RemoteTablet& tablet) {
   // The rotation is independent of hints, so an outdated hint cannot hide a replica.
-  const MonotonicTime now = scheduler_.get_time();
   const bool has_healthy_replica = std::ranges::any_of(tablet.replicas, [&](const auto* replica) {
-    return replica != tablet.leader && !servers_.is_avoided(*replica, now);
+    return replica != tablet.leader && !servers_.is_avoided(*replica);
   });
   for (size_t step = 0; step < tablet.replicas.size(); ++step) {
     RemoteServer& candidate =
         *tablet.replicas[tablet.next_candidate_index++ % tablet.replicas.size()];
-    const bool is_skipped = has_healthy_replica ? servers_.is_avoided(candidate, now)
-                                                : servers_.is_unresponsive(candidate);
+    const bool is_skipped =
+        has_healthy_replica ? servers_.is_avoided(candidate) : servers_.is_unresponsive(candidate);
     if (&candidate != tablet.leader && !is_skipped) return set_leader(tablet, candidate);
   }
 }

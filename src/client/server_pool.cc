@@ -68,8 +68,14 @@ void ServerPool::record_hedge(RemoteServer& server) {
   avoid_server(server);
 }
 
+bool ServerPool::is_avoided(const RemoteServer& server) const {
+  return (server.avoidance_end_time &&
+          scheduler_.get_loop().get_monotonic_time() < *server.avoidance_end_time) ||
+         is_unresponsive(server);
+}
+
 void ServerPool::avoid_server(RemoteServer& server) {
-  server.avoidance_end_time = scheduler_.get_time() + kAvoidanceDuration;
+  server.avoidance_end_time = scheduler_.get_loop().get_monotonic_time() + kAvoidanceDuration;
 }
 
 bool is_transient(ErrorCode code) {

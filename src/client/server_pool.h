@@ -25,7 +25,8 @@ struct RemoteServer {
   /// Set while a ping is unanswered.
   std::optional<MonotonicTime> ping_time;
   Timer ping_timer;
-  MonotonicTime avoidance_end_time;
+  /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
+  std::optional<MonotonicTime> avoidance_end_time;
 };
 
 /// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
@@ -72,9 +73,7 @@ class ServerPool {
   bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
   /// Avoids `server`. A hedge around a server that is unresponsive is free.
   void record_hedge(RemoteServer& server);
-  bool is_avoided(const RemoteServer& server, MonotonicTime now) const {
-    return now < server.avoidance_end_time || is_unresponsive(server);
-  }
+  bool is_avoided(const RemoteServer& server) const;
 
  private:
   static constexpr int kFanOutsPerHedge = 20;

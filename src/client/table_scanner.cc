@@ -147,10 +147,9 @@ void TableScanner::start_scan() {
 void TableScanner::choose_snapshot() {
   if (tablets_.empty()) return start_reading(SnapshotMode::kAtTimestamp, {});
   if (options_.replica_preference != ReplicaPreference::kLeader) return confirm_leaders();
-  const MonotonicTime now = context_.scheduler.get_time();
   bool has_one_leader = true;
   for (const RemoteTablet* tablet : tablets_) {
-    if (context_.servers.is_avoided(*tablet->leader, now)) return confirm_leaders();
+    if (context_.servers.is_avoided(*tablet->leader)) return confirm_leaders();
     has_one_leader &= tablet->leader == tablets_[0]->leader;
   }
   if (has_one_leader) return start_reading(SnapshotMode::kLatest, {});
