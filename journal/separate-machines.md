@@ -8,6 +8,9 @@ was tunnelled, with a round trip of about 3 ms. The tunnel ran on each machine's
 tablet server) and delivered at most about 235 MB/s to one machine. Processor speeds can differ by a factor of 2,
 and some machines lost up to a third of their CPU time to other tenants. Each figure is from one run unless stated.
 
+[docs/scaling.md](../docs/scaling.md) has the current figures. [The second series](#the-second-series) says what they exposed;
+the sections before it describe version 0.1.0.
+
 ## The `full` profile
 
 60 tablet servers of 4 cores, 3 masters on one machine of 8 cores, 3,000 tablets, 3 billion rows. The traffic was
@@ -111,6 +114,58 @@ times on a decommissioned server. It was harmless to the data, and is fixed.
 **The benchmark's checker ran out of 32 GiB** in run 2, after 10 minutes without reporting a wrong answer. The likely cause,
 now fixed, is that it kept all of a large customer's open shipments before taking 50. `--checked-answers` was added too,
 since one answer of each type takes minutes on 8 cores.
+
+## The second series
+
+The first series could not say where a query's time went. So servers now log each read's snapshot and times at debug level, and
+`nyala bench --latency-file` records each query's snapshot. I also sampled every machine's CPU, stolen time and metrics every
+second or two. `--write-parts` lets many machines share the writes, because one client had been the limit of the scaling runs.
+A rehearsal with 6 servers and 300 million rows had `full`'s load per server at a tenth of its cost.
+
+**The tails of 5 to 10 s were scans of cold followers.** In the slowest `all_time` queries, one or two servers spent 1 to 2.7 s of
+CPU, against 75 ms normally. They had been asked for 75 to 150 tablets instead of their own 50, or were busy with such a request, and
+had to load the pages from disk. The leader had not been asked at all, which was so for some leader in 85% of `status_board`
+queries.
+
+The pattern of skipped servers repeated every 100 queries, so it belonged to the connection. After a hedge a client avoids the slow
+server for 2 s. Those were counted in the scheduler's time, which stands still while a blocking client is idle. A gateway's backend that runs
+a query every 5 s so avoided the server for about 100 s. The avoidance now ends in elapsed time. On the same 59 servers,
+120 s each, in this order:
+
+| Client | `status_board` p50, p99, maximum | `all_time` p50, p99, maximum | Most cores stolen from a machine |
+|---|---|---|---|
+| Fixed | 106, 269, 349 | 213, 369, 437 | 1.8 |
+| Before | 88, 278, 1,452 | 163, 2,284, 6,302 | 1.7 |
+| Fixed | 97, 212, 240 | 170, 303, 4,902 | 2.1 |
+
+The fix probably costs 10 to 20 ms at p50, since the bug also kept scans away from machines that stayed slow. Both could be had if a
+gateway shared that knowledge among its backends, and if followers kept the scanned columns cached. Neither was built.
+
+Wrong guesses on the way: the limit on reissued calls, which the first series suspected; cancelled calls being taken for failures; and
+leaders that had moved (there was no election).
+
+**Proposed snapshots were refused often.** With a round trip of 3 ms and a gateway's wall clock tens of milliseconds behind, a proposal has
+no margin. In the rehearsal, servers refused about 3,000 calls for 1,900 queries, and in about 750 rounds the other servers scanned in
+vain. A client now stops proposing for 256 scans if refusals are frequent. By the time I measured that, superseded scans were also being
+cancelled, which saves most of the same work. What remained, in three alternating runs on 6 servers: 101 to 137 calls/s became 89 to 98, and the
+scanned rows did not change. Any change of latency was lost in the noise, in which `status_board` p50 ranged from 30 to 73 ms for either client.
+
+**One slow machine sets the rate of writes.** The load of `full` ran at 4.6 to 5.4 million rows/s for seven minutes. It fell to 2.3 to 2.6
+million for the four minutes in which one machine lost 1.7 of its 4 cores. The machines that lost time changed every few minutes, so I replaced none.
+Leaders do not move away from a slow server, and whether that would help is untested.
+
+**The event loop limits upserts.** At the highest rate on 60 servers it was busy 80% to 90% of the time on the server that I profiled, whose machine was
+40% idle. No function had more than a sixth of the loop's samples. With batches of 1,000 rows, the largest were the lookup and update of rows that are applied on the
+loop, and the retry records.
+
+**Smaller findings.**
+
+| Finding | Outcome |
+|---|---|
+| Creating 10,000 tablets on 6 slow servers failed in two of three runs. After 30 s the gateway's catalog worker terminated the session that held the DDL lock while it waited for the tablets | Fixed; three later runs passed |
+| The thread that prefaults the heap took 14% of an idle server's CPU | It polls a small process once a second. An idle `wide` cluster went from 0.56 to 0.69 cores in four runs to 0.44 in one |
+| Repair stalled writes for 0.9 s, and one source set its time | See [copy-throttling.md](copy-throttling.md) |
+| In an earlier rolling restart, on 0.1.0, the slowest writes of three rounds took 94, 152 and 94 ms. Two of them came within 50 ms of a SIGTERM; a quiet handover took about 50 ms | Not improved |
 
 ## Faults
 
