@@ -50,7 +50,7 @@ differ by up to 2x. The first four rows ran one build on the same three VMs.
 | Both | 9, 36, 43% | 5 to 27 | 106 to 4,487 | 57 to 112 | 0.7 to 17 |
 | **Both, and one call per tablet and replica** | **20, 32, 46, 76%** | **3 to 10** | **81 to 718** | **26 to 76** | **0.4 to 2.9** |
 
-The run with 4,487 reads from 100 connections revealed cause 3. The last row also has the hedge budget, which
+These rows used the first version of admission, described below. The run with 4,487 reads from 100 connections revealed cause 3. The last row also has the hedge budget, which
 limits reissues for slow servers but not for silent ones; I did not separate the two. In that row the slowest
 query is the open-loop backlog, which was gone within 20 s of the overload's end.
 
@@ -70,7 +70,25 @@ Two mistakes in the first version, both found by tests:
 - Cancelled reads counted as overload. One server with a stuck executor then delayed every query, although the
   clients had already moved its tablets to other replicas.
 
+## The bounded wait that undid it
+
+The first version admitted one more query every 25 ms without overload, and any query that had waited 5 s. It passed
+every 90 s overload, and collapsed after 60 s of a ten-minute one. Once a server completes fewer than 20 queries a second,
+all 100 connections reach the limit of 5 s, and the queue no longer holds anything back.
+
+The wait now has no limit. Two queries a second pass during overload, so that reads without admission cannot starve
+the rest, and otherwise the rate adapts slowly, because its effect shows up to a second later. Ten minutes of overload:
+
+| Admission | Rows scanned | Scan ns per row | Most reads | Slowest write | Failed queries | Elections |
+|---|---|---|---|---|---|---|
+| With the 5 s limit, one run | 4% | 72 | 874 | 85 s | 3 | 0 |
+| **Adaptive rate, two runs** | **36, 41%** | **4.8, 4.4** | **160, 122** | **4.8, 3.6 s** | **0** | **0** |
+
+The two builds also differ by unrelated changes. The price: a backlog drains on about 3.5 of the 8 cores,
+where the servers used 5.2 without admission and with 25 connections.
+
 ## Limits
 
-Reads at a given timestamp and long scans are not admitted, so enough of them can still overload a server in
-this way. One server that is slow for most clients delays the queries of all tablets that it leads, by at most 5 s.
+Reads at a given timestamp and long scans need no admission, so enough of them can still overload a server in
+this way, or hold the other queries at two a second. One server that is slow for most clients delays the queries of
+all tablets that it leads.
