@@ -41,6 +41,9 @@ rows/s. In `wide` it was the bottleneck; see [baseline.md](baseline.md).
 | Slowest query while a follower catches up | 335 ms | 69 ms |
 | Query p99 with ten long scans, over that before | 0.82x | 1.01x to 2.42x in five runs |
 
+With 20 million rows and 135 MiB, the peak was 1.30x in the final pass, and 1.15x after the target for the resident size
+of small limits fell to 85%. The runs with 10 and 100 million rows are from before that change.
+
 **Making the scenarios able to fail.**
 
 - A cursor over the recent rows is about 45 MB, and the client reads 16 MiB ahead. Four minutes into five, it would
