@@ -61,3 +61,9 @@ were or were not filled with zeros all blocked three times per write.
 
 Data files now sync every MiB instead of every four. On a file system mounted with `discard`, removing a 64 MiB file
 stalled the model for 10 to 17 ms. Truncating it in steps first gave more stalls of about 8 ms, and was not adopted.
+
+**`wide` is now limited by its disk.** With the CPU 30% idle, a write still took 26 ms at the median. In 6 s of a full-size
+run the device was 98% busy with 38,000 write requests a second, 30 of them in flight, for 9,400 syncs. A sync took 5.4 ms,
+against 0.5 ms on the idle disk, and a write waits for the sync in progress and then for its own. WAL threads also spent 0.9 ms
+per sync waiting for a CPU. Spacing the syncs of a server while they are slow might shorten that queue by a third, but would
+add as much to every write on a disk that is merely slow. It was not built.
