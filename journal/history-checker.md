@@ -30,7 +30,8 @@ of 8 injections, so the fault does it to three servers in turn.
 
 **A busy log hides a missing ceiling.** The ceiling matters only for a snapshot above every logged entry. Under load, or when
 the servers die 100 ms apart and the survivors hold elections, the newest entry is always later. The run needs sparse
-operations and servers that stop at one instant. `make test` cannot set clocks, so there only the simulator covers this.
+operations and servers that stop at one instant. Unpatched servers pass the same schedule.
+`make test` cannot set clocks, so there only the simulator covers this.
 
 **Lost syncs show as unavailability,** because the old-disk check and the checksums refuse what is left. The power loss of
 these machines keeps `O_DIRECT` writes, so it cannot tear the real WAL. It tests the other files, and torn WAL writes
@@ -64,6 +65,6 @@ cores of an idle machine, so the two figures are not comparable.
 | Running clients and gateways never learned a new master's address, so DDL failed while it led | `replace_master` |
 | After a master was removed, another that restarted with the old address list waited forever | `replace_master` |
 
-Three other failures were the test's. Its DDL met documented behavior: a client with an outdated schema needs the masters, a
+All five are fixed. The other failures were the test's. Its DDL met documented behavior: a client with an outdated schema needs the masters, a
 gateway's catalog can be late, and `nyala check` fails on a table that is being truncated. And the recorder stopped early when
 its own machine's clock jumped, because `Event.wait` follows the wall clock in this build of Python.
