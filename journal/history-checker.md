@@ -52,8 +52,9 @@ twice a second, which gives 9 merges per server in 30 s.
 ## Run time
 
 Each of the 18 runs had its own cluster, and spent about 15 s on starting, loading and the final reads: 515 s in all, on a
-loaded machine. With the added operations there are now 8 runs, and `nyala check` follows each fault. They take 421 s on 2
-cores of an idle machine, so the two figures are not comparable.
+loaded machine. Merging the faults into 8 runs took 421 s on 2 cores, but a review found it weaker in three ways: shared random
+draws made one fault corrupt 1 byte instead of 16, a later restart could hide a blocked client, and no server was
+decommissioned right after another was added. Each fault has its own run again.
 
 ## Defects that the added operations found
 

@@ -144,14 +144,21 @@ class FaultDriver:
             self._cluster.run_command("server", "activate", address)
 
     def replace_server(self) -> None:
-        """Adds a tablet server, waits until it leads a tablet, and decommissions another."""
+        """Adds a tablet server, and at once decommissions another."""
+        self._replace_server(min_leader_count=0)
+
+    def replace_server_after_balancing(self) -> None:
+        """The same, once the new server leads a tablet."""
+        self._replace_server(min_leader_count=1)
+
+    def _replace_server(self, min_leader_count: int) -> None:
         old_server = self._random.choice(self._tservers)
         with self._record_fault("replace", [old_server]):
             new_server = self._add_node("tserver")
             new_address = self._cluster.get_node(new_server)["address"]
             wait_until(
                 lambda: any(
-                    server["address"] == new_address and server["leader_count"] > 0
+                    server["address"] == new_address and server["leader_count"] >= min_leader_count
                     for server in self._get_cluster_status().get("servers", [])
                 )
             )
@@ -344,6 +351,7 @@ OPERATIONS = [
     FaultDriver.restart_servers,
     FaultDriver.restart_in_maintenance,
     FaultDriver.replace_server,
+    FaultDriver.replace_server_after_balancing,
 ]
 MINORITY_FAULTS = [
     FaultDriver.kill_minority,

@@ -1,7 +1,4 @@
-"""Records and checks histories on real processes, under faults and administrative operations.
-
-Starting a cluster and loading it takes longer than most faults, so several faults share a run.
-"""
+"""Records and checks histories on real processes, under faults and administrative operations."""
 
 import contextlib
 
@@ -15,8 +12,8 @@ from history.record import load_history
 from history.workload import DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
 
 
-def name_faults(faults):
-    return "-".join(inject_fault.__name__ for inject_fault in faults)
+def name_fault(inject_fault):
+    return inject_fault.__name__
 
 
 def is_conflict(operation):
@@ -31,13 +28,6 @@ def list_failed_requests(history):
         for operation in latest_reads + history.writes
         if operation.client in DEFAULT_CLIENTS and operation.error and not is_conflict(operation)
     ]
-
-
-def inject_faults(driver, workload, faults):
-    for inject_fault in faults:
-        inject_fault(driver)
-        workload.wait_for_success()
-        driver.check_convergence()
 
 
 @pytest.fixture
@@ -58,21 +48,20 @@ def record_history(create_cluster, tmp_path):
     return run_checked_workload
 
 
-@pytest.mark.parametrize("faults", [MINORITY_FAULTS[::2], MINORITY_FAULTS[1::2]], ids=name_faults)
-def test_a_minority_fault_fails_no_request(record_history, faults):
+@pytest.mark.parametrize(
+    "inject_fault", [*MINORITY_FAULTS, *OPERATIONS, FaultDriver.replace_master], ids=name_fault
+)
+def test_a_minority_fault_or_an_operation_fails_no_request(record_history, inject_fault):
     with record_history(allows_failures=False) as (_, workload, driver):
-        inject_faults(driver, workload, faults)
+        inject_fault(driver)
+        workload.wait_for_success()
 
 
-@pytest.mark.parametrize("faults", [OUTAGE_FAULTS[index::3] for index in range(3)], ids=name_faults)
-def test_an_outage_violates_no_guarantee(record_history, faults):
+@pytest.mark.parametrize("inject_fault", OUTAGE_FAULTS, ids=name_fault)
+def test_an_outage_violates_no_guarantee(record_history, inject_fault):
     with record_history(allows_failures=True) as (_, workload, driver):
-        inject_faults(driver, workload, faults)
-
-
-def test_membership_changes_and_a_rolling_restart_fail_no_request(record_history):
-    with record_history(allows_failures=False) as (_, workload, driver):
-        inject_faults(driver, workload, [*OPERATIONS, FaultDriver.replace_master])
+        inject_fault(driver)
+        workload.wait_for_success()
 
 
 def test_a_backup_and_its_restored_tables_are_one_snapshot(
