@@ -127,3 +127,33 @@ One writer thread is the baseline's default, while newer commits choose four for
 the baseline's acknowledgement p50 is 43 to 72 ms, so much of the latency here was probably queueing
 in the load generator. Comparing default settings would have credited that to the servers; hence
 `--writers 4` on both commits.
+
+## The baseline against `7ef83c4`
+
+The method above, with both profiles in each run and `--checked-answers 2` for the newer commit. All 12 runs passed
+their checks. The baseline's first run waited 252 s for the host's CPUs, and the newer commit's third, which included
+other benchmarks, 70 s; the others at most 14 s.
+
+| p50/p99 in ms, runs 1, 2 and 3 | Baseline | `7ef83c4` |
+|---|---|---|
+| `dense`: load, 1,000 rows/s | 679, 898, 1094 | 2406, 2231, 2336 |
+| `dense`: acknowledgement | 3.6/39.0, 3.7/17.5, 3.4/14.3 | 3.2/9.8, 3.4/10.1, 3.3/9.7 |
+| `dense`: `status_board` | 8.7/57.8, 9.0/31.0, 8.5/24.3 | 6.1/10.6, 6.7/14.4, 6.3/11.2 |
+| `dense`: all queries | 9.1/62.0, 9.0/50.6, 8.6/34.2 | 6.1/15.4, 6.6/15.9, 6.3/15.9 |
+| `dense`: resident GB | 40.3, 44.1, 40.4 | 23.8, 23.7, 23.6 |
+| `wide`: load, 1,000 rows/s | 792, 971, 772 | 1258, 987, 1241 |
+| `wide`: acknowledgement | 43/138, 41/1414, 32/192 | 15/32, 13/27, 30/75 |
+| `wide`: `status_board` | 44/121, 47/1103, 34/99 | 14/26, 12/21, 27/59 |
+| `wide`: all queries | 43/142, 48/1119, 33/110 | 14/32, 13/28, 27/64 |
+| `wide`: resident GB | 38.3, 38.1, 38.5 | 38.8, 39.1, 38.7 |
+
+Against `d9ca733`, the p50 of `status_board` and `all_time` in `dense` hardly changed, although a scanned row costs a
+fifth less: the gains since then are in the tails, in `wide` and in the load.
+
+Less favorable runs of nearly the same code, on another VM of this type:
+
+- Three runs of `wide` of 20 to 36 s with 100 connections, with little CPU time lost to the host, had a `status_board`
+  p50 of 24 to 35 and a p99 of 55 to 156 ms. That VM's disk was [saturated](wal-group-commit.md).
+- `dense` beside another cluster had a `status_board` p99 of 48 ms.
+- `wide --fault kill` beside other work, at a load average of 107, stalled writes for 18 s and had not caught up
+  when it ended 24 s after the fault. No query failed.
