@@ -173,6 +173,9 @@ def test_waiting_call_releases_the_gil_and_is_interruptible(create_cluster):
     stopped_cluster = create_cluster(tservers=1, masters=1, gateways=0)
     client = nyala.connect(stopped_cluster.directory, timeout_seconds=600)
     stopped_cluster.stop_cluster()
+    # A process that a shell starts in the background inherits an ignored SIGINT.
+    if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
     threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
     with pytest.raises(KeyboardInterrupt):
         client.list_tables()
