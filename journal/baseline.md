@@ -153,7 +153,7 @@ fifth less: the gains since then are in the tails, in `wide` and in the load.
 Less favorable runs of nearly the same code, on another VM of this type:
 
 - Three runs of `wide` of 20 to 36 s with 100 connections, with little CPU time lost to the host, had a `status_board`
-  p50 of 24 to 35 and a p99 of 55 to 156 ms. That VM's disk was [saturated](wal-group-commit.md).
+  p50 of 24 to 35 and a p99 of 55 to 156 ms. The slowest included a `kill`, and another ran under a profiler. That VM's disk was [saturated](wal-group-commit.md).
 - `dense` beside another cluster had a `status_board` p99 of 48 ms.
 - `wide --fault kill` beside other work, at a load average of 107, stalled writes for 18 s and had not caught up
   when it ended 24 s after the fault. No query failed.

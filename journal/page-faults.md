@@ -32,7 +32,7 @@ on a machine whose other cores and disk were busy. The two parts of the change w
 | Acknowledgement | 4.0 / 35.6 | 3.2 / 10.5 |
 | `status_board` | 6.3 / 46.7 | 4.6 / 28.0 |
 | `all_time` | 10.4 / 54.4 | 6.9 / 11.8 |
-| Profile samples in faults on loop and scan threads | 1.1% | None |
+| Profile samples in faults on scan threads | 1.0% | None |
 
 One stall of unknown cause set that p99 of `status_board`: three of its four 10 s intervals had 14 to 18 ms.
 
