@@ -55,6 +55,13 @@ class BlockingClient {
                                  std::span<const WriteBatch> batches,
                                  const WriteOptions& options = {});
 
+  std::unique_ptr<Transaction> create_transaction();
+  /// Transaction::add_writes, followed by stage_writes if that is due.
+  Result<void> add_writes(Transaction& transaction, const TableHandle& table,
+                          const WriteBatch& batch,
+                          OutcomeSet allowed_outcomes = kSuccessfulOutcomes);
+  Result<CommitResult> commit_writes(Transaction& transaction, CommitOptions options = {});
+
   Result<Snapshot> get_latest_snapshot(std::span<const SnapshotTarget> targets);
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
   Result<std::optional<ColumnBatch>> read_batch(Scanner& scanner);

@@ -18,6 +18,7 @@
 #include "client/catalog.h"
 #include "client/scan.h"
 #include "client/table.h"
+#include "client/transaction.h"
 #include "client/write.h"
 #include "io/environment.h"
 
@@ -97,6 +98,8 @@ class Client {
   std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
   /// False while the unfinished writes of all sessions fill max_buffered_write_bytes.
   bool has_write_capacity() const;
+  /// Creates an empty transaction, which costs no message.
+  std::unique_ptr<Transaction> create_transaction();
 
   // Reads.
 

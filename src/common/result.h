@@ -38,6 +38,8 @@ enum class ErrorCode : uint8_t {
   kDivisionByZero,
   kDatetimeOverflow,
   kInternal,
+  kTransactionFenced,  ///< The attempt was aborted after a timeout, and can be repeated.
+  kStaleCatalog,       ///< The request was planned under an outdated SQL catalog.
 };
 
 /// Returns the name in upper snake case, such as SNAPSHOT_TOO_OLD.

@@ -1,0 +1,103 @@
+// Atomic writes over any rows, tablets and tables. See client.h for threads and callbacks.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/operation.h"
+#include "client/table.h"
+#include "common/outcome_set.h"
+#include "common/row_operation.h"
+#include "common/transaction_id.h"
+
+namespace nyala {
+
+/// The largest transaction. Transaction::add_writes refuses more with kLimitExceeded.
+inline constexpr uint64_t kMaxTransactionRowCount = 200'000'000;
+inline constexpr uint64_t kMaxTransactionBytes = uint64_t{64} << 30;
+
+/// Every outcome but those that SQL reports as an error.
+inline constexpr OutcomeSet kSuccessfulOutcomes{RowOutcome::kInserted, RowOutcome::kUpdated,
+                                                RowOutcome::kDeleted, RowOutcome::kSkipped,
+                                                RowOutcome::kNotFound};
+
+/// Commits a catalog change whose success is the decision of transaction `id`. It is called once
+/// per attempt, when every tablet has voted to commit, and `min_timestamp` is the greatest prepare
+/// timestamp. Its result is the commit timestamp that the masters recorded, at least that one.
+/// kOutcomeUnknown leaves the decision to the tablets, which ask the masters. kTransactionFenced,
+/// for an ID that the masters have already aborted, causes another attempt. Any other error must
+/// mean that the change will never commit.
+using CatalogDecider =
+    std::move_only_function<void(TransactionId id, Timestamp min_timestamp, Callback<Timestamp>)>;
+
+struct CommitOptions {
+  std::optional<Duration> timeout;
+  /// Fills CommitResult::outcomes, which costs memory for each row.
+  bool reports_row_outcomes = false;
+  /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next
+  /// commit, for at most a second. Other writers of those keys then wait, so that a
+  /// read-modify-write of a contended row succeeds at its next attempt.
+  bool reserves_rejected_keys = false;
+  /// For a transaction with DDL.
+  CatalogDecider decide_in_catalog;
+};
+
+/// A row whose outcome would not have been among the allowed ones.
+struct RejectedRow {
+  TableId table_id;
+  /// Counts the calls of add_writes from 0.
+  uint32_t batch_index = 0;
+  /// Encoded.
+  std::string key;
+  RowOutcome outcome{};
+  /// The error of a failed expression.
+  std::optional<Error> cause;
+};
+
+struct CommitResult {
+  /// If set, the transaction had no effect and the other fields are empty.
+  std::optional<RejectedRow> rejected_row;
+  /// Zero if the transaction had no row and no decider.
+  Timestamp commit_timestamp;
+  OutcomeCounts outcome_counts;
+  /// One per row, in the order of add_writes.
+  std::vector<RowOutcome> outcomes;
+};
+
+/// Buffers writes, which take effect at one commit timestamp or not at all. Operations on one row
+/// apply in the order of add_writes. One call runs at a time. Destroying the object before its
+/// commit discards the writes; it must not be destroyed while a call is unfinished.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  /// Validates and encodes `batch`. The transaction commits only if every row's outcome at the
+  /// commit timestamp is in `allowed_outcomes`. An update without assignments checks a row without
+  /// changing it: its outcome is kSkipped, kNotFound or, with `unchanged_since`, kConflict.
+  /// Rows that can only have allowed outcomes are never checked, and do not conflict with each
+  /// other. Errors leave the transaction unchanged: those of WriteSession::submit_write, and
+  /// kLimitExceeded.
+  virtual Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
+                                  OutcomeSet allowed_outcomes = kSuccessfulOutcomes) = 0;
+  /// Makes every tablet of `table` vote, although it may get no row. From its vote until the
+  /// decision, a tablet serves no snapshot at or above the commit timestamp.
+  virtual void add_participants(const TableHandle& table) = 0;
+
+  /// True once so many bytes are buffered that stage_writes should precede the next add_writes.
+  virtual bool needs_staging() const = 0;
+  /// Moves the buffered writes to their tablets, where they are invisible and delay nobody. After
+  /// an error, the transaction can only be cleared.
+  virtual OperationId stage_writes(Callback<void> on_result) = 0;
+
+  /// Takes 2 round trips for one tablet and otherwise 4. Conflicts with other transactions are
+  /// retried until the timeout. Every error but kOutcomeUnknown means that the transaction had no
+  /// effect, kCancelled and kTimedOut included. Afterwards the object is empty and can be reused.
+  virtual OperationId commit_writes(CommitOptions options, Callback<CommitResult> on_result) = 0;
+  /// Discards the writes and releases reserved keys.
+  virtual void clear_writes() = 0;
+};
+
+}  // namespace nyala
