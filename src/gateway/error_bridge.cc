@@ -41,6 +41,8 @@ int get_sqlstate(ErrorCode code) {
     case ErrorCode::kSchemaMismatch:
     case ErrorCode::kSnapshotNotConfirmed:
     case ErrorCode::kConflict:
+    case ErrorCode::kTransactionFenced:
+    case ErrorCode::kStaleCatalog:
       return ERRCODE_T_R_SERIALIZATION_FAILURE;
     case ErrorCode::kSnapshotTooOld:
       return MAKE_SQLSTATE('7', '2', '0', '0', '0');
