@@ -7,6 +7,7 @@
 #include "common/limits.h"
 #include "master/table_change.h"
 #include "protocol/ddl_entry.h"
+#include "protocol/master_conversion.h"
 #include "server/witness.h"
 
 namespace nyala {
@@ -25,6 +26,10 @@ std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
   return tablet_ids;
 }
 
+bool is_staging_request(const pb::ChangeCatalogRequest& request) {
+  return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty();
+}
+
 }  // namespace
 
 /// Applies table changes to copies of the records, so that a failed request changes nothing.
@@ -36,8 +41,8 @@ class Catalog::Transaction {
   Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change) {
     const uint64_t first_free_id = next_id_;
     ASSIGN_OR_RETURN(const TableId table_id,
-                     change.has_create_table() ? create_table(change) : stage_table(change));
-    std::optional<pb::TableRecord>& table = staged_tables_[table_id];
+                     change.has_create_table() ? create_table(change) : copy_table(change));
+    std::optional<pb::TableRecord>& table = changed_tables_[table_id];
     const std::string name = table->definition().name();
     if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
     if (!change.has_create_table() && !change.has_drop_table()) {
@@ -45,27 +50,74 @@ class Catalog::Transaction {
         return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
       }
     }
+    if (change.staged_table_id() != 0) attachments_[{change.staged_table_id()}] = table_id;
     if (next_id_ > first_free_id) RETURN_IF_ERROR(check_tablet_count());
     pb::DdlEntry::AppliedChange applied;
     *applied.mutable_change() = change;
     applied.mutable_change()->set_table_id(table_id.value);
     applied.mutable_change()->set_table_name(name);
     *applied.mutable_table() = table->definition();
-    staged_table_ids_[name] = {};
+    changed_table_ids_[name] = {};
     if (change.has_drop_table()) {
       table.reset();
     } else {
-      staged_table_ids_[table->definition().name()] = table_id;
+      changed_table_ids_[table->definition().name()] = table_id;
     }
     return applied;
   }
 
+  /// Replaces the changes by the creation of staged tables. `entry` has the applied changes.
+  Result<void> stage_tables(const pb::ChangeCatalogRequest& request, pb::DdlEntry& entry) {
+    const auto final_tables = std::exchange(changed_tables_, {});
+    const pb::DdlEntry validated = std::exchange(entry, {});
+    changed_table_ids_.clear();
+    attachments_.clear();
+    next_id_ = catalog_.next_id_;
+    for (const uint32_t index : request.staged_change_indexes()) {
+      const auto source =
+          std::cmp_less(index, validated.changes_size())
+              ? final_tables.at({validated.changes(static_cast<int>(index)).table().table_id()})
+              : std::nullopt;
+      if (!source) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "staged_change_index={} is not a change of a remaining table", index);
+      }
+      pb::TableRecord table = make_staged_record(*source, next_id_);
+      table.set_owner_id(request.reader_id());
+      if (const uint64_t id = source->definition().table_id(); id < catalog_.next_id_) {
+        table.set_truncated_table_id(id);
+      }
+      *entry.add_changes()->mutable_table() = table.definition();
+      changed_tables_[{table.definition().table_id()}] = std::move(table);
+      RETURN_IF_ERROR(check_tablet_count());
+    }
+    return {};
+  }
+
+  /// Gives each table the tablets of its staged table.
+  Result<void> attach_staged_tables() {
+    for (const auto& [staged_id, table_id] : attachments_) {
+      if (!catalog_.staged_table_ids_.contains(staged_id) || !changed_tables_[table_id]) {
+        return make_error(ErrorCode::kConflict, "staged table {} or table {} has been dropped",
+                          staged_id, table_id);
+      }
+      RETURN_IF_ERROR(
+          attach_staged_ranges(*changed_tables_[table_id], catalog_.tables_.at(staged_id)));
+    }
+    return {};
+  }
+
   void commit_changes() {
     catalog_.next_id_ = next_id_;
-    for (auto& [table_id, table] : staged_tables_) {
+    for (const TableId staged_id : attachments_ | std::views::keys) {
+      // Its tablet records remain.
+      catalog_.tables_.erase(staged_id);
+      catalog_.staged_table_ids_.erase(staged_id);
+    }
+    for (auto& [table_id, table] : changed_tables_) {
       catalog_.store_table(table_id, table ? &*table : nullptr);
     }
-    for (const auto& [name, table_id] : staged_table_ids_) {
+    for (const auto& [name, table_id] : changed_table_ids_) {
       if (table_id) {
         catalog_.table_ids_[name] = table_id;
       } else {
@@ -76,7 +128,7 @@ class Catalog::Transaction {
 
  private:
   TableId find_table_id(const std::string& name) const {
-    for (const auto* table_ids : {&staged_table_ids_, &std::as_const(catalog_.table_ids_)}) {
+    for (const auto* table_ids : {&changed_table_ids_, &std::as_const(catalog_.table_ids_)}) {
       if (const auto entry = table_ids->find(name); entry != table_ids->end()) return entry->second;
     }
     return {};
@@ -103,18 +155,22 @@ class Catalog::Transaction {
     if (!table) {
       return add_context(table.error(), fmt::format("create table \"{}\"", change.table_name()));
     }
+    if (change.staged_table_id() != 0) {
+      table->mutable_definition()->set_table_id(change.staged_table_id());
+    }
     const TableId table_id{table->definition().table_id()};
-    staged_tables_[table_id] = *std::move(table);
+    changed_tables_[table_id] = *std::move(table);
     return table_id;
   }
 
-  Result<TableId> stage_table(const pb::TableChange& change) {
+  Result<TableId> copy_table(const pb::TableChange& change) {
     const TableId table_id =
         change.table_id() ? TableId{change.table_id()} : find_table_id(change.table_name());
-    if (const auto stored = catalog_.tables_.find(table_id); stored != catalog_.tables_.end()) {
-      staged_tables_.try_emplace(table_id, stored->second);
+    if (const auto stored = catalog_.tables_.find(table_id);
+        stored != catalog_.tables_.end() && !stored->second.definition().is_staged()) {
+      changed_tables_.try_emplace(table_id, stored->second);
     }
-    if (staged_tables_[table_id]) return table_id;
+    if (changed_tables_[table_id]) return table_id;
     return make_table_not_found({change.table_id()}, change.table_name());
   }
 
@@ -122,9 +178,11 @@ class Catalog::Transaction {
   const uint64_t timestamp_;
   uint64_t next_id_;
   /// An absent record is a dropped table.
-  std::map<TableId, std::optional<pb::TableRecord>> staged_tables_;
+  std::map<TableId, std::optional<pb::TableRecord>> changed_tables_;
   /// An ID of 0 is a name that was released.
-  std::map<std::string, TableId> staged_table_ids_;
+  std::map<std::string, TableId> changed_table_ids_;
+  /// From each staged table to the table that gets its tablets.
+  std::map<TableId, TableId> attachments_;
 };
 
 Catalog::Catalog(const pb::CatalogState& state)
@@ -134,7 +192,11 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
     tables_[table_id] = table;
-    table_ids_[table.definition().name()] = table_id;
+    if (table.definition().is_staged()) {
+      staged_table_ids_.insert(table_id);
+    } else {
+      table_ids_[table.definition().name()] = table_id;
+    }
   }
   for (const pb::TabletRecord& tablet : state.tablets()) {
     tablets_[{tablet.tablet_id()}] = tablet;
@@ -143,9 +205,9 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::ServerRecord& server : state.servers()) {
     servers_[{server.claim().server_id()}] = server;
   }
-  for (const pb::DdlEntry& entry : state.ddl_log()) {
-    if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = ddl_log_.size();
-    ddl_log_.push_back(entry);
+  for (const pb::DdlEntry& entry : state.ddl_log()) index_ddl_entry(ddl_log_.emplace_back(entry));
+  for (const pb::TransactionId& id : state.aborted_transactions()) {
+    aborted_transactions_.insert(convert_from_message(id));
   }
   for (const pb::SequenceValue& sequence : state.sequences()) {
     sequence_values_[sequence.sequence_id()] = sequence.value();
@@ -168,6 +230,9 @@ pb::CatalogState Catalog::make_state() const {
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
   for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
   for (const auto& [id, value] : sequence_values_) *state.add_sequences() = find_sequence(id);
+  for (const TransactionId& id : aborted_transactions_) {
+    *state.add_aborted_transactions() = convert_to_message(id);
+  }
   return state;
 }
 
@@ -190,6 +255,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return {};
     case pb::CatalogEntry::kUpdateSequence:
       return update_sequence(entry.update_sequence());
+    case pb::CatalogEntry::kAbortTransaction:
+      abort_transaction(convert_from_message(entry.abort_transaction()));
+      return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
       return {};
@@ -233,24 +301,86 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   const pb::ChangeCatalogRequest& request = entry.request();
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
   if (find_ddl_entry(request.request_id()) != nullptr) return {};
-  if (request.has_expected_position() && request.expected_position() != get_version()) {
-    return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
-                      request.expected_position(), get_version());
-  }
-  Transaction transaction(*this, entry.timestamp());
+  RETURN_IF_ERROR(check_preconditions(request));
+  // Snapshots of a truncated table must also lie at or above the commit timestamp.
+  Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()));
   pb::DdlEntry ddl_entry;
   for (const pb::TableChange& change : request.changes()) {
     ASSIGN_OR_RETURN(*ddl_entry.add_changes(), transaction.apply_change(change));
   }
+  if (!request.staged_change_indexes().empty()) {
+    RETURN_IF_ERROR(transaction.stage_tables(request, ddl_entry));
+  }
+  RETURN_IF_ERROR(transaction.attach_staged_tables());
   transaction.commit_changes();
-  ddl_entry.set_position(get_version() + 1);
+  for (const uint64_t table_id : request.abandoned_table_ids()) {
+    if (staged_table_ids_.contains({table_id})) store_table({table_id}, nullptr);
+  }
   ddl_entry.set_request_id(request.request_id());
+  ddl_entry.set_is_staging(is_staging_request(request));
   ddl_entry.set_sql_payload(request.sql_payload());
   *ddl_entry.mutable_restored_entries() = request.restored_entries();
-  ddl_indexes_by_request_[request.request_id()] = ddl_log_.size();
-  ddl_log_.push_back(std::move(ddl_entry));
-  compact_ddl_log();
+  if (request.has_transaction_id()) {
+    *ddl_entry.mutable_transaction_id() = request.transaction_id();
+    ddl_entry.set_commit_timestamp(request.min_timestamp());
+  }
+  append_ddl_entry(std::move(ddl_entry));
   return {};
+}
+
+Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& request) const {
+  if (is_staging_request(request) &&
+      (request.has_transaction_id() || !request.sql_payload().empty() ||
+       !request.restored_entries().empty() ||
+       request.changes().empty() != request.staged_change_indexes().empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "a staging request can change nothing else");
+  }
+  if (request.has_expected_position() && (request.expected_position() < last_change_position_ ||
+                                          request.expected_position() > get_version())) {
+    return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
+                      request.expected_position(), get_version());
+  }
+  if (!request.has_transaction_id()) return {};
+  const TransactionId id = convert_from_message(request.transaction_id());
+  if (!request.has_expected_position() || request.min_timestamp() == 0 ||
+      commit_timestamps_.contains(id)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a transaction needs expected_position, min_timestamp and an unused ID");
+  }
+  if (!aborted_transactions_.contains(id)) return {};
+  return make_error(ErrorCode::kTransactionFenced,
+                    "a tablet has aborted the transaction: coordinator_id={} sequence={}",
+                    id.coordinator_id, id.sequence);
+}
+
+void Catalog::append_ddl_entry(pb::DdlEntry entry) {
+  entry.set_position(get_version() + 1);
+  if (!entry.is_staging()) {
+    // The entry makes every request fail that could use these.
+    aborted_transactions_.clear();
+    while (!staged_table_ids_.empty()) store_table(*staged_table_ids_.begin(), nullptr);
+  }
+  index_ddl_entry(ddl_log_.emplace_back(std::move(entry)));
+  compact_ddl_log();
+}
+
+void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
+  if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
+  if (!entry.is_staging()) last_change_position_ = entry.position();
+  if (entry.has_transaction_id()) {
+    commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
+  }
+}
+
+Timestamp Catalog::find_commit_timestamp(const TransactionId& id) const {
+  const auto commit = commit_timestamps_.find(id);
+  return commit == commit_timestamps_.end() ? Timestamp{} : commit->second;
+}
+
+void Catalog::abort_transaction(const TransactionId& id) {
+  if (commit_timestamps_.contains(id)) return;
+  aborted_transactions_.insert(id);
+  if (aborted_transactions_.size() > kMaxAbortedTransactionCount) append_ddl_entry({});
 }
 
 // The request ID remains, so that even a very late retry does not truncate a table twice.
@@ -271,7 +401,9 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table) {
   std::set<TabletId> dropped_ids = collect_tablet_ids(tables_[table_id]);
   if (table == nullptr) {
     tables_.erase(table_id);
+    staged_table_ids_.erase(table_id);
   } else {
+    if (table->definition().is_staged()) staged_table_ids_.insert(table_id);
     for (const TabletId tablet_id : collect_tablet_ids(*table)) {
       if (dropped_ids.erase(tablet_id) > 0) continue;
       pb::TabletRecord& tablet = tablets_[tablet_id];
@@ -336,6 +468,9 @@ void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement) {
       std::ranges::find(ranges, placement.first_tablet_id(), &pb::RangeRecord::first_tablet_id);
   if (range == ranges.end() || range->has_initial_table()) return;
   *range->mutable_initial_table() = table.definition();
+  if (table.truncated_table_id() != 0) {
+    range->mutable_initial_table()->set_table_id(table.truncated_table_id());
+  }
   for (const auto& [tablet_id, membership] :
        std::views::zip(list_tablet_ids(table, *range), placement.memberships())) {
     *tablets_.at(tablet_id).mutable_membership() = membership;
@@ -425,8 +560,7 @@ void Catalog::skip_to_version(uint64_t version) {
   // One change allocates at most kMaxTabletsPerCluster IDs.
   while (get_version() < version) {
     next_id_ += kMaxTabletsPerCluster;
-    pb::DdlEntry& entry = ddl_log_.emplace_back();
-    entry.set_position(get_version());
+    append_ddl_entry({});
   }
 }
 

@@ -5,10 +5,12 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 #include <string>
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "common/transaction_id.h"
 #include "master/catalog.pb.h"
 
 namespace nyala {
@@ -17,10 +19,14 @@ namespace nyala {
 /// 1. Every tablet ID of a table's ranges has a record that is not dropped.
 /// 2. IDs are never reused, so an allocated ID without a record belongs to a dropped tablet. That
 ///    holds even in an outdated copy of the catalog, which may therefore drop such replicas.
+/// 3. A transaction's commit is part of its DDL log entry, and lasts forever. Its abort is stored
+///    until the next entry without is_staging, after which its expected_position refuses it.
 class Catalog {
  public:
   /// The latest entries of the DDL log stay whole, for the responses to retries.
   static constexpr size_t kUncompactedEntryCount = 1000;
+  /// Beyond this, an empty entry in the DDL log replaces the stored aborts.
+  static constexpr size_t kMaxAbortedTransactionCount = 1000;
 
   explicit Catalog(const pb::CatalogState& state);
   /// The state of a new cluster.
@@ -53,6 +59,9 @@ class Catalog {
   Result<const pb::TableRecord*> find_table(TableId table_id, const std::string& name) const;
   /// Returns null if no request with that ID has succeeded.
   const pb::DdlEntry* find_ddl_entry(uint64_t request_id) const;
+  /// Returns zero unless the transaction has committed.
+  Timestamp find_commit_timestamp(const TransactionId& id) const;
+  const std::set<TableId>& get_staged_table_ids() const { return staged_table_ids_; }
   /// The result has no value if the sequence was never updated.
   pb::SequenceValue find_sequence(uint64_t sequence_id) const;
   /// True while a dropped tablet of the table, which may itself be dropped, can still serve.
@@ -64,6 +73,11 @@ class Catalog {
   class Transaction;
 
   Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
+  Result<void> check_preconditions(const pb::ChangeCatalogRequest& request) const;
+  /// Assigns the position.
+  void append_ddl_entry(pb::DdlEntry entry);
+  void index_ddl_entry(const pb::DdlEntry& entry);
+  void abort_transaction(const TransactionId& id);
   /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
   void store_table(TableId table_id, pb::TableRecord* table);
   void compact_ddl_log();
@@ -85,10 +99,15 @@ class Catalog {
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
   std::map<uint64_t, int64_t> sequence_values_;
+  std::set<TransactionId> aborted_transactions_;
 
   // Derived from the above.
   std::map<std::string, TableId> table_ids_;
   std::map<uint64_t, size_t> ddl_indexes_by_request_;
+  std::map<TransactionId, Timestamp> commit_timestamps_;
+  std::set<TableId> staged_table_ids_;
+  /// The position of the last entry without is_staging.
+  uint64_t last_change_position_ = 0;
   std::map<TableId, size_t> unfenced_counts_;
   /// compact_ddl_log has nothing to do in this many leading entries.
   size_t compacted_count_ = 0;

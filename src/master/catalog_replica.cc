@@ -7,7 +7,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kCatalogFormatVersion = 2;
+constexpr uint32_t kCatalogFormatVersion = 3;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
 

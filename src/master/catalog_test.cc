@@ -9,6 +9,7 @@
 #include "common/random.h"
 #include "common/schema.h"
 #include "master/table_change.h"
+#include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
@@ -117,6 +118,92 @@ TEST_F(CatalogTest, applies_a_repeated_request_once_even_after_a_checkpoint) {
   EXPECT_FALSE(apply_entry(creation));
   EXPECT_EQ(catalog_.get_version(), 2);
   EXPECT_TRUE(catalog_.get_tables().empty());
+}
+
+class DecisionTest : public CatalogTest {
+ protected:
+  pb::CatalogEntry make_decision(const TransactionId& id, const pb::TableChange& change) {
+    pb::CatalogEntry entry = make_entry({change});
+    pb::ChangeCatalogRequest& request = *entry.mutable_change_tables()->mutable_request();
+    request.set_expected_position(catalog_.get_version());
+    *request.mutable_transaction_id() = convert_to_message(id);
+    request.set_min_timestamp(700);
+    return entry;
+  }
+
+  Timestamp resolve_transaction(const TransactionId& id) {
+    pb::CatalogEntry entry;
+    *entry.mutable_abort_transaction() = convert_to_message(id);
+    EXPECT_FALSE(apply_entry(entry));
+    return catalog_.find_commit_timestamp(id);
+  }
+
+  /// Returns the staged table for the first change.
+  TableId stage_table(std::initializer_list<pb::TableChange> changes) {
+    pb::CatalogEntry entry = make_entry(changes);
+    entry.mutable_change_tables()->mutable_request()->add_staged_change_indexes(0);
+    EXPECT_FALSE(apply_entry(entry));
+    return {catalog_.get_ddl_log().back().changes(0).table().table_id()};
+  }
+};
+
+TEST_F(DecisionTest, keeps_a_commit_and_an_abort_in_checkpoints) {
+  ASSERT_FALSE(apply_entry(make_decision({{5}, 1}, make_creation("events"))));
+  EXPECT_EQ(resolve_transaction({{5}, 2}), Timestamp{});
+  catalog_ = Catalog(catalog_.make_state());
+  EXPECT_EQ(resolve_transaction({{5}, 1}), Timestamp{700});
+  EXPECT_EQ(apply_entry(make_decision({{5}, 2}, make_drop("events"))),
+            ErrorCode::kTransactionFenced);
+  EXPECT_FALSE(apply_entry(make_decision({{5}, 3}, make_drop("events"))));
+  EXPECT_EQ(resolve_transaction({{5}, 1}), Timestamp{700});
+}
+
+TEST_F(DecisionTest, refuses_an_aborted_transaction_after_its_record_is_discarded) {
+  const pb::CatalogEntry delayed = make_decision({{5}, 1}, make_creation("events"));
+  for (uint64_t sequence = 1; sequence < 3 * Catalog::kMaxAbortedTransactionCount; ++sequence) {
+    resolve_transaction({{5}, sequence});
+  }
+  EXPECT_LE(catalog_.make_state().aborted_transactions_size(),
+            Catalog::kMaxAbortedTransactionCount);
+  EXPECT_EQ(apply_entry(delayed), ErrorCode::kConflict);
+}
+
+TEST_F(DecisionTest, attaches_the_tablets_of_a_staged_table) {
+  pb::TableChange creation = make_creation("events");
+  const TableId staged_id = stage_table({creation, make_column_addition("note")});
+  EXPECT_TRUE(catalog_.get_table_ids().empty());
+  const uint64_t tablet_id = catalog_.get_tables().at(staged_id).ranges(0).first_tablet_id();
+  catalog_ = Catalog(catalog_.make_state());
+  creation.set_staged_table_id(staged_id.value);
+  EXPECT_EQ(apply_changes({creation}), ErrorCode::kInvalidArgument);
+  pb::CatalogEntry commit = make_entry({creation, make_column_addition("note")});
+  commit.mutable_change_tables()->mutable_request()->set_expected_position(0);
+  ASSERT_FALSE(apply_entry(commit));
+  EXPECT_EQ(get_table("events").definition().table_id(), staged_id.value);
+  EXPECT_EQ(get_table("events").ranges(0).first_tablet_id(), tablet_id);
+  EXPECT_FALSE(catalog_.has_unfenced_tablets(staged_id));
+
+  pb::TableChange truncation = make_change("events");
+  truncation.mutable_truncate_table();
+  const TableId reload_id = stage_table({truncation});
+  const uint64_t new_tablet_id = catalog_.get_tables().at(reload_id).ranges(0).first_tablet_id();
+  EXPECT_EQ(get_table("events").ranges(0).first_tablet_id(), tablet_id);
+  truncation.set_staged_table_id(reload_id.value);
+  ASSERT_FALSE(apply_entry(make_decision({{5}, 1}, truncation)));
+  EXPECT_EQ(get_table("events").ranges(0).first_tablet_id(), new_tablet_id);
+  EXPECT_EQ(catalog_.get_tablets().at({new_tablet_id}).table_id(), staged_id.value);
+  EXPECT_TRUE(catalog_.get_tablets().at({tablet_id}).is_dropped());
+  EXPECT_GE(get_table("events").definition().earliest_snapshot(), 700);
+  EXPECT_EQ(catalog_.get_tables().size(), 1);
+}
+
+TEST_F(DecisionTest, drops_staged_tables_at_the_next_change) {
+  pb::TableChange creation = make_creation("events");
+  const TableId staged_id = stage_table({creation});
+  ASSERT_FALSE(apply_changes({make_creation("other")}));
+  EXPECT_TRUE(catalog_.has_unfenced_tablets(staged_id));
+  creation.set_staged_table_id(staged_id.value);
+  EXPECT_EQ(apply_changes({creation}), ErrorCode::kConflict);
 }
 
 TEST_F(CatalogTest, compacts_old_range_changes_and_still_applies_them_once) {

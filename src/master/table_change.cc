@@ -252,6 +252,41 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
   return {};
 }
 
+pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_id) {
+  pb::TableRecord staged = table;
+  pb::TableDefinition& definition = *staged.mutable_definition();
+  definition.set_table_id(next_id++);
+  definition.set_is_staged(true);
+  for (pb::RangeRecord& range : *staged.mutable_ranges()) {
+    allocate_tablet_ids(definition, range, next_id);
+  }
+  return staged;
+}
+
+Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord& staged) {
+  const auto get_bounds = [](const pb::RangeRecord& range) {
+    return convert_from_message(range.bounds());
+  };
+  // The default bucket count follows the size of the cluster, which may have changed.
+  pb::PartitionSchema& partition_schema = *table.mutable_definition()->mutable_partition_schema();
+  partition_schema.set_bucket_count(staged.definition().partition_schema().bucket_count());
+  const uint64_t tablet_table_id = staged.truncated_table_id() != 0
+                                       ? staged.truncated_table_id()
+                                       : staged.definition().table_id();
+  if (table.definition().table_id() != tablet_table_id ||
+      table.definition().schema() != staged.definition().schema() ||
+      partition_schema.SerializeAsString() !=
+          staged.definition().partition_schema().SerializeAsString() ||
+      std::ranges::any_of(table.ranges(), &pb::RangeRecord::has_initial_table) ||
+      !std::ranges::equal(table.ranges(), staged.ranges(), {}, get_bounds, get_bounds)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "table \"{}\" must be new or truncated, and match staged table {}",
+                      table.definition().name(), staged.definition().table_id());
+  }
+  *table.mutable_ranges() = staged.ranges();
+  return {};
+}
+
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
   table.set_earliest_snapshot(std::max(table.earliest_snapshot(), timestamp + 1));
 }

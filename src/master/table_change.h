@@ -16,6 +16,11 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
 Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
                                 uint64_t timestamp, uint64_t& next_id);
 
+/// Returns a staged table with the schema and ranges of `table`, and IDs from `next_id`.
+pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_id);
+/// Replaces the tablets of `table`, none of which may have been placed, by those of `staged`.
+Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord& staged);
+
 /// Raises earliest_snapshot above `timestamp`.
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
 

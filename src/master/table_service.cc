@@ -4,6 +4,7 @@
 
 #include "master/cluster_report.h"
 #include "master/placement.h"
+#include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
@@ -33,6 +34,8 @@ TableService::TableService(LeaderGate& gate, CatalogReplica& replica, Coordinato
     : replica_(replica), coordinator_(coordinator) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
+  gate.register_handler(kResolveTransactionMethod, kLeader, *this,
+                        &TableService::resolve_transaction);
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
   gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
   gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
@@ -43,8 +46,8 @@ TableService::TableService(LeaderGate& gate, CatalogReplica& replica, Coordinato
 
 void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
                                   Reply<pb::ChangeCatalogResponse> reply) {
-  if (const pb::DdlEntry* applied = replica_.get_catalog().find_ddl_entry(request.request_id())) {
-    return reply_when_visible(*applied, request.reader_id(), std::move(reply));
+  if (replica_.get_catalog().find_ddl_entry(request.request_id()) != nullptr) {
+    return reply_to_change(request, std::move(reply));
   }
   if (request.ByteSizeLong() > kMaxChangeRequestBytes) {
     return reply(make_error(ErrorCode::kLimitExceeded,
@@ -61,17 +64,43 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
       return reply(std::unexpected(filled.error()));
     }
   }
-  replica_.propose_entry(
-      entry, [this, request_id = request.request_id(), reader_id = request.reader_id(),
-              reply](const Result<void>& applied) {
-        if (!applied) return reply(std::unexpected(applied.error()));
-        if (!replica_.is_leader()) {
-          return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
-        }
-        coordinator_.schedule_pass();
-        coordinator_.check_waiters();
-        reply_when_visible(*replica_.get_catalog().find_ddl_entry(request_id), reader_id, reply);
-      });
+  replica_.propose_entry(entry, [this, request, reply](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+    }
+    coordinator_.schedule_pass();
+    coordinator_.check_waiters();
+    reply_to_change(request, reply);
+  });
+}
+
+void TableService::reply_to_change(const pb::ChangeCatalogRequest& request,
+                                   Reply<pb::ChangeCatalogResponse> reply) {
+  const pb::DdlEntry& entry = *replica_.get_catalog().find_ddl_entry(request.request_id());
+  if (!request.has_transaction_id() && !entry.is_staging()) {
+    return reply_when_visible(entry, request.reader_id(), std::move(reply));
+  }
+  // The participants change their schemas only after they have learned the decision.
+  pb::ChangeCatalogResponse response;
+  *response.mutable_entry() = entry;
+  reply(response);
+}
+
+void TableService::resolve_transaction(const pb::ResolveTransactionRequest& request,
+                                       Reply<pb::ResolveTransactionResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_abort_transaction() = request.transaction_id();
+  replica_.propose_entry(entry, [this, id = convert_from_message(request.transaction_id()),
+                                 reply](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    }
+    pb::ResolveTransactionResponse response;
+    response.set_commit_timestamp(replica_.get_catalog().find_commit_timestamp(id).value);
+    reply(response);
+  });
 }
 
 Result<void> TableService::fill_defaults(pb::CreateTable& request) {

@@ -22,6 +22,8 @@ class TableService {
 
   void change_catalog(const pb::ChangeCatalogRequest& request,
                       Reply<pb::ChangeCatalogResponse> reply);
+  void resolve_transaction(const pb::ResolveTransactionRequest& request,
+                           Reply<pb::ResolveTransactionResponse> reply);
   void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
   void list_tables(const pb::ListTablesRequest& request, Reply<pb::ListTablesResponse> reply);
   void read_ddl_log(const pb::ReadDdlLogRequest& request, Reply<pb::ReadDdlLogResponse> reply);
@@ -31,6 +33,9 @@ class TableService {
                       Reply<pb::ReadSequencesResponse> reply);
 
   Result<void> fill_defaults(pb::CreateTable& request);
+  /// Requires that the catalog has the request's entry.
+  void reply_to_change(const pb::ChangeCatalogRequest& request,
+                       Reply<pb::ChangeCatalogResponse> reply);
   void reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
                           Reply<pb::ChangeCatalogResponse> reply);
   /// Until then the old tablets could return removed rows, or acknowledge writes that are then

@@ -52,6 +52,8 @@ inline constexpr ProtobufMethod<pb::UpdateSequenceRequest, pb::UpdateSequenceRes
     kUpdateSequenceMethod{{220}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::ReadSequencesRequest, pb::ReadSequencesResponse>
     kReadSequencesMethod{{221}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::ResolveTransactionRequest, pb::ResolveTransactionResponse>
+    kResolveTransactionMethod{{222}, PeerRole::kServer};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

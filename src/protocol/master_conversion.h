@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/partition.h"
+#include "common/transaction_id.h"
 #include "protocol/master.pb.h"
 
 namespace nyala {
@@ -18,6 +19,17 @@ inline PartitionSchema convert_from_message(const pb::PartitionSchema& message) 
   PartitionSchema partition_schema{message.bucket_count(), message.hash_column_count()};
   if (message.has_range_key_index()) partition_schema.range_key_index = message.range_key_index();
   return partition_schema;
+}
+
+inline TransactionId convert_from_message(const pb::TransactionId& message) {
+  return {{message.coordinator_id()}, message.sequence()};
+}
+
+inline pb::TransactionId convert_to_message(const TransactionId& id) {
+  pb::TransactionId message;
+  message.set_coordinator_id(id.coordinator_id.value);
+  message.set_sequence(id.sequence);
+  return message;
 }
 
 inline pb::RangeBounds convert_to_message(const KeyRange& range) {
