@@ -142,6 +142,10 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& 
     uint32_t& deleted_row_count = summary.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
   } else if (stored.base) {
+    // A write may have followed the base at the same timestamp.
+    if (target_.timestamps.is_shifted(stored.base_timestamp)) {
+      stored.base_timestamp = stored.base_timestamp - 1;
+    }
     ASSIGN_OR_RETURN(const auto rows, find_delta_rows(stored, row_count));
     if (rows && rows->empty()) return {};
     std::string encoded;
@@ -155,7 +159,8 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& 
   }
   // Only an overwritten value can have left the bounds too wide.
   if (slot.updated_at) stored.bounds = compute_bounds(page, row_count);
-  return write_base_page(target_.writer, page, row_count, target_.timestamp, stored);
+  return write_base_page(target_.writer, page, row_count, target_.timestamps.get_log_time(),
+                         stored);
 }
 
 Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const StoredPage& stored,

@@ -33,8 +33,9 @@ class Flush final : public FlushJob {
   std::optional<Error> failure_;
   std::shared_ptr<const ColumnLayout> layout_;
   Timestamp timestamp_;
+  TimestampMap timestamps_;
   TimestampSet servable_;
-  /// The servable timestamps and those of open snapshots.
+  /// The store timestamps of servable_ and those of open snapshots.
   TimestampSet retained_;
   std::vector<FlushedRowset> rowsets_;
   /// Destroyed by run_flush, off the writer's thread.
@@ -54,14 +55,18 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
   if (state.failure != nullptr) failure_ = *state.failure;
   layout_ = state.flush_layout = state.layout;
   timestamp_ = state.flush_time = state.log_time;
-  retained_ = servable_ = state.servable = state.servable.apply_policy(state.policy, timestamp_);
-  for (const Timestamp timestamp : state.open_snapshot_timestamps) {
-    retained_.add_timestamp(timestamp);
-  }
+  servable_ = state.servable =
+      state.servable.apply_policy(state.policy, state.timestamps.get_log_time());
+  state.timestamps.discard_shifts(servable_, state.durable.log_time);
+  timestamps_ = state.timestamps;
+  retained_ = timestamps_.map_timestamps(servable_);
   // An open snapshot holds its own references to rowsets, and through them to their files.
   for (std::shared_ptr<Rowset>& rowset : std::exchange(state.retired, {})) {
-    const bool is_needed = servable_.overlaps_interval(rowset->created_at, rowset->retired_at);
+    const bool is_needed = retained_.overlaps_interval(rowset->created_at, rowset->retired_at);
     (is_needed ? state.retired : expired_rowsets_).push_back(std::move(rowset));
+  }
+  for (const Timestamp timestamp : state.open_snapshot_timestamps) {
+    retained_.add_timestamp(timestamp);
   }
   for (const std::shared_ptr<Rowset>& rowset : state.get_all_rowsets()) {
     rowsets_.push_back({rowset,
@@ -100,10 +105,15 @@ Result<void> Flush::run_flush() {
 }
 
 Result<void> Flush::write_file(DataFileWriter& writer) {
-  const FlushTarget target{*layout_, timestamp_, retained_,
-                           state_->durable.file_usage.choose_files_to_empty(), writer};
+  const FlushTarget target{*layout_,
+                           timestamp_,
+                           timestamps_,
+                           retained_,
+                           state_->durable.file_usage.choose_files_to_empty(),
+                           writer};
   BlockFlusher flusher(*state_, target);
-  Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_};
+  Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_, timestamps_};
+  result_.log_time = timestamp_;
   result_.manifest_file_number = writer.get_file()->number;
   result_.retained_timestamps = retained_.earlier_timestamps;
   result_.file_usage = {};

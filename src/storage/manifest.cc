@@ -5,7 +5,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kFooterMagic = 0x424154414c41594e;  // "NYALATAB"
 
 struct Footer {
@@ -128,6 +128,9 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
               read_extent(reader, manifest.files)};
     if (!rowset.directory) reader.mark_failed();
   }
+  // Format version 1 ends here.
+  if (reader.is_at_end()) return manifest.timestamps.advance_log_time(manifest.log_time);
+  manifest.timestamps = TimestampMap::read_map(reader);
 }
 
 }  // namespace
@@ -160,6 +163,7 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
     output.write_fixed(rowset.is_tail);
     write_extent(output, rowset.directory);
   }
+  manifest.timestamps.write_map(output);
   return encoded;
 }
 

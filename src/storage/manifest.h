@@ -10,6 +10,7 @@
 #include "storage/data_file.h"
 #include "storage/history_retention.h"
 #include "storage/stored_block.h"
+#include "storage/timestamp_map.h"
 
 namespace nyala::storage {
 
@@ -29,6 +30,7 @@ struct Manifest {
   FlushMark mark;
   Timestamp log_time;
   TimestampSet servable;
+  TimestampMap timestamps;
   /// Every referenced file, including the one that holds the manifest.
   FileMap files;
   std::vector<RowsetEntry> rowsets;

@@ -113,6 +113,8 @@ class Merge {
   RowsetVersion outputs_{{}, nullptr};
   /// The outputs have the inputs' contents at this timestamp.
   Timestamp timestamp_;
+  /// The caller's log time at snapshot_.
+  Timestamp base_timestamp_;
 };
 
 Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : state_(*state) {
@@ -121,6 +123,7 @@ Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : stat
   const auto is_tail = [&](const auto& input) { return input.get() == state_.live->get_tail(); };
   if (std::ranges::any_of(inputs, is_tail)) state_.seal_tail();
   timestamp_ = state_.log_time;
+  base_timestamp_ = state_.timestamps.get_log_time();
   snapshot_ = std::make_shared<Snapshot>(
       state, std::make_shared<RowsetVersion>(std::move(inputs), nullptr), timestamp_);
 }
@@ -137,7 +140,7 @@ Result<void> Merge::write_outputs() {
 
   DataFileWriter writer(context.environment.get_file_system(),
                         state_.create_file(FileKind::kMerge));
-  RowsetBuilder builder(state_, *snapshot_->layout, timestamp_, &writer);
+  RowsetBuilder builder(state_, *snapshot_->layout, timestamp_, &writer, base_timestamp_);
   KeyRange range;
   do {
     if (fullness > 1) {

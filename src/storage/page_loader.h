@@ -20,6 +20,14 @@ inline std::unexpected<Error> make_not_cached_error() {
   return std::unexpected(Error{ErrorCode::kUnavailable, "not cached"});
 }
 
+/// Takes the store's writer_mutex. With kCachedOnly it does not wait, and may return no lock.
+inline StoreLock lock_writer(StoreState& state, LoadMode mode) {
+  if (mode == LoadMode::kMayBlock) return StoreLock(state.writer_mutex);
+  StoreLock lock(state.writer_mutex, std::try_to_lock);
+  if (lock && state.context.environment.should_inject_fault("storage.apply_not_cached")) return {};
+  return lock;
+}
+
 /// Increments a pin count for its lifetime. Construct and destroy it under the store's mutex.
 class ScopedPin {
  public:

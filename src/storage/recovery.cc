@@ -30,6 +30,7 @@ Result<std::vector<DirectoryEntry>> list_data_files(FileSystem& file_system,
 }
 
 Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
+  const TimestampSet retained = manifest.timestamps.map_timestamps(manifest.servable);
   RowsetList live_rowsets;
   Rowset* tail = nullptr;
   for (const RowsetEntry& entry : manifest.rowsets) {
@@ -46,7 +47,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
       block->restore_from(stored);
       rowset->add_block(std::move(block));
     }
-    state.durable.file_usage.add_rowset(entry, blocks, manifest.servable);
+    state.durable.file_usage.add_rowset(entry, blocks, retained);
     state.last_merge_time = std::max(state.last_merge_time, entry.created_at);
     if (entry.retired_at <= kMaxTimestamp) {
       state.last_merge_time = std::max(state.last_merge_time, entry.retired_at);
@@ -82,10 +83,13 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
                                             context.layouts.get_layout(manifest.schema, nullptr));
   state->log_time = state->flush_time = manifest.log_time;
   state->servable = manifest.servable;
+  state->timestamps = manifest.timestamps;
   state->last_file_number = entries.back().number;
   state->durable = {.mark = std::move(manifest.mark),
+                    .log_time = manifest.log_time,
                     .manifest_file_number = newest.front().number,
-                    .retained_timestamps = manifest.servable.earlier_timestamps};
+                    .retained_timestamps =
+                        manifest.timestamps.map_timestamps(manifest.servable).earlier_timestamps};
   for (const auto& [number, file] : manifest.files) {
     if (!std::ranges::contains(entries, get_file_name(number, file->kind), &DirectoryEntry::name)) {
       return make_error(ErrorCode::kCorruption, "open_store: file is missing: path={}", file->path);

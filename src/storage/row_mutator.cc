@@ -1,6 +1,6 @@
 #include "storage/row_mutator.h"
 
-#include "common/key_encoding.h"
+#include "storage/latest_row.h"
 
 namespace nyala::storage {
 namespace {
@@ -37,7 +37,8 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
   const WritePlan& plan = *operation.plan;
   Block* block = operation.location.block;
   is_deferred_ = block != nullptr && should_defer(*block, plan);
-  if (is_deferred_) return load_input_pages(operation, mode);
+  if (is_deferred_)
+    return load_row_pages(state_, lock_, operation.location, plan.input_columns, mode);
   if (block != nullptr) {
     if (block->deferred != nullptr) RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
     RETURN_IF_ERROR(load_pages(state_, lock_, *block, plan.live_row_columns, mode));
@@ -53,24 +54,6 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
   }
   if (block->has_only_dirty_pages) return {};
   return load_pages(state_, lock_, *block, layout_.get_column_pointers(), mode);
-}
-
-Result<void> RowMutator::load_input_pages(const RowOperation& operation, LoadMode mode) {
-  const auto [block, row] = operation.location;
-  const auto is_absent = [&](const ColumnInfo* column) { return !block->slots[column->slot].page; };
-  // A flush may take the deferred writes while a page loads, which changes the pages to load.
-  while (true) {
-    absl::InlinedVector<const ColumnInfo*, 4> columns(operation.plan->input_columns.begin(),
-                                                      operation.plan->input_columns.end());
-    if (block->summary.deleted_row_count != 0) columns.push_back(&layout_.get_deleted_column());
-    const auto removed = std::ranges::remove_if(columns, [&](const ColumnInfo* column) {
-      return is_absent(column) && block->find_deferred_value(*column, row);
-    });
-    columns.erase(removed.begin(), removed.end());
-    const bool must_load = std::ranges::any_of(columns, is_absent);
-    RETURN_IF_ERROR(load_pages(state_, lock_, *block, columns, mode));
-    if (!must_load) return {};
-  }
 }
 
 Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
@@ -102,9 +85,9 @@ Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
 Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
-  if (location && is_live(location)) return apply_to_live_row(operation);
-  if (!operation.plan->may_insert()) return RowOutcome::kNotFound;
-  if (!prepare_insert(operation)) return RowOutcome::kNullViolation;
+  if (location && is_row_live(layout_, location)) return apply_to_live_row(operation);
+  const RowOutcome outcome = decision_.decide_absent_row(layout_, operation, last_write_);
+  if (outcome != RowOutcome::kInserted) return outcome;
   if (location) {
     reinsert_row(location);
   } else {
@@ -113,30 +96,13 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   return RowOutcome::kInserted;
 }
 
-[[gnu::always_inline]] inline ValueView RowMutator::read_cell(RowLocation location,
-                                                              const ColumnInfo& column) const {
-  if (is_deferred_) [[unlikely]] {
-    if (const auto value = location.block->find_deferred_value(column, location.row)) return *value;
-  }
-  return location.block->slots[column.slot].page.get_value(location.row);
-}
-
-[[gnu::always_inline]] inline bool RowMutator::is_live(RowLocation location) const {
-  if (is_deferred_) [[unlikely]] {
-    const auto flag =
-        location.block->find_deferred_value(layout_.get_deleted_column(), location.row);
-    if (flag) return is_null(*flag);
-  }
-  return !location.block->is_deleted(location.row);
-}
-
 [[gnu::always_inline]] inline void RowMutator::overwrite_cell(RowLocation location,
                                                               const ColumnInfo& column,
                                                               const ValueView& value,
                                                               Timestamp timestamp) {
   const ValueView previous = location.block->slots[column.slot].page.get_value(location.row);
   if (is_same_value(previous, value)) return;
-  scratch_.undo.add_cell(column.id, previous);
+  undo_.add_cell(column.id, previous);
   location.block->set_cell(column, location.row, value, timestamp);
 }
 
@@ -146,14 +112,13 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   if (!is_deferred_) [[likely]] {
     return overwrite_cell(location, column, value, timestamp_);
   }
-  scratch_.undo.add_cell(column.id, value);
+  undo_.add_cell(column.id, value);
   location.block->record_deferred_cell(column, value, timestamp_);
 }
 
 void RowMutator::finish_undo_record(RowLocation location, Timestamp timestamp) {
-  if (!scratch_.undo.has_cells()) return;
-  location.block->undo.append_record(scratch_.undo.finish_record(timestamp, location.row),
-                                     timestamp);
+  if (!undo_.has_cells()) return;
+  location.block->undo.append_record(undo_.finish_record(timestamp, location.row), timestamp);
 }
 
 void RowMutator::finish_row(RowLocation location) {
@@ -162,86 +127,33 @@ void RowMutator::finish_row(RowLocation location) {
   if (deferred == nullptr) {
     deferred = std::make_unique<DeferredWrites>(state_.accounts.undo, state_.layout);
   }
-  deferred->append_record(scratch_.undo, timestamp_, location.row);
+  deferred->append_record(undo_, timestamp_, location.row);
   state_.context.metrics.deferred_writes.Increment();
 }
 
 RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
-  const WritePlan& plan = *operation.plan;
-  if (plan.spec.kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
-  if (const Timestamp since = plan.spec.unchanged_since) {
-    const auto last_write =
-        std::get<int64_t>(read_cell(operation.location, layout_.get_last_write_column()));
-    if (static_cast<uint64_t>(last_write) > since.value) return RowOutcome::kConflict;
-  }
-  for (const WritePlan::Action& guard : plan.guards) {
-    if (!is_guard_satisfied(guard.guard, operation.values[guard.value_index],
-                            read_cell(operation.location, *guard.column))) {
-      return RowOutcome::kSkipped;
-    }
-  }
-  if (plan.spec.kind == OperationKind::kDelete) {
-    set_cell(operation.location, layout_.get_deleted_column(), int64_t{0});
-    finish_row(operation.location);
-    return RowOutcome::kDeleted;
-  }
-  if (plan.updates.empty()) return RowOutcome::kSkipped;
-  return update_row(operation);
-}
-
-RowOutcome RowMutator::update_row(const RowOperation& operation) {
-  const std::vector<WritePlan::Action>& updates = operation.plan->updates;
   const RowLocation location = operation.location;
-  if (scratch_.sums.size() < updates.size()) scratch_.sums.resize(updates.size());
-  const auto get_new_value = [&](size_t index) -> const ValueView& {
-    return updates[index].update_action == UpdateAction::kIncrement
-               ? scratch_.sums[index]
-               : operation.values[updates[index].value_index];
-  };
-  for (size_t index = 0; index < updates.size(); ++index) {
-    const ColumnInfo& column = *updates[index].column;
-    if (updates[index].update_action == UpdateAction::kIncrement) {
-      const std::optional<ValueView> sum = add_values(column.type, read_cell(location, column),
-                                                      operation.values[updates[index].value_index]);
-      if (!sum) return RowOutcome::kOverflow;
-      scratch_.sums[index] = *sum;
+  const RowOutcome outcome = decision_.decide_live_row(
+      layout_, operation,
+      [=](const ColumnInfo& column) { return read_latest_cell(location, column); });
+  if (!is_applied(outcome)) return outcome;
+  if (outcome == RowOutcome::kDeleted) {
+    set_cell(location, layout_.get_deleted_column(), int64_t{0});
+  } else {
+    const std::span<const WritePlan::Action> updates = operation.plan->updates;
+    for (size_t index = 0; index < updates.size(); ++index) {
+      set_cell(location, *updates[index].column, decision_.get_updated_value(operation, index));
     }
-    if (is_null(get_new_value(index)) && !column.is_nullable) return RowOutcome::kNullViolation;
+    set_cell(location, layout_.get_last_write_column(), last_write_);
   }
-  for (size_t index = 0; index < updates.size(); ++index) {
-    set_cell(location, *updates[index].column, get_new_value(index));
-  }
-  set_cell(location, layout_.get_last_write_column(), last_write_);
   finish_row(location);
-  return RowOutcome::kUpdated;
-}
-
-bool RowMutator::prepare_insert(const RowOperation& operation) {
-  const WritePlan& plan = *operation.plan;
-  scratch_.inserted_values.resize(plan.insert_sources.size());
-  const ValueView** const values = scratch_.inserted_values.data();
-  const ValueView** output = values;
-  for (const WritePlan::InsertSource& source : plan.insert_sources) {
-    *output++ =
-        source.value_index < 0 ? &source.default_value : &operation.values[source.value_index];
-  }
-  values[ColumnLayout::kLastWriteSlot] = &last_write_;
-  std::string_view key = operation.key.key;
-  const ColumnSpan key_columns = layout_.get_key_columns();
-  for (size_t index = 0; index < key_columns.size(); ++index) {
-    const PhysicalType type = key_columns[index]->physical_type;
-    scratch_.key_values[index] =
-        decode_key_column(split_key_column(key, type), type, scratch_.key_bytes[index]);
-    values[layout_.get_index(*key_columns[index])] = &scratch_.key_values[index];
-  }
-  return std::ranges::none_of(plan.required_columns,
-                              [=](uint32_t index) { return is_null(*values[index]); });
+  return outcome;
 }
 
 void RowMutator::reinsert_row(RowLocation location) {
   for (const ColumnInfo& column : layout_.get_columns()) {
     if (std::ranges::contains(layout_.get_key_columns(), &column)) continue;
-    set_cell(location, column, *scratch_.inserted_values[layout_.get_index(column)]);
+    set_cell(location, column, *decision_.get_inserted_values()[layout_.get_index(column)]);
   }
   finish_row(location);
 }
@@ -283,10 +195,10 @@ RowLocation RowMutator::append_row(const HashedKey& key) {
   state_.live->get_tail()->append_key(key);
   if (summary.appended_at != timestamp_) {
     summary.appended_at = timestamp_;
-    scratch_.undo.add_cell(kAppendColumnId, {});
+    undo_.add_cell(kAppendColumnId, {});
     finish_undo_record(location, timestamp_);
   }
-  const ValueView* const* value = scratch_.inserted_values.data();
+  const ValueView* const* value = decision_.get_inserted_values().data();
   for (const ColumnInfo& column : layout_.get_columns()) block.append_cell(column, **value++);
   block.has_only_dirty_pages = true;
   return location;

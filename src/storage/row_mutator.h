@@ -1,43 +1,29 @@
 // Applies one operation to one located row.
 #pragma once
 
-#include <array>
-#include <span>
-#include <string>
-#include <vector>
-
-#include "storage/key_lookup.h"
-#include "storage/write_plan.h"
+#include "storage/row_decision.h"
 
 namespace nyala::storage {
 
-struct RowOperation {
-  const WritePlan* plan = nullptr;
-  HashedKey key;
-  /// One per assignment.
-  const ValueView* values = nullptr;
-  /// The row with the key, deleted or not. An insert sets it.
-  RowLocation location;
-};
-
-/// Buffers that are reused between writes.
-struct MutatorScratch {
-  UndoRecordBuilder undo;
-  /// By update: the result of an increment.
-  std::vector<ValueView> sums;
-  /// By column: the value that an insert stores.
-  std::vector<const ValueView*> inserted_values;
-  std::array<ValueView, kMaxKeyColumnCount> key_values;
-  std::array<std::string, kMaxKeyColumnCount> key_bytes;
+/// See TimestampMap.
+struct WriteTime {
+  Timestamp timestamp;
+  Timestamp store_timestamp;
 };
 
 /// Requires the store's writer_mutex for its lifetime, and `lock` in each call. Every change of a
 /// row and its undo or deferred record happen in one hold of `lock`.
 class RowMutator {
  public:
-  RowMutator(StoreState& state, StoreLock& lock, const ColumnLayout& layout, Timestamp timestamp,
-             MutatorScratch& scratch)
-      : state_(state), lock_(lock), layout_(layout), timestamp_(timestamp), scratch_(scratch) {}
+  RowMutator(StoreState& state, StoreLock& lock, WriteTime time, RowDecision& decision,
+             UndoRecordBuilder& undo)
+      : state_(state),
+        lock_(lock),
+        layout_(*state.layout),
+        timestamp_(time.store_timestamp),
+        last_write_(static_cast<int64_t>(time.timestamp.value)),
+        decision_(decision),
+        undo_(undo) {}
 
   /// Decides whether apply_operation would now defer its changes, and loads the pages that it would
   /// use.
@@ -49,17 +35,10 @@ class RowMutator {
   bool should_defer(const Block& block, const WritePlan& plan) const;
   /// For a block without a change since the last flush began.
   bool should_start_deferring(const Block& block, const WritePlan& plan) const;
-  /// Loads the pages of the cells that a deferred operation reads.
-  Result<void> load_input_pages(const RowOperation& operation, LoadMode mode);
   /// Moves the deferred writes of `block` into its pages and its undo log.
   Result<void> apply_deferred_writes(Block& block, LoadMode mode);
 
-  ValueView read_cell(RowLocation location, const ColumnInfo& column) const;
-  bool is_live(RowLocation location) const;
   RowOutcome apply_to_live_row(const RowOperation& operation);
-  RowOutcome update_row(const RowOperation& operation);
-  /// Fills scratch_.inserted_values, and returns false if a NOT NULL column would be NULL.
-  bool prepare_insert(const RowOperation& operation);
   void reinsert_row(RowLocation location);
   RowLocation append_row(const HashedKey& key);
   /// Returns the last block of the tail if it has room.
@@ -77,8 +56,9 @@ class RowMutator {
   StoreLock& lock_;
   const ColumnLayout& layout_;
   const Timestamp timestamp_;
-  const ValueView last_write_ = static_cast<int64_t>(timestamp_.value);
-  MutatorScratch& scratch_;
+  const ValueView last_write_;
+  RowDecision& decision_;
+  UndoRecordBuilder& undo_;
   /// The decision of load_operation_pages.
   bool is_deferred_ = false;
 };

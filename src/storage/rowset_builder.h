@@ -15,10 +15,15 @@ namespace nyala::storage {
 /// Requires being the store's maintenance operation.
 class RowsetBuilder {
  public:
-  /// Writes the pages to `writer`, or leaves them in memory for the next flush if it is null.
+  /// Writes the pages to `writer`, with `base_timestamp` as their StoredPage::base_timestamp, or
+  /// leaves them in memory for the next flush if `writer` is null.
   RowsetBuilder(StoreState& state, const ColumnLayout& layout, Timestamp timestamp,
-                DataFileWriter* writer)
-      : state_(state), layout_(layout), timestamp_(timestamp), writer_(writer) {}
+                DataFileWriter* writer, Timestamp base_timestamp = {})
+      : state_(state),
+        layout_(layout),
+        timestamp_(timestamp),
+        base_timestamp_(base_timestamp),
+        writer_(writer) {}
 
   /// Adds rows of `block` that are live at the timestamp to the batch.
   Result<void> add_rows(Block& block, std::span<const uint16_t> rows);
@@ -55,6 +60,7 @@ class RowsetBuilder {
   StoreState& state_;
   const ColumnLayout& layout_;
   const Timestamp timestamp_;
+  const Timestamp base_timestamp_;
   DataFileWriter* writer_;
 
   std::deque<BlockReader> sources_;

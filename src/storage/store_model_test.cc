@@ -7,6 +7,7 @@
 #include <set>
 #include <variant>
 
+#include "common/outcome_set.h"
 #include "storage/test_generator.h"
 #include "storage/test_machine.h"
 #include "storage/test_scan.h"
@@ -83,7 +84,10 @@ class ModelRun {
     apply_entry(log_.back());
   }
 
-  void advance_time() { now_ = add_duration(now_ + 1, 10ms * random_.draw_below(20)); }
+  /// Steps of one tick let repeated timestamps shift the store timestamps of later writes.
+  void advance_time() {
+    now_ = add_duration(now_ + 1, 20ms * (random_.draw_bool(0.3) ? 0 : random_.draw_below(20)));
+  }
 
   void apply_entry(const LoggedEntry& entry) {
     if (const auto* write = std::get_if<LoggedWrite>(&entry.command)) {
@@ -103,15 +107,48 @@ class ModelRun {
     store_->advance_log_time(entry.timestamp);
   }
 
+  /// Many writes repeat the timestamp, unless a snapshot has been opened at it.
   void write_rows() {
-    advance_time();
+    if (now_ <= last_read_time_ || random_.draw_bool(0.6)) advance_time();
     LoggedWrite write;
+    std::vector<std::string> pieces;
     do {
-      const WriteBatch batch = generator_.draw_batch(add_duration(now_, -1s));
-      write.operations += encode_batch(batch);
-      write.outcomes.append_range(model_.apply_batch(now_, batch));
-    } while (random_.draw_bool(0.3));
+      const WriteBatch batch =
+          generator_.draw_batch(random_.draw_bool(0.7) ? add_duration(now_, -1s) : now_ - 1);
+      write.operations += pieces.emplace_back(encode_batch(batch));
+      const std::vector<RowOutcome> outcomes = model_.apply_batch(now_, batch);
+      check_possible_outcomes(pieces.back(), outcomes);
+      write.outcomes.append_range(outcomes);
+    } while (random_.draw_bool(0.4));
+    if (random_.draw_bool(0.5)) check_dry_run(pieces, write.outcomes);
     append_entry(std::move(write));
+  }
+
+  void check_possible_outcomes(std::string_view operations, std::span<const RowOutcome> outcomes) {
+    OperationReader reader;
+    reader.reset_input(operations);
+    ASSERT_TRUE(reader.advance_run());
+    const OutcomeSet possible = find_possible_outcomes(generator_.schema, reader);
+    EXPECT_FALSE(reader.advance_run());
+    for (const RowOutcome outcome : outcomes) {
+      ASSERT_TRUE(possible.has_outcome(outcome)) << format_as(outcome);
+    }
+  }
+
+  void check_dry_run(std::span<const std::string> pieces, const std::vector<RowOutcome>& expected) {
+    for (const bool may_block : {false, true}) {
+      const auto evaluator = store_->create_evaluator(now_);
+      if (random_.draw_bool(0.5)) {
+        for (const std::string& piece : pieces) evaluator->declare_operations(piece);
+      }
+      std::vector<RowOutcome> outcomes;
+      const bool is_complete = std::ranges::all_of(pieces, [&](const std::string& piece) {
+        return check_ok(evaluator->evaluate_operations(piece, may_block, outcomes));
+      });
+      if (is_complete || may_block) {
+        ASSERT_EQ(expected, outcomes);
+      }
+    }
   }
 
   void alter_schema() {
@@ -180,6 +217,7 @@ class ModelRun {
       EXPECT_EQ(ErrorCode::kSnapshotTooOld, refused.error().code);
     }
     const Timestamp timestamp = draw_servable_timestamp();
+    last_read_time_ = std::max(last_read_time_, timestamp);
     snapshots_.push_back({timestamp, check_ok(store_->open_snapshot(timestamp))});
     std::swap(snapshots_.back(), snapshots_[random_.draw_below(snapshots_.size())]);
     const OpenSnapshot open = snapshots_.back();
@@ -320,6 +358,7 @@ class ModelRun {
   TestMachine machine_;
   std::string directory_ = "/data/tablet";
   Timestamp now_ = make_timestamp(1'000'000s);
+  Timestamp last_read_time_;
   HistoryPolicy policy_;
   std::vector<LoggedEntry> log_;
   LogIndex flushed_index_;

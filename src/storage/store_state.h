@@ -12,6 +12,7 @@
 #include "storage/history_retention.h"
 #include "storage/rowset.h"
 #include "storage/shared_context.h"
+#include "storage/timestamp_map.h"
 
 namespace nyala::storage {
 
@@ -20,6 +21,7 @@ using StoreLock = std::unique_lock<std::mutex>;
 /// What the last successful flush saved.
 struct DurableState {
   FlushMark mark;
+  Timestamp log_time;
   /// The number of the file with the manifest, or 0 before the first flush.
   uint64_t manifest_file_number = 0;
   FileUsage file_usage;
@@ -60,9 +62,10 @@ struct StoreState final : CacheMember {
   mutable std::mutex mutex;
 
   std::shared_ptr<const ColumnLayout> layout;
-  /// The timestamp of the last complete write, or later.
+  /// The store timestamp of the last complete write, or later.
   Timestamp log_time;
   Timestamp last_write_time;
+  TimestampMap timestamps;
   /// The error after which a write was left incomplete.
   std::unique_ptr<const Error> failure;
   MemoryAccounts accounts;

@@ -21,7 +21,7 @@ using FileMap = std::map<uint64_t, std::shared_ptr<const DataFile>>;
 /// column's default value.
 struct StoredPage {
   Extent base;
-  /// The latest value of every row that was written after base_timestamp.
+  /// The latest value of every row whose last-write column is above base_timestamp.
   Extent delta;
   Timestamp base_timestamp;
   /// No cell was overwritten after this.

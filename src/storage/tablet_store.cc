@@ -4,6 +4,7 @@
 #include "storage/merge.h"
 #include "storage/metadata_prefetch.h"
 #include "storage/operation_applier.h"
+#include "storage/operation_evaluator.h"
 #include "storage/recovery.h"
 #include "storage/scrub.h"
 #include "storage/snapshot.h"
@@ -23,13 +24,16 @@ double get_cleanup_score(const StoreState& state) {
   if (state.has_unsaved_merge || std::ranges::any_of(state.unreferenced_files, is_removable)) {
     return 1;
   }
-  const Timestamp horizon = add_duration(state.log_time, -state.policy.window);
+  const TimestampMap& timestamps = state.timestamps;
+  const Timestamp horizon =
+      timestamps.map_timestamp(add_duration(timestamps.get_log_time(), -state.policy.window));
   const FileUsage& usage = state.durable.file_usage;
   const bool is_idle = state.last_write_time <= horizon;
   uint64_t freed_bytes = usage.get_expired_bytes(horizon) + usage.get_reclaimable_bytes();
   if (is_idle) freed_bytes += state.accounts.undo.get_bytes();
   const auto is_released = [&](Timestamp timestamp) {
-    return !std::ranges::contains(state.policy.leased_timestamps, timestamp) &&
+    const auto map_lease = [&](Timestamp leased) { return timestamps.map_timestamp(leased); };
+    return !std::ranges::contains(state.policy.leased_timestamps, timestamp, map_lease) &&
            !std::ranges::contains(state.open_snapshot_timestamps, timestamp);
   };
   if (std::ranges::any_of(state.durable.retained_timestamps, is_released)) {
@@ -65,6 +69,10 @@ class Store final : public TabletStore {
                                      outcomes);
   }
 
+  std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) override {
+    return storage::create_evaluator(state_, timestamp);
+  }
+
   void alter_schema(Schema schema) override {
     auto layout = state_->context.layouts.get_layout(std::move(schema), state_->layout);
     const StoreLock lock(state_->mutex);
@@ -83,6 +91,7 @@ class Store final : public TabletStore {
   void advance_log_time(Timestamp timestamp) override {
     const StoreLock lock(state_->mutex);
     state_->log_time = std::max(state_->log_time, timestamp);
+    state_->timestamps.advance_log_time(timestamp);
   }
 
   std::unique_ptr<FlushJob> begin_flush(FlushMark mark, CallerStateEncoder finish_state) override {
@@ -99,13 +108,15 @@ class Store final : public TabletStore {
     const StoreState& state = *state_;
     const StoreLock lock(state.mutex);
     if (state.failure != nullptr) return std::unexpected(*state.failure);
-    if (!state.servable.is_kept(timestamp, state.policy, state.log_time)) {
+    const Timestamp log_time = state.timestamps.get_log_time();
+    if (!state.servable.is_kept(timestamp, state.policy, log_time)) {
       return make_error(ErrorCode::kSnapshotTooOld,
                         "open_snapshot: timestamp={} is not leased and is below horizon={}",
-                        timestamp,
-                        state.servable.apply_policy(state.policy, state.log_time).horizon);
+                        timestamp, state.servable.apply_policy(state.policy, log_time).horizon);
     }
-    return std::make_shared<Snapshot>(state_, get_version_at(state, timestamp), timestamp);
+    const Timestamp store_timestamp = state.timestamps.map_timestamp(timestamp);
+    return std::make_shared<Snapshot>(state_, get_version_at(state, store_timestamp),
+                                      store_timestamp);
   }
 
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const override {

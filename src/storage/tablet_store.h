@@ -168,6 +168,25 @@ struct StoreCheckpoint {
   std::shared_ptr<const void> file_pin;
 };
 
+/// Predicts the outcomes of a sequence of operations and changes nothing. evaluate_operations is a
+/// writer method of its store. Other writer methods may run between two calls, but must not write
+/// the keys that have been evaluated.
+class OperationEvaluator {
+ public:
+  virtual ~OperationEvaluator() = default;
+
+  /// Optional, to save memory. If every piece is declared before the first is evaluated, the
+  /// evaluator needs about 10 bytes per row, plus the changed cells of the keys that repeat.
+  /// Otherwise it keeps the key and the changed cells of every row. Does not block.
+  virtual void declare_operations(std::string_view operations) = 0;
+  /// Appends the outcomes that TabletStore::apply_operations would give after the operations of the
+  /// earlier calls, and has its requirements. Unless `may_block`, it returns false and appends
+  /// nothing if it would have to wait or read a file. Discard the evaluator then, or after an
+  /// error.
+  virtual Result<bool> evaluate_operations(std::string_view operations, bool may_block,
+                                           std::vector<RowOutcome>& outcomes) = 0;
+};
+
 /// Thread ownership:
 /// - Writer methods run one at a time, on any thread, in log order.
 /// - At most one maintenance operation (begin_flush until its job is destroyed, or run_compaction)
@@ -198,7 +217,8 @@ class TabletStore {
 
   /// Applies `operations` and appends one outcome per row to `outcomes`. The outcomes depend only
   /// on the sequence of writer calls. Requires that validate_operations accepted `operations` under
-  /// the current schema, and that `timestamp` is above the log time, which it becomes.
+  /// the current schema, and that `timestamp` is at least the log time, which it becomes.
+  /// Calls with equal timestamps act as one, even with a flush or a restart between them.
   /// May read files. After an error, every method fails and the replica must be rebuilt.
   virtual Result<void> apply_operations(Timestamp timestamp, std::string_view operations,
                                         std::vector<RowOutcome>& outcomes) = 0;
@@ -206,6 +226,8 @@ class TabletStore {
   /// would have to read a file. Then call apply_operations on the Executor.
   virtual Result<bool> try_apply_operations(Timestamp timestamp, std::string_view operations,
                                             std::vector<RowOutcome>& outcomes) = 0;
+  /// Starts a dry run of writes at `timestamp`. The evaluator may outlive the store.
+  virtual std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) = 0;
   /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`
   /// whatever their timestamp, and read an added column's default from older rows.
   virtual void alter_schema(Schema schema) = 0;
@@ -213,7 +235,7 @@ class TabletStore {
   /// servable timestamps is saved, and a lease on a timestamp outside that set has no effect.
   virtual void set_history_policy(HistoryPolicy policy) = 0;
   /// Raises the log time without a write, so that the history of an idle tablet expires. Requires
-  /// that later writes have greater timestamps. Ignores a `timestamp` below the log time.
+  /// that later writes have no lower timestamp. Ignores a `timestamp` below the log time.
   virtual void advance_log_time(Timestamp timestamp) = 0;
   /// Starts a flush of the present state, in microseconds and without a file operation. The flush
   /// also discards the history that the policy no longer requires. The job runs `finish_state`,

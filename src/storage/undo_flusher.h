@@ -8,6 +8,7 @@
 
 #include "storage/history_retention.h"
 #include "storage/stored_block.h"
+#include "storage/timestamp_map.h"
 #include "storage/undo_log.h"
 
 namespace nyala::storage {
@@ -19,6 +20,7 @@ struct FlushTarget {
 
   const ColumnLayout& layout;
   Timestamp timestamp;
+  const TimestampMap& timestamps;
   TimestampSet retained;
   /// The numbers of the files that the new manifest must not reference.
   std::set<uint64_t> emptied_files;

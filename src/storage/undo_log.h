@@ -39,6 +39,8 @@ class UndoRecordBuilder {
     size_ = output - buffer_.data();
   }
   bool has_cells() const { return size_ != 0; }
+  /// Returns the cells without a trailer. They are valid until the next call.
+  std::string_view take_cells() { return {buffer_.data(), std::exchange(size_, 0)}; }
   /// Returns the record, which is valid until the next call.
   std::string_view finish_record(Timestamp timestamp, size_t row);
 
