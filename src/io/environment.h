@@ -24,9 +24,12 @@ class Environment {
   virtual Network& get_network() = 0;
   /// Requires the loop's thread.
   virtual Random& get_random() = 0;
+  /// Returns a random value that no result of get_random() helps to predict. Requires the loop's
+  /// thread. The default is for environments that must be reproducible.
+  virtual uint64_t draw_secret() { return get_random().draw_uint64(); }
   virtual MetricRegistry& get_metrics() = 0;
 
-  /// Ends the process because it cannot continue safely, as after a failed WAL sync. In simulation
+  /// Ends the process because it cannot continue safely, as with a damaged WAL. In simulation
   /// it returns, nothing further has an effect, and the process crashes when the task ends.
   virtual void abort_process(const Error& reason) = 0;
   /// Waits for running executor tasks and discards queued ones. No callback runs afterwards.

@@ -14,9 +14,11 @@
 namespace nyala {
 
 inline constexpr size_t kDiskBlockBytes = 4096;
+/// With its header, such a metadata file fills one sector, and a write of one sector is atomic.
+inline constexpr size_t kMaxInPlaceMetadataBytes = 496;
 
 /// Thread-safe. Methods block, so servers call them on an Executor. A file stays readable after it
-/// is removed. Errors: kDiskFull, kIoError.
+/// is removed. Errors: kResourceExhausted, kDiskFull and kIoError; see resource_errors.h.
 class File {
  public:
   virtual ~File() = default;
@@ -24,16 +26,19 @@ class File {
   /// Fills `output`. Returns kCorruption if the file ends first.
   virtual Result<void> read_bytes(uint64_t offset, std::span<char> output) const = 0;
   virtual Result<void> write_bytes(uint64_t offset, std::string_view bytes) = 0;
+  /// After an error the unsynced writes may be lost, and no later sync makes them durable.
   virtual Result<void> sync_data() = 0;
   virtual Result<uint64_t> get_size() const = 0;
-  /// Truncates, or extends with zeros and reserves the disk space.
+  /// Truncates, or extends with zeros and reserves the disk space. If the file was empty, it is
+  /// also marked to be overwritten in place, where the file system allows that.
   virtual Result<void> resize_file(uint64_t size_bytes) = 0;
 
   /// Writes and syncs without blocking, bypassing the page cache, then runs `on_durable` on the
   /// event loop. Requires the loop's thread, `offset` and the size of `bytes` to be multiples of
   /// kDiskBlockBytes, and the file to outlive the write. Writes complete in submission order.
-  /// A crash may keep any subset of the write's 512-byte sectors.
-  virtual void write_durably(uint64_t offset, std::string bytes,
+  /// A crash may keep any subset of the write's 512-byte sectors, and so may an error, after which
+  /// the whole write can be repeated.
+  virtual void write_durably(uint64_t offset, SharedBytes bytes,
                              std::move_only_function<void(Result<void>)> on_durable) = 0;
 };
 
@@ -64,7 +69,8 @@ class FileSystem {
 };
 
 /// Replaces `path` atomically and durably with a magic number, `format_version`, a checksum and
-/// `contents`.
+/// `contents`. A file of at most kMaxInPlaceMetadataBytes of contents that keeps its size needs no
+/// free space.
 Result<void> write_metadata_file(FileSystem& file_system, const std::string& path,
                                  uint32_t format_version, std::string_view contents);
 

@@ -40,6 +40,8 @@ class Connection {
   virtual size_t get_queued_bytes() const = 0;
   /// Valid once a frame has arrived.
   virtual PeerRole get_peer_role() const = 0;
+  /// True if it was accepted with a descriptor that is reserved for servers and administrators.
+  virtual bool exceeds_client_limit() const { return false; }
   /// True if the peer's machine answered that no process listens at the address.
   virtual bool is_refused() const = 0;
 };

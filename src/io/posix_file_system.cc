@@ -1,11 +1,14 @@
 #include "io/posix_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 
 #include "common/check.h"
@@ -13,12 +16,28 @@
 namespace nyala {
 namespace {
 
+ErrorCode get_error_code(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return ErrorCode::kNotFound;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return ErrorCode::kDiskFull;
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+    case ENOBUFS:
+    case EAGAIN:
+      return ErrorCode::kResourceExhausted;
+    default:
+      return ErrorCode::kIoError;
+  }
+}
+
 std::unexpected<Error> make_system_error(std::string_view operation, std::string_view path,
                                          int error_number = errno) {
-  const ErrorCode code = error_number == ENOENT                             ? ErrorCode::kNotFound
-                         : error_number == ENOSPC || error_number == EDQUOT ? ErrorCode::kDiskFull
-                                                                            : ErrorCode::kIoError;
-  return make_error(code, "{} {}: {}", operation, path,
+  return make_error(get_error_code(error_number), "{} {}: {}", operation, path,
                     std::generic_category().message(error_number));
 }
 
@@ -41,7 +60,7 @@ class FileDescriptor {
 };
 
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
-  const int number = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (number < 0) return make_system_error("open", path);
   return FileDescriptor(number);
 }
@@ -75,7 +94,12 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   }
 
   Result<void> sync_data() override {
-    if (fdatasync(descriptor_.get_number()) != 0) return make_system_error("sync", path_);
+    // The kernel reports a failed writeback once, and the next fdatasync succeeds without the data.
+    if (fdatasync(descriptor_.get_number()) != 0) {
+      sync_error_number_ = errno;
+      discard_cached_pages();
+    }
+    if (sync_error_number_ != 0) return make_system_error("sync", path_, sync_error_number_);
     return {};
   }
 
@@ -89,6 +113,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
     ASSIGN_OR_RETURN(const uint64_t current_size, get_size());
     const int number = descriptor_.get_number();
     if (size_bytes > current_size) {
+      if (current_size == 0) disable_copy_on_write();
       const int error_number = posix_fallocate(number, current_size, size_bytes - current_size);
       if (error_number != 0) return make_system_error("allocate", path_, error_number);
     } else if (ftruncate(number, size_bytes) != 0) {
@@ -97,18 +122,34 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
     return {};
   }
 
-  void write_durably(uint64_t offset, std::string bytes,
+  void write_durably(uint64_t offset, SharedBytes bytes,
                      std::move_only_function<void(Result<void>)> on_durable) override {
-    NYALA_CHECK(offset % kDiskBlockBytes == 0 && bytes.size() % kDiskBlockBytes == 0,
-                "offset={} size={}", offset, bytes.size());
+    NYALA_CHECK(offset % kDiskBlockBytes == 0 && bytes.get_size() % kDiskBlockBytes == 0,
+                "offset={} size={}", offset, bytes.get_size());
     durable_writer_.submit_task([self = shared_from_this(), offset, bytes = std::move(bytes),
                                  on_durable = std::move(on_durable)]() mutable {
-      self->loop_.post_task([result = self->write_direct(offset, bytes),
+      Result<void> result = self->write_direct(offset, bytes.get_view());
+      if (!result) self->discard_cached_pages();
+      self->loop_.post_task([result = std::move(result),
                              on_durable = std::move(on_durable)]() mutable { on_durable(result); });
     });
   }
 
  private:
+  /// Pages whose writeback has failed stay readable, and would pass for durable after a restart.
+  void discard_cached_pages() const {
+    posix_fadvise(descriptor_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  /// Otherwise btrfs allocates for each overwrite, which fails on a full disk. Other file systems
+  /// refuse the flag.
+  void disable_copy_on_write() const {
+    if (int flags = 0; ioctl(descriptor_.get_number(), FS_IOC_GETFLAGS, &flags) == 0) {
+      flags |= FS_NOCOW_FL;
+      ioctl(descriptor_.get_number(), FS_IOC_SETFLAGS, &flags);
+    }
+  }
+
   Result<void> write_all(const FileDescriptor& descriptor, uint64_t offset,
                          std::string_view bytes) {
     while (!bytes.empty()) {
@@ -144,6 +185,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   const std::string path_;
   const FileDescriptor descriptor_;
   FileDescriptor direct_descriptor_;
+  std::atomic<int> sync_error_number_ = 0;
   EventLoop& loop_;
   ThreadPool& durable_writer_;
 };

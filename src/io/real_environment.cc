@@ -1,9 +1,10 @@
 // create_real_environment of environment.h.
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <ctime>
-#include <random>
 
+#include "common/check.h"
 #include "io/asio_event_loop.h"
 #include "io/environment.h"
 #include "io/posix_file_system.h"
@@ -41,9 +42,11 @@ class PriorityExecutor final : public Executor {
   ThreadPool pools_[4];
 };
 
-uint64_t draw_seed() {
-  std::random_device device("/dev/urandom");
-  return uint64_t{device()} << 32 | device();
+/// Needs no file descriptor.
+uint64_t read_kernel_entropy() {
+  uint64_t value = 0;
+  NYALA_CHECK(getentropy(&value, sizeof value) == 0, "errno={}", errno);
+  return value;
 }
 
 class RealEnvironment final : public Environment {
@@ -61,6 +64,7 @@ class RealEnvironment final : public Environment {
   FileSystem& get_file_system() override { return *file_system_; }
   Network& get_network() override { return *network_; }
   Random& get_random() override { return random_; }
+  uint64_t draw_secret() override { return read_kernel_entropy(); }
   MetricRegistry& get_metrics() override { return metrics_; }
 
   void abort_process(const Error& reason) override {
@@ -77,7 +81,7 @@ class RealEnvironment final : public Environment {
 
  private:
   MetricRegistry metrics_;
-  Random random_{draw_seed()};
+  Random random_{read_kernel_entropy()};
   AsioEventLoop loop_;
   PriorityExecutor executor_;
   ThreadPool durable_writer_{"wal", 1, 0};

@@ -177,7 +177,7 @@ TEST_F(RealEnvironmentTest, reads_back_a_durable_write_after_a_rename) {
   check_ok(file->resize_file(2 * kDiskBlockBytes));
   check_ok(file_system.rename_file(directory + "/old", directory + "/new"));
   bool is_durable = false;
-  file->write_durably(kDiskBlockBytes, std::string(kDiskBlockBytes, 'x'),
+  file->write_durably(kDiskBlockBytes, SharedBytes(std::string(kDiskBlockBytes, 'x')),
                       [&](Result<void> result) { is_durable = result.has_value(); });
   ASSERT_TRUE(environment->get_loop().run_until([&] { return is_durable; }, kTimeout));
   std::string bytes(2, ' ');

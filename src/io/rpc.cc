@@ -11,6 +11,11 @@
 namespace nyala {
 namespace {
 
+/// A connection above the client limit is closed unless a server or an administrator uses it within
+/// this time, or else as soon as the refusal of its request has been sent.
+constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
+constexpr Duration kRefusalCloseDelay = std::chrono::milliseconds(1);
+
 enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel };
 
 struct [[gnu::packed]] FrameHeader {
@@ -203,6 +208,7 @@ class RpcSession {
   std::unique_ptr<Connection> connection;
   /// The owners of the tokens from track_call, by call ID.
   absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
+  bool is_admitted = true;
 };
 
 std::weak_ptr<void> RpcResponder::track_call() const {
@@ -234,12 +240,16 @@ class RpcServer::Impl {
     std::shared_ptr<RpcHandler> handler;  ///< Shared, because a handler may replace itself.
   };
 
-  explicit Impl(Environment& environment) : network_(environment.get_network()) {}
+  explicit Impl(Environment& environment)
+      : loop_(environment.get_loop()), network_(environment.get_network()) {}
 
   Result<void> start_listening(const Address& address) {
     const auto on_accept = [this](std::unique_ptr<Connection> connection) {
       const uint64_t session_id = ++last_session_id_;
-      sessions_[session_id] = std::make_shared<RpcSession>(std::move(connection));
+      RpcSession& session =
+          *(sessions_[session_id] = std::make_shared<RpcSession>(std::move(connection)));
+      session.is_admitted = !session.connection->exceeds_client_limit();
+      if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
@@ -252,6 +262,14 @@ class RpcServer::Impl {
   absl::flat_hash_map<RpcMethod, Registration> registrations;
 
  private:
+  void close_unless_admitted(uint64_t session_id, Duration delay) {
+    // The session expires with this object at the latest.
+    loop_.start_timer(delay, [this, session_id, weak = std::weak_ptr(sessions_.at(session_id))] {
+      const std::shared_ptr<RpcSession> session = weak.lock();
+      if (session && !session->is_admitted) sessions_.erase(session_id);
+    });
+  }
+
   void handle_frame(uint64_t session_id, SharedBytes frame) {
     const FrameHeader header = split_header(frame);
     if (header.kind == FrameKind::kCancel) {
@@ -274,12 +292,18 @@ class RpcServer::Impl {
           {ErrorCode::kPermissionDenied,
            fmt::format("method {} requires {} credentials; the caller has {}", method,
                        found->second.required_role, session->connection->get_peer_role())});
+    } else if (!session->is_admitted && found->second.required_role < PeerRole::kAdmin) {
+      responder.send_error({ErrorCode::kUnavailable,
+                            "the server has too many connections for its descriptor limit"});
+      close_unless_admitted(session_id, kRefusalCloseDelay);
     } else {
+      session->is_admitted = true;
       const auto handler = found->second.handler;
       (*handler)(std::move(frame), std::move(responder));
     }
   }
 
+  EventLoop& loop_;
   Network& network_;
   absl::btree_map<uint64_t, std::shared_ptr<RpcSession>> sessions_;
   uint64_t last_session_id_ = 0;

@@ -1,5 +1,8 @@
 #include "io/socket_network.h"
 
+#include <spdlog/spdlog.h>
+
+#include "io/descriptor_budget.h"
 #include "io/socket_stream.h"
 
 namespace nyala {
@@ -9,21 +12,25 @@ using asio::ip::tcp;
 
 /// The delay after a failed accept, such as at the descriptor limit.
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kLimitWarningInterval = std::chrono::minutes(1);
 
 class SocketConnection final : public Connection {
  public:
-  explicit SocketConnection(std::shared_ptr<SocketStream> stream) : stream_(std::move(stream)) {}
+  explicit SocketConnection(std::shared_ptr<SocketStream> stream, bool exceeds_client_limit = false)
+      : stream_(std::move(stream)), exceeds_client_limit_(exceeds_client_limit) {}
   ~SocketConnection() override { stream_->close_stream(); }
 
   void send_frame(std::string_view header, std::string_view body) override {
     stream_->send_frame(header, body);
   }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  bool exceeds_client_limit() const override { return exceeds_client_limit_; }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
   bool is_refused() const override { return stream_->is_refused(); }
 
  private:
   const std::shared_ptr<SocketStream> stream_;
+  const bool exceeds_client_limit_;
 };
 
 struct Acceptor {
@@ -31,7 +38,24 @@ struct Acceptor {
   tcp::acceptor socket;
   asio::ssl::context* tls_context;
   Network::AcceptCallback on_accept;
+  MonotonicTime next_warning_time{};
 };
+
+void admit_connection(Acceptor& acceptor, tcp::socket socket) {
+  const auto budget = DescriptorBudget::read_budget();
+  const auto descriptor = static_cast<size_t>(socket.native_handle());
+  const bool exceeds_client_limit = descriptor >= budget.client_end;
+  if (const MonotonicTime now = acceptor.loop.get_monotonic_time();
+      exceeds_client_limit && now >= acceptor.next_warning_time) {
+    acceptor.next_warning_time = now + kLimitWarningInterval;
+    spdlog::warn("refusing new clients: {} descriptors are open; raise RLIMIT_NOFILE (ulimit -n)",
+                 descriptor);
+  }
+  if (descriptor >= budget.connection_end) return;
+  const auto stream = std::make_shared<SocketStream>(acceptor.loop, std::move(socket), "a client");
+  stream->start_stream(acceptor.tls_context, acceptor.on_accept(std::make_unique<SocketConnection>(
+                                                 stream, exceeds_client_limit)));
+}
 
 void accept_connections(const std::shared_ptr<Acceptor>& acceptor) {
   acceptor->socket.async_accept([acceptor](const asio::error_code& error, tcp::socket socket) {
@@ -40,10 +64,7 @@ void accept_connections(const std::shared_ptr<Acceptor>& acceptor) {
       acceptor->loop.start_timer(kAcceptRetryDelay, [acceptor] { accept_connections(acceptor); });
       return;
     }
-    const auto stream =
-        std::make_shared<SocketStream>(acceptor->loop, std::move(socket), "a client");
-    stream->start_stream(acceptor->tls_context,
-                         acceptor->on_accept(std::make_unique<SocketConnection>(stream)));
+    admit_connection(*acceptor, std::move(socket));
     accept_connections(acceptor);
   });
 }

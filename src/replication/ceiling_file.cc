@@ -56,7 +56,7 @@ void CeilingFile::write_ceiling(Timestamp ceiling,
   record.checksum = record.compute_checksum();
   std::string block(kDiskBlockBytes, '\0');
   std::memcpy(block.data(), &record, sizeof record);
-  file_->write_durably(0, std::move(block), std::move(on_durable));
+  file_->write_durably(0, SharedBytes(std::move(block)), std::move(on_durable));
 }
 
 }  // namespace nyala

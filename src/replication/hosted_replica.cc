@@ -95,19 +95,24 @@ Result<void> HostedReplica::check_leadership() const {
                     tablet_id_, get_term());
 }
 
-Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done) {
+Result<void> HostedReplica::check_proposal_capacity() const {
+  if (context_.is_disk_full() || needs_full_voters()) {
+    return make_error(ErrorCode::kDiskFull,
+                      "the disk of server={} or of the followers of tablet_id={} is full",
+                      context_.options.address, tablet_id_);
+  }
+  return applier_->check_proposal_capacity();
+}
+
+Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done,
+                                                 ProposalClass proposal_class) {
   RETURN_IF_ERROR(check_leadership());
   const size_t size_bytes = payload.get_size();
   if (size_bytes > kMaxEntryBytes) {
     return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
                       size_bytes, kMaxEntryBytes);
   }
-  if (context_.is_disk_full() || needs_full_voters()) {
-    return make_error(ErrorCode::kDiskFull,
-                      "the disk of server={} or of the followers of tablet_id={} is full",
-                      context_.options.address, tablet_id_);
-  }
-  RETURN_IF_ERROR(applier_->check_proposal_capacity());
+  if (proposal_class == ProposalClass::kNormal) RETURN_IF_ERROR(check_proposal_capacity());
   const LogPosition position = group_.append_command(std::move(payload));
   applier_->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
   context_.schedule_worker(*this);

@@ -25,7 +25,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool is_leader() const override { return group_.is_leader(); }
   LeaderHint get_leader_hint() const override;
   ReplicaStatus get_status() const override;
-  Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done) override;
+  Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
+                                    ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
   void report_failure(const Error& reason) override;
   void change_configuration(const ConfigurationChange& change, CompletionCallback on_done) override;
@@ -110,6 +111,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True if this leader has a majority only with followers whose disks are full.
   bool needs_full_voters() const;
   Result<void> check_leadership() const;
+  Result<void> check_proposal_capacity() const;
   void start_campaign();
   void handle_leader_tick();
   void choose_quorum();

@@ -125,6 +125,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     });
   }
 
+  bool is_tablet_retired(TabletId tablet_id) const override {
+    return context_->retired_tablets.contains_id(tablet_id);
+  }
+
   void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
                         CompletionCallback on_done) override {
     if (HostedReplica* replica = find_running_replica(tablet_id)) {

@@ -65,6 +65,13 @@ struct ReplicaStatus {
   std::vector<MemberProgress> progress;
 };
 
+enum class ProposalClass : uint8_t {
+  kNormal,
+  /// A small entry that reads or other entries wait for. It is never refused for lack of memory or
+  /// disk space, so the proposer must bound the number of these.
+  kReserved,
+};
+
 /// One running replica. A pointer to it is valid until its state machine's stop_replica is called.
 class Replica {
  public:
@@ -86,7 +93,9 @@ class Replica {
   /// Otherwise `on_done`, which may be null, gets success after report_applied covers the entry,
   /// which is then durable on a majority, or kOutcomeUnknown if this replica stops leading before
   /// the entry commits, or is stopped. That takes about a second at most without a majority.
-  virtual Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done) = 0;
+  virtual Result<LogPosition> propose_entry(
+      SharedBytes payload, CompletionCallback on_done,
+      ProposalClass proposal_class = ProposalClass::kNormal) = 0;
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
@@ -219,6 +228,8 @@ class ReplicaHost {
   /// Declares that these groups are deleted or will never exist, so that the host need not keep a
   /// record per tombstone and dropped replica. A replica that has data stays until drop_replica.
   virtual void retire_tablets(std::span<const TabletIdRange> ranges) = 0;
+  /// True once a range from retire_tablets that has `tablet_id` is durable.
+  virtual bool is_tablet_retired(TabletId tablet_id) const = 0;
   /// For the permanent loss of a majority: makes this replica the only member and the leader.
   /// Writes that it lacks are lost, and the other members must never run with their old data again.
   /// Errors: kNotFound unless it is running; kConflict unless `expected_index` is that of

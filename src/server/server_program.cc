@@ -60,6 +60,7 @@ void configure_process(const ProcessOptions& options, const std::string& program
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails as on a full disk.
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);

@@ -49,6 +49,11 @@ void Inode::sync_contents() {
   unsynced_changes_.clear();
 }
 
+void Inode::lose_unsynced_changes(Random& random) {
+  contents_ = durable_contents_ = draw_crash_contents(random);
+  unsynced_changes_.clear();
+}
+
 void Inode::flip_bit(Random& random) {
   const size_t offset = random.draw_below(contents_.size());
   const auto mask = static_cast<char>(1 << random.draw_below(8));

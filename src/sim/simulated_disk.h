@@ -28,6 +28,8 @@ class Inode {
   void write_bytes(uint64_t offset, std::string_view bytes);
   void resize_contents(uint64_t size);
   void sync_contents();
+  /// Keeps a random part of the unsynced changes, as a failed sync does.
+  void lose_unsynced_changes(Random& random);
   void flip_bit(Random& random);
   /// Returns the durable contents with a random part of the unsynced changes.
   std::string draw_crash_contents(Random& random) const;

@@ -12,6 +12,7 @@ class SimulatedFileSystem::SimulatedFile final
       : file_system_(file_system), inode_(std::move(inode)), mode_(mode) {}
 
   Result<void> read_bytes(uint64_t offset, std::span<char> output) const override {
+    RETURN_IF_ERROR(file_system_.draw_error());
     const std::string& contents = inode_->get_contents();
     if (offset > contents.size() || output.size() > contents.size() - offset) {
       return make_error(ErrorCode::kCorruption, "read: the file ends before offset {}",
@@ -24,13 +25,17 @@ class SimulatedFileSystem::SimulatedFile final
   Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {
     RETURN_IF_ERROR(begin_write(offset + bytes.size()));
     inode_->write_bytes(offset, bytes);
-    return {};
+    return file_system_.draw_error();
   }
 
   Result<void> sync_data() override {
-    RETURN_IF_ERROR(file_system_.begin_mutation());
-    inode_->sync_contents();
-    return {};
+    const Result<void> result = file_system_.begin_mutation();
+    if (result) {
+      inode_->sync_contents();
+    } else if (file_system_.process_->is_alive) {
+      inode_->lose_unsynced_changes(file_system_.scheduler_.get_random());
+    }
+    return result;
   }
 
   Result<uint64_t> get_size() const override { return inode_->get_contents().size(); }
@@ -41,10 +46,10 @@ class SimulatedFileSystem::SimulatedFile final
     return {};
   }
 
-  void write_durably(uint64_t offset, std::string bytes,
+  void write_durably(uint64_t offset, SharedBytes bytes,
                      std::move_only_function<void(Result<void>)> on_durable) override {
-    NYALA_CHECK(offset % kDiskBlockBytes == 0 && bytes.size() % kDiskBlockBytes == 0,
-                "offset={} size={}", offset, bytes.size());
+    NYALA_CHECK(offset % kDiskBlockBytes == 0 && bytes.get_size() % kDiskBlockBytes == 0,
+                "offset={} size={}", offset, bytes.get_size());
     auto& writes = file_system_.durable_writes_;
     writes.push_back({shared_from_this(), offset, std::move(bytes), std::move(on_durable)});
     if (writes.size() == 1) file_system_.start_durable_write();
@@ -53,7 +58,8 @@ class SimulatedFileSystem::SimulatedFile final
  private:
   Result<void> begin_write(uint64_t end_offset) {
     NYALA_CHECK(mode_ != OpenMode::kRead);
-    return file_system_.begin_mutation(end_offset > inode_->get_contents().size());
+    return file_system_.begin_mutation(file_system_.faults_.is_copy_on_write ||
+                                       end_offset > inode_->get_contents().size());
   }
 
   SimulatedFileSystem& file_system_;
@@ -61,16 +67,24 @@ class SimulatedFileSystem::SimulatedFile final
   const OpenMode mode_;
 };
 
+Result<void> SimulatedFileSystem::draw_error() {
+  if (faults_.error_probability == 0 ||
+      !scheduler_.get_random().draw_bool(faults_.error_probability)) {
+    return {};
+  }
+  return make_error(faults_.error_code, "injected file error");
+}
+
 Result<void> SimulatedFileSystem::begin_mutation(bool needs_space) {
   if (process_->is_alive) faults_.on_mutation();
   if (!process_->is_alive) return make_error(ErrorCode::kIoError, "the process has crashed");
   if (needs_space && faults_.is_full) return make_error(ErrorCode::kDiskFull, "the disk is full");
-  return {};
+  return draw_error();
 }
 
 void SimulatedFileSystem::start_durable_write() {
   const DurableWrite& write = durable_writes_.front();
-  finish_durable_write(write.file->write_bytes(write.offset, write.bytes));
+  finish_durable_write(write.file->write_bytes(write.offset, write.bytes.get_view()));
 }
 
 void SimulatedFileSystem::finish_durable_write(Result<void> result) {
@@ -93,6 +107,8 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
   if (mode == OpenMode::kCreate) {
     RETURN_IF_ERROR(begin_mutation());
     ASSIGN_OR_RETURN(inode, disk_.create_file(path));
+  } else {
+    RETURN_IF_ERROR(draw_error());
   }
   if (!inode) return make_error(ErrorCode::kNotFound, "file {} does not exist", path);
   return std::make_shared<SimulatedFile>(*this, std::move(inode), mode);

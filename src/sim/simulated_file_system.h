@@ -11,6 +11,9 @@ namespace nyala::sim {
 struct DiskFaults {
   bool is_hung = false;
   bool is_full = false;
+  bool is_copy_on_write = false;
+  ErrorCode error_code = ErrorCode::kIoError;
+  double error_probability = 0;
   /// Runs before each mutating operation, and may crash the process.
   std::function<void()> on_mutation;
 };
@@ -27,6 +30,7 @@ class SimulatedFileSystem final : public FileSystem {
   Result<void> create_directories(const std::string& path) override;
   Result<void> sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    RETURN_IF_ERROR(draw_error());
     return disk_.list_directory(path);
   }
   Result<uint64_t> get_free_bytes(const std::string& path) override {
@@ -41,11 +45,13 @@ class SimulatedFileSystem final : public FileSystem {
   struct DurableWrite {
     std::shared_ptr<File> file;
     uint64_t offset;
-    std::string bytes;
+    SharedBytes bytes;
     std::move_only_function<void(Result<void>)> on_durable;
   };
 
-  /// Fails if the process has crashed, or if the operation needs space on a full disk.
+  /// Fails with DiskFaults::error_probability.
+  Result<void> draw_error();
+  /// Also fails if the process has crashed, or if the operation needs space on a full disk.
   Result<void> begin_mutation(bool needs_space = false);
   void start_durable_write();
   void finish_durable_write(Result<void> result);

@@ -174,6 +174,13 @@ class Machine final : public SimulatedMachine {
   void set_executor_delay(Duration delay) override { hardware_.executor_delay = delay; }
   void set_disk_hung(bool is_hung) override { hardware_.disk_faults.is_hung = is_hung; }
   void set_disk_full(bool is_full) override { hardware_.disk_faults.is_full = is_full; }
+  void set_copy_on_write(bool is_copy_on_write) override {
+    hardware_.disk_faults.is_copy_on_write = is_copy_on_write;
+  }
+  void set_file_errors(ErrorCode code, double probability) override {
+    hardware_.disk_faults.error_code = code;
+    hardware_.disk_faults.error_probability = probability;
+  }
   bool corrupt_file(std::string_view path_part) override {
     return hardware_.disk.corrupt_file(path_part, world_.scheduler.get_random());
   }

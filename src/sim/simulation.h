@@ -51,6 +51,11 @@ class SimulatedMachine {
   virtual void set_disk_hung(bool is_hung) = 0;
   /// While full, a write that extends a file fails with kDiskFull.
   virtual void set_disk_full(bool is_full) = 0;
+  /// On a full copy-on-write disk, overwrites fail too.
+  virtual void set_copy_on_write(bool is_copy_on_write) = 0;
+  /// Each file operation fails with `code` with `probability`. A failed write may have changed some
+  /// sectors. A failed sync loses a random part of the unsynced writes, and the next one succeeds.
+  virtual void set_file_errors(ErrorCode code, double probability) = 0;
   /// Flips one bit in a random non-empty file whose path contains `path_part`. False if none does.
   virtual bool corrupt_file(std::string_view path_part) = 0;
   virtual std::shared_ptr<const DiskImage> save_disk() = 0;

@@ -1,6 +1,7 @@
 #include "tablet/tablet.h"
 
 #include "common/check.h"
+#include "io/resource_errors.h"
 
 namespace nyala {
 namespace {
@@ -252,7 +253,7 @@ void Tablet::start_compaction(CompletionCallback on_done) {
 
 void Tablet::finish_maintenance(Result<void> result, CompletionCallback on_done) {
   is_in_maintenance_ = false;
-  if (!result && result.error().code != ErrorCode::kDiskFull) report_failure(result.error());
+  if (!result && !is_resource_error(result.error())) report_failure(result.error());
   on_done(std::move(result));
 }
 

@@ -57,7 +57,7 @@ class Tablet final : public StateMachine {
   void resume_apply() { run_next_writer_task(); }
 
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.
-  /// An error other than kDiskFull has already failed the replica.
+  /// An error other than a resource error has already failed the replica.
   void start_flush(TaskPriority priority, CompletionCallback on_done);
   void start_compaction(CompletionCallback on_done);
   bool is_in_maintenance() const { return is_in_maintenance_; }

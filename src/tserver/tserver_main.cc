@@ -6,6 +6,7 @@
 
 #include "common/heap_prefaulter.h"
 #include "common/machine_resources.h"
+#include "io/descriptor_budget.h"
 #include "server/server_program.h"
 #include "tserver/memory_budget.h"
 #include "tserver/tablet_server.h"
@@ -74,6 +75,9 @@ int main(int argc, char** argv) {
   const auto start_server = [&](nyala::Environment& environment,
                                 nyala::ServerOptions server_options) {
     server_options.replication = replication;
+    options.storage.max_open_file_count =
+        std::min(options.storage.max_open_file_count,
+                 nyala::DescriptorBudget::read_budget().max_cached_file_count);
     return nyala::start_tablet_server(environment, server_options, options);
   };
   return nyala::run_server_main(argc, argv,

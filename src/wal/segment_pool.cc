@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "io/resource_errors.h"
 #include "wal/wal_recovery.h"
 
 namespace nyala {
@@ -15,7 +16,6 @@ constexpr uint64_t kZeroFillBytes = 1 << 20;
 
 Result<void> remove_files(FileSystem& file_system, const std::string& directory,
                           const std::vector<std::string>& paths) {
-  if (paths.empty()) return {};
   for (const std::string& path : paths) RETURN_IF_ERROR(file_system.remove_path(path));
   return file_system.sync_directory(directory);
 }
@@ -40,11 +40,20 @@ Result<std::shared_ptr<LogFile>> create_file(FileSystem& file_system, const std:
 }  // namespace
 
 SegmentPool::SegmentPool(Environment& environment, std::string directory,
-                         std::vector<std::string> unused_paths, std::function<void()> on_ready)
+                         std::vector<std::string> unused_paths, std::shared_ptr<LogFile> spare_file,
+                         std::function<void()> on_ready)
     : environment_(environment),
       directory_(std::move(directory)),
       unused_paths_(std::move(unused_paths)),
-      on_ready_(std::move(on_ready)) {}
+      on_ready_(std::move(on_ready)) {
+  if (spare_file) spare_files_.push_back(std::move(spare_file));
+}
+
+uint64_t SegmentPool::get_spare_bytes() const {
+  return spare_files_.empty()
+             ? 0
+             : std::ranges::max(spare_files_, {}, &LogFile::size_bytes)->size_bytes;
+}
 
 std::shared_ptr<LogFile> SegmentPool::take_file(uint64_t min_bytes) {
   const auto largest = std::ranges::max_element(spare_files_, {}, &LogFile::size_bytes);
@@ -54,43 +63,49 @@ std::shared_ptr<LogFile> SegmentPool::take_file(uint64_t min_bytes) {
   return log_file;
 }
 
+void SegmentPool::clean_directory() {
+  is_task_running_ = true;
+  environment_.get_executor().submit_task(TaskPriority::kWrite, [this] {
+    Result<void> removed = remove_files(environment_.get_file_system(), directory_, unused_paths_);
+    environment_.get_loop().post_task([this, removed = std::move(removed)] {
+      is_directory_clean_ = finish_task(removed);
+      if (is_directory_clean_) on_ready_();
+    });
+  });
+}
+
 void SegmentPool::prepare_file(uint64_t size_bytes, bool is_zero_filled) {
-  if (is_creating_) return;
-  if (std::ranges::any_of(spare_files_,
-                          [&](const auto& spare) { return spare->size_bytes >= size_bytes; })) {
-    is_disk_full_ = false;
-    return;
-  }
-  is_creating_ = true;
-  std::string path = fmt::format("{}/{}{:016x}", directory_, kSegmentFilePrefix,
-                                 environment_.get_random().draw_uint64());
+  if (is_task_running_) return;
+  if (!is_directory_clean_) return clean_directory();
+  if (get_spare_bytes() >= size_bytes) return error_.reset();
+  is_task_running_ = true;
+  std::string path =
+      fmt::format("{}/{}{:016x}", directory_, kSegmentFilePrefix, environment_.draw_secret());
   environment_.get_executor().submit_task(
-      TaskPriority::kWrite,
-      [this, path = std::move(path), size_bytes, is_zero_filled, unused_paths = unused_paths_] {
+      TaskPriority::kWrite, [this, path = std::move(path), size_bytes, is_zero_filled] {
         FileSystem& file_system = environment_.get_file_system();
-        auto created = remove_files(file_system, directory_, unused_paths).and_then([&] {
-          return create_file(file_system, directory_, path, size_bytes, is_zero_filled);
-        });
-        if (!created) std::ignore = file_system.remove_path(path);
+        auto created = create_file(file_system, directory_, path, size_bytes, is_zero_filled);
+        if (!created && !file_system.remove_path(path)) {
+          remove_path_in_background(environment_, TaskPriority::kMaintenance, path);
+        }
         environment_.get_loop().post_task([this, created = std::move(created)]() mutable {
           finish_creation(std::move(created));
         });
       });
 }
 
-void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
-  is_creating_ = false;
-  if (!created) {
-    if (created.error().code != ErrorCode::kDiskFull) {
-      return environment_.abort_process(add_context(created.error(), "create segment").error());
-    }
-    if (!std::exchange(is_disk_full_, true)) {
-      spdlog::error("writes are refused until the disk has space: {}", created.error());
-    }
-    return;
+bool SegmentPool::finish_task(const Result<void>& result) {
+  is_task_running_ = false;
+  if (result) {
+    error_.reset();
+  } else if (!std::exchange(error_, result.error())) {
+    spdlog::error("cannot prepare a WAL segment, and will retry: {}", result.error());
   }
-  is_disk_full_ = false;
-  unused_paths_.clear();
+  return result.has_value();
+}
+
+void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
+  if (!finish_task(created.transform([](const auto&) {}))) return;
   // The other spare files are smaller.
   for (std::shared_ptr<LogFile>& spare : spare_files_) remove_file(std::move(spare));
   spare_files_ = {*std::move(created)};
@@ -106,12 +121,9 @@ void SegmentPool::recycle_file(std::shared_ptr<LogFile> log_file, uint64_t size_
 }
 
 void SegmentPool::remove_file(std::shared_ptr<LogFile> log_file) {
-  // The task also drops the last reference, because closing a removed file frees its blocks.
-  environment_.get_executor().submit_task(
-      TaskPriority::kMaintenance, [this, log_file = std::move(log_file)] {
-        const Result<void> removed = environment_.get_file_system().remove_path(log_file->path);
-        if (!removed) spdlog::warn("cannot remove a released WAL file: {}", removed.error());
-      });
+  std::string path = log_file->path;
+  remove_path_in_background(environment_, TaskPriority::kMaintenance, std::move(path),
+                            std::move(log_file));
 }
 
 }  // namespace nyala

@@ -10,6 +10,7 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kSpillMagic = 0x5053594e;  // "NYSP"
+constexpr uint32_t kSpillFormatVersion = 1;
 
 struct SpillHeader {
   uint32_t magic = 0;
@@ -22,11 +23,16 @@ constexpr uint64_t kSpillSalt = 0;
 
 constexpr std::string_view kSpillFilePrefix = "spill-";
 
-Result<void> write_new_file(FileSystem& file_system, const std::string& path,
-                            std::string_view bytes) {
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kCreate));
+Result<std::shared_ptr<LogFile>> write_new_file(FileSystem& file_system,
+                                                const std::string& directory,
+                                                const std::string& temporary_path, std::string path,
+                                                std::string_view bytes) {
+  ASSIGN_OR_RETURN(auto file, file_system.open_file(temporary_path, OpenMode::kCreate));
   RETURN_IF_ERROR(file->write_bytes(0, bytes));
-  return file->sync_data();
+  RETURN_IF_ERROR(file->sync_data());
+  RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return std::make_shared<LogFile>(std::move(path), std::move(file), bytes.size());
 }
 
 }  // namespace
@@ -44,7 +50,7 @@ Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& d
   SpillFile spill{.positions = std::move(positions)};
   std::string bytes;
   ByteWriter writer(bytes);
-  writer.write_fixed(SpillHeader{kSpillMagic, kWalFormatVersion, locations.size()});
+  writer.write_fixed(SpillHeader{kSpillMagic, kSpillFormatVersion, locations.size()});
   for (size_t index = 0; index < locations.size(); ++index) {
     ASSIGN_OR_RETURN(const SharedBytes contents, read_record(locations[index]));
     writer.write_fixed(spill.positions[index]);
@@ -53,15 +59,14 @@ Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& d
                  {});
   }
   const std::string temporary_path = directory + "/incomplete-spill";
-  if (const Result<void> written = write_new_file(file_system, temporary_path, bytes); !written) {
-    std::ignore = file_system.remove_path(temporary_path);
-    return std::unexpected(written.error());
-  }
-  std::string path =
+  const std::string path =
       fmt::format("{}/{}{:020}", directory, kSpillFilePrefix, segment_position.value);
-  RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
-  RETURN_IF_ERROR(file_system.sync_directory(directory));
-  ASSIGN_OR_RETURN(spill.log_file, open_log_file(file_system, std::move(path)));
+  auto written = write_new_file(file_system, directory, temporary_path, path, bytes);
+  if (!written) {
+    std::ignore = file_system.remove_path(temporary_path);
+    std::ignore = file_system.remove_path(path);
+  }
+  ASSIGN_OR_RETURN(spill.log_file, std::move(written));
   return spill;
 }
 
@@ -80,7 +85,7 @@ Result<SpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
   SpillFile spill{.log_file = std::move(log_file)};
   ByteReader reader(bytes);
   const auto header = reader.read_fixed<SpillHeader>();
-  if (header.magic != kSpillMagic || header.format_version != kWalFormatVersion) {
+  if (header.magic != kSpillMagic || header.format_version != kSpillFormatVersion) {
     reader.mark_failed();
   }
   while (!reader.is_at_end()) {

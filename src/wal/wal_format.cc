@@ -11,16 +11,26 @@ constexpr uint32_t kBatchMagic = 0x4c57594e;  // "NYWL"
 /// Most records fit, and so take one read.
 constexpr uint64_t kFirstReadBytes = 1024;
 
-uint64_t compute_checksum(const BatchHeader& header) {
-  return hash_bytes({reinterpret_cast<const char*>(&header), offsetof(BatchHeader, checksum)});
+uint64_t compute_checksum(const BatchHeader& header, uint64_t seed = 0) {
+  return hash_bytes({reinterpret_cast<const char*>(&header), offsetof(BatchHeader, checksum)},
+                    seed);
 }
 
 }  // namespace
 
-void finish_batch(std::string& batch, uint64_t salt, WalPosition position,
+bool BatchHeader::has_key(uint64_t file_key) const {
+  return keyed_checksum == compute_checksum(*this, file_key);
+}
+
+uint64_t LogFile::get_key() const {
+  return hash_bytes(std::string_view(path).substr(path.rfind('/') + 1));
+}
+
+void finish_batch(std::string& batch, uint64_t file_key, uint64_t salt, WalPosition position,
                   WalPosition start_position) {
   BatchHeader header{kBatchMagic, kWalFormatVersion, salt, position, start_position, batch.size()};
   header.checksum = compute_checksum(header);
+  header.keyed_checksum = compute_checksum(header, file_key);
   std::memcpy(batch.data(), &header, sizeof header);
   batch.resize(round_to_blocks(batch.size()));
 }
@@ -28,7 +38,7 @@ void finish_batch(std::string& batch, uint64_t salt, WalPosition position,
 std::optional<BatchHeader> parse_batch_header(std::string_view bytes) {
   const auto header = ByteReader(bytes).read_fixed<BatchHeader>();
   if (header.magic != kBatchMagic || header.checksum != compute_checksum(header) ||
-      header.size_bytes < sizeof header) {
+      header.size_bytes < header.get_header_bytes()) {
     return std::nullopt;
   }
   return header;

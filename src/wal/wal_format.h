@@ -13,7 +13,7 @@
 
 namespace nyala {
 
-inline constexpr uint32_t kWalFormatVersion = 1;
+inline constexpr uint32_t kWalFormatVersion = 2;
 inline constexpr size_t kRecordHeaderBytes = 8;
 
 /// Starts every write. A batch occupies whole disk blocks.
@@ -29,19 +29,29 @@ struct BatchHeader {
   WalPosition start_position;
   /// Of the header and the records, without padding.
   uint64_t size_bytes = 0;
+  /// Of the members above. It has no seed, so that every release can read format_version.
   uint64_t checksum = 0;
+  /// The same hash, seeded with the secret key of the file. Row values can imitate everything but
+  /// this. Format version 1 lacks the member.
+  uint64_t keyed_checksum = 0;
+
+  size_t get_header_bytes() const {
+    return format_version == 1 ? offsetof(BatchHeader, keyed_checksum) : sizeof(BatchHeader);
+  }
+  bool has_key(uint64_t file_key) const;
 };
-static_assert(sizeof(BatchHeader) == 48);
+static_assert(sizeof(BatchHeader) == 56);
 
 constexpr uint64_t round_to_blocks(uint64_t size_bytes) {
   return (size_bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
 /// Overwrites the start of `batch` with its header, and pads it to whole blocks.
-void finish_batch(std::string& batch, uint64_t salt, WalPosition position,
+void finish_batch(std::string& batch, uint64_t file_key, uint64_t salt, WalPosition position,
                   WalPosition start_position);
 
-/// Returns the header at the start of `bytes`, if its magic number and checksum are right.
+/// Returns the header at the start of `bytes`, if its magic number and checksum are right. That
+/// does not prove that the log wrote it.
 std::optional<BatchHeader> parse_batch_header(std::string_view bytes);
 
 /// A record's checksum covers its position, so stale data in a recycled segment does not verify.
@@ -64,6 +74,9 @@ struct LogFile {
   std::string path;
   std::shared_ptr<File> file;
   uint64_t size_bytes = 0;
+
+  /// Derives from the random name of a segment, which survives any damage to its contents.
+  uint64_t get_key() const;
 };
 
 /// Stays readable whatever happens to the log: a segment is not recycled while it is referenced.
@@ -73,7 +86,8 @@ struct RecordLocation {
   uint64_t seed = 0;
 };
 
-/// Returns the record's contents. Blocks, and is thread-safe. Errors: kCorruption, kIoError.
+/// Returns the record's contents. Blocks, and is thread-safe. Errors: kCorruption and
+/// resource errors.
 Result<SharedBytes> read_record(const RecordLocation& location);
 
 /// Opens `path` for reading and writing.

@@ -1,5 +1,8 @@
 // One batch is written at a time, so only the last can be torn, and any batch header proves that
 // everything before its position had been synced.
+//
+// Recovery looks for such a proof where row values may lie: in the remains of a torn batch, and in
+// the old contents of a recycled segment. So a header counts only if it shows a secret.
 #include "wal/wal_recovery.h"
 
 #include <algorithm>
@@ -44,44 +47,59 @@ Result<DirectoryContents> list_log_files(FileSystem& file_system, const std::str
       return make_error(ErrorCode::kUnsupported, "{} has format_version={}; the maximum is {}",
                         log_file->path, header->format_version, kWalFormatVersion);
     } else {
-      contents.segments.push_back({std::move(log_file), header->salt, header->position});
+      contents.segments.push_back({.log_file = std::move(log_file),
+                                   .format_version = header->format_version,
+                                   .begin_position = header->position,
+                                   .salts = {{header->position, header->salt}}});
     }
   }
   std::ranges::stable_sort(contents.segments, {}, &Segment::begin_position);
   return contents;
 }
 
-/// Visits the records of `segment` up to its first batch that is not complete. `bytes` is the file.
-Result<ScanResult> scan_batches(const Segment& segment, std::string_view bytes,
+/// True if the log wrote `header` to `segment`. In format version 1 the only secret is the salt.
+bool is_header_of(const Segment& segment, const BatchHeader& header) {
+  return header.format_version == segment.format_version &&
+         (header.format_version == 1 ? header.salt == segment.salts.begin()->second
+                                     : header.has_key(segment.log_file->get_key()));
+}
+
+/// Visits the records of `segment` up to its first batch that is not complete, and collects their
+/// salts. `bytes` is the file.
+Result<ScanResult> scan_batches(Segment& segment, std::string_view bytes,
                                 const RecordVisitor& visit_record) {
   ScanResult result{.end_position = segment.begin_position};
   while (true) {
     const std::optional<BatchHeader> header = parse_batch_header(bytes);
-    if (!header || header->salt != segment.salt || header->position != result.end_position ||
+    if (!header || !is_header_of(segment, *header) || header->position != result.end_position ||
         header->size_bytes > bytes.size() || round_to_blocks(header->size_bytes) > bytes.size()) {
       return result;
     }
-    ByteReader reader(bytes.substr(sizeof *header, header->size_bytes - sizeof *header));
+    ByteReader reader(bytes.substr(0, header->size_bytes).substr(header->get_header_bytes()));
     while (!reader.is_at_end()) {
       const WalPosition position =
           header->position + (header->size_bytes - reader.get_remaining().size());
       const std::string_view contents =
-          parse_record(reader, get_record_seed(segment.salt, position));
+          parse_record(reader, get_record_seed(header->salt, position));
       if (reader.has_failed()) return result;
       RETURN_IF_ERROR(visit_record(position, contents));
+    }
+    if (header->salt != segment.get_salt(header->position)) {
+      segment.salts[header->position] = header->salt;
     }
     bytes.remove_prefix(round_to_blocks(header->size_bytes));
     result = {header->position + round_to_blocks(header->size_bytes), header->start_position};
   }
 }
 
-/// Returns kCorruption if `bytes`, a whole file, has a batch that was written after `end_position`
-/// had been synced.
+/// Returns kCorruption if `bytes`, a whole file, has a batch from `first_offset` on that was
+/// written after `end_position` had been synced. `is_authentic` gets a header and its offset.
 Result<void> check_no_later_batch(const LogFile& log_file, std::string_view bytes,
-                                  WalPosition end_position) {
-  for (uint64_t offset = 0; offset < bytes.size(); offset += kDiskBlockBytes) {
+                                  uint64_t first_offset, WalPosition end_position,
+                                  const std::predicate<BatchHeader, uint64_t> auto& is_authentic) {
+  for (uint64_t offset = first_offset; offset < bytes.size(); offset += kDiskBlockBytes) {
     const std::optional<BatchHeader> header = parse_batch_header(bytes.substr(offset));
-    if (header && header->position > end_position) {
+    if (header && header->position > end_position && is_authentic(*header, offset)) {
       return make_error(ErrorCode::kCorruption,
                         "synced WAL data is damaged or missing at position={}: {} has a batch with "
                         "position={} at offset={}",
@@ -91,17 +109,33 @@ Result<void> check_no_later_batch(const LogFile& log_file, std::string_view byte
   return {};
 }
 
+/// The same for a file without a first header, which follows the segments of `log` if it was in
+/// use.
+Result<void> check_headerless_file(const LogFile& log_file, const RecoveredLog& log,
+                                   WalPosition end_position) {
+  const bool may_have_version_1 = log.segments.empty() || log.segments.back().format_version == 1;
+  ASSIGN_OR_RETURN(const std::string bytes, read_log_file(log_file, log_file.size_bytes));
+  return check_no_later_batch(
+      log_file, bytes, 0, end_position, [&](const BatchHeader& header, uint64_t offset) {
+        if (header.format_version != 1) return header.has_key(log_file.get_key());
+        // The salt was in the first header, so only the position is left to tell.
+        return may_have_version_1 && header.position == end_position + offset;
+      });
+}
+
 /// Finds the last complete batch. Moves a segment that has none to `unused_paths`.
 Result<ScanResult> find_log_end(std::deque<Segment>& segments,
                                 std::vector<std::string>& unused_paths) {
   WalPosition torn_segment_position;
   for (; !segments.empty(); segments.pop_back()) {
-    const Segment& segment = segments.back();
+    Segment& segment = segments.back();
     const LogFile& log_file = *segment.log_file;
     ASSIGN_OR_RETURN(const std::string bytes, read_log_file(log_file, log_file.size_bytes));
     const auto skip_record = [](WalPosition, std::string_view) { return Result<void>(); };
     ASSIGN_OR_RETURN(const ScanResult end, scan_batches(segment, bytes, skip_record));
-    RETURN_IF_ERROR(check_no_later_batch(log_file, bytes, end.end_position));
+    RETURN_IF_ERROR(check_no_later_batch(
+        log_file, bytes, end.end_position - segment.begin_position, end.end_position,
+        [&](const BatchHeader& header, uint64_t) { return is_header_of(segment, header); }));
     if (end.end_position < torn_segment_position) break;
     if (end.end_position > segment.begin_position) {
       // After kill -9, the last batch may be readable but not yet durable.
@@ -137,6 +171,22 @@ Result<void> replay_segments(std::deque<Segment>& segments, const ScanResult& lo
                     position, log_range.start_position, log_range.end_position);
 }
 
+/// Makes the largest of `unused_files` the spare file of `log`, and the others its unused paths.
+Result<void> choose_spare_file(const std::vector<std::shared_ptr<LogFile>>& unused_files,
+                               RecoveredLog& log) {
+  // The files of format version 1 are not marked to be overwritten in place.
+  if (!unused_files.empty() && !log.segments.empty() &&
+      log.segments.front().format_version == kWalFormatVersion) {
+    log.spare_file = std::ranges::max(unused_files, {}, &LogFile::size_bytes);
+    // The process may have been killed while it created the file.
+    RETURN_IF_ERROR(log.spare_file->file->sync_data());
+  }
+  for (const std::shared_ptr<LogFile>& log_file : unused_files) {
+    if (log_file != log.spare_file) log.unused_paths.push_back(log_file->path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
@@ -145,14 +195,14 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
   RecoveredLog log{std::move(contents.segments), {}, std::move(contents.other_paths)};
   ASSIGN_OR_RETURN(const ScanResult log_range, find_log_end(log.segments, log.unused_paths));
   for (const std::shared_ptr<LogFile>& log_file : contents.headerless_files) {
-    ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, log_file->size_bytes));
-    RETURN_IF_ERROR(check_no_later_batch(*log_file, bytes, log_range.end_position));
-    log.unused_paths.push_back(log_file->path);
+    RETURN_IF_ERROR(check_headerless_file(*log_file, log, log_range.end_position));
   }
+  std::vector<std::shared_ptr<LogFile>> unused_files = std::move(contents.headerless_files);
   while (!log.segments.empty() && log.segments.front().begin_position < log_range.start_position) {
-    log.unused_paths.push_back(log.segments.front().log_file->path);
+    unused_files.push_back(std::move(log.segments.front().log_file));
     log.segments.pop_front();
   }
+  RETURN_IF_ERROR(choose_spare_file(unused_files, log));
   for (auto& [segment_position, path] : contents.spill_paths) {
     if (segment_position >= log_range.start_position) {
       log.unused_paths.push_back(std::move(path));

@@ -1,5 +1,7 @@
 #include "wal/write_ahead_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -33,15 +35,21 @@ Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open_log(Environment& envi
 WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, RecoveredLog recovered)
     : environment_(environment),
       options_(std::move(options)),
-      salt_(environment.get_random().draw_uint64()),
+      salt_(environment.draw_secret()),
       segments_(std::move(recovered.segments)),
       spill_files_(std::move(recovered.spill_files)),
       pool_(environment, options_.directory, std::move(recovered.unused_paths),
-            [this] { submit_records(); }),
+            std::move(recovered.spare_file),
+            [this] {
+              submit_records();
+              pool_.prepare_file(segment_bytes_, are_segments_zero_filled_);
+            }),
       segment_bytes_(std::min(options_.min_segment_bytes, options_.max_segment_bytes)),
       commit_delay_(options_.max_commit_delay),
       written_bytes_(get_counter(environment.get_metrics(), "nyala_wal_written_bytes_total",
                                  "Bytes written to the WAL, padding included.")),
+      failed_writes_(get_counter(environment.get_metrics(), "nyala_wal_failed_writes_total",
+                                 "WAL writes that failed and were repeated.")),
       write_seconds_(get_latency_histogram(environment.get_metrics(), "nyala_wal_write_seconds",
                                            "Time to write and sync one WAL batch.")) {
   if (segments_.empty()) return;
@@ -79,6 +87,33 @@ uint64_t WriteAheadLog::get_queued_bytes() const {
   return queued_batches_.back().position - durable_position_ + queued_batches_.back().bytes.size();
 }
 
+uint64_t WriteAheadLog::get_segment_free_bytes() const {
+  if (segments_.empty() || segments_.back().format_version != kWalFormatVersion) return 0;
+  const Segment& segment = segments_.back();
+  return segment.log_file->size_bytes - (segment.end_position - segment.begin_position);
+}
+
+uint64_t WriteAheadLog::get_allocated_free_bytes() const {
+  const uint64_t free_bytes = std::max(get_segment_free_bytes(), pool_.get_spare_bytes());
+  return free_bytes - std::min(free_bytes, get_queued_bytes());
+}
+
+bool WriteAheadLog::is_disk_full() const {
+  const auto lacks_space = [](const std::optional<Error>& error) {
+    return error && error->code == ErrorCode::kDiskFull;
+  };
+  return lacks_space(pool_.get_error()) || lacks_space(write_error_);
+}
+
+bool WriteAheadLog::is_awaiting_space() const {
+  return is_disk_full() && !write_error_ && get_blocking_error();
+}
+
+std::optional<Error> WriteAheadLog::get_blocking_error() const {
+  if (submitted_position_ != durable_position_) return write_error_;
+  return queued_batches_.empty() || is_delaying_ || is_idle_ ? std::nullopt : pool_.get_error();
+}
+
 void WriteAheadLog::adapt_segment_size(const Segment& full_segment) {
   const Duration fill_time = environment_.get_loop().get_monotonic_time() - full_segment.begin_time;
   const uint64_t used_bytes = full_segment.end_position - full_segment.begin_position;
@@ -95,22 +130,26 @@ void WriteAheadLog::adapt_segment_size(const Segment& full_segment) {
 }
 
 bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
-  // A recovered segment is never extended, since it may end in the remains of a torn batch.
-  const Segment* current =
-      !segments_.empty() && segments_.back().salt == salt_ ? &segments_.back() : nullptr;
-  if (current != nullptr && current->end_position - current->begin_position + size_bytes <=
-                                current->log_file->size_bytes) {
-    return true;
-  }
-  std::shared_ptr<LogFile> log_file = pool_.take_file(size_bytes);
+  if (pool_.is_directory_clean() && size_bytes <= get_segment_free_bytes()) return true;
+  std::shared_ptr<LogFile> log_file =
+      pool_.is_directory_clean() ? pool_.take_file(size_bytes) : nullptr;
   if (!log_file) {
-    // While the disk is full, only ticks retry.
-    if (!is_disk_full()) pool_.prepare_file(std::max(segment_bytes_, size_bytes), false);
+    // After a failure, only ticks retry.
+    if (!pool_.get_error()) pool_.prepare_file(std::max(segment_bytes_, size_bytes), false);
     return false;
   }
-  if (current != nullptr) adapt_segment_size(*current);
+  // The fill time of a recovered segment is unknown.
+  if (!segments_.empty() && segments_.back().salts.begin()->second == salt_) {
+    adapt_segment_size(segments_.back());
+  }
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  segments_.push_back({std::move(log_file), salt_, durable_position_, durable_position_, now, now});
+  segments_.push_back({std::move(log_file),
+                       kWalFormatVersion,
+                       durable_position_,
+                       durable_position_,
+                       now,
+                       now,
+                       {{durable_position_, salt_}}});
   segment_write_count_ = 0;
   pool_.prepare_file(segment_bytes_, are_segments_zero_filled_);
   return true;
@@ -133,28 +172,44 @@ void WriteAheadLog::submit_records() {
 
 void WriteAheadLog::write_batch() {
   if (!reserve_segment_space(round_to_blocks(queued_batches_.front().bytes.size()))) return;
-  Batch batch = std::move(queued_batches_.front());
+  Batch& batch = submitted_batch_ = std::move(queued_batches_.front());
   queued_batches_.pop_front();
-  std::string bytes = std::move(batch.bytes);
-  last_batch_bytes_ = bytes.size();
-  finish_batch(bytes, salt_, batch.position, batch.start_position);
-  submitted_position_ = batch.position + bytes.size();
-
   Segment& segment = segments_.back();
-  segment.end_position = submitted_position_;
-  segment.end_time = environment_.get_loop().get_monotonic_time();
+  last_batch_bytes_ = batch.bytes.size();
+  finish_batch(batch.bytes, segment.log_file->get_key(), salt_, batch.position,
+               batch.start_position);
+  submitted_bytes_ = SharedBytes(std::move(batch.bytes));
+  segment.end_position = submitted_position_ = batch.position + submitted_bytes_.get_size();
+  if (segment.get_salt(batch.position) != salt_) segment.salts[batch.position] = salt_;
   ++segment_write_count_;
-  const uint64_t offset = batch.position - segment.begin_position;
+  start_write();
+}
+
+void WriteAheadLog::start_write() {
+  is_writing_ = true;
+  Segment& segment = segments_.back();
+  segment.end_time = environment_.get_loop().get_monotonic_time();
   segment.log_file->file->write_durably(
-      offset, std::move(bytes),
-      [this, batch = std::move(batch), start_time = segment.end_time](Result<void> result) mutable {
-        finish_write(result, std::move(batch), start_time);
+      durable_position_ - segment.begin_position, submitted_bytes_,
+      [this, start_time = segment.end_time](const Result<void>& result) {
+        finish_write(result, start_time);
       });
 }
 
-void WriteAheadLog::finish_write(const Result<void>& result, Batch batch,
-                                 MonotonicTime start_time) {
-  if (!result) return environment_.abort_process(add_context(result.error(), "WAL").error());
+void WriteAheadLog::finish_write(const Result<void>& result, MonotonicTime start_time) {
+  is_writing_ = false;
+  if (!result) {
+    // Nothing is known about the batch's blocks, so a sync would prove nothing. Earlier batches
+    // share no block with it.
+    failed_writes_.Increment();
+    if (!std::exchange(write_error_, result.error())) {
+      spdlog::error("a WAL write has failed and will be repeated: {}", result.error());
+    }
+    return;
+  }
+  write_error_.reset();
+  submitted_bytes_ = {};
+  Batch batch = std::move(submitted_batch_);
   const Duration write_time = environment_.get_loop().get_monotonic_time() - start_time;
   write_seconds_.Observe(std::chrono::duration<double>(write_time).count());
   written_bytes_.Increment(static_cast<double>(submitted_position_ - durable_position_));
@@ -164,17 +219,18 @@ void WriteAheadLog::finish_write(const Result<void>& result, Batch batch,
     commit_delay_.record_write(write_time, append_count_ != *append_count);
   }
   is_idle_ = queued_batches_.empty();
-  for (std::shared_ptr<LogFile>& log_file : batch.released_segments) {
+  for (std::shared_ptr<LogFile>& log_file : batch.reusable_files) {
     pool_.recycle_file(std::move(log_file), segment_bytes_);
   }
-  for (std::shared_ptr<LogFile>& log_file : batch.released_spill_files) {
+  for (std::shared_ptr<LogFile>& log_file : batch.obsolete_files) {
     pool_.remove_file(std::move(log_file));
   }
   options_.on_durable(write_time);
 }
 
 void WriteAheadLog::handle_tick() {
-  if (is_disk_full()) {
+  if (write_error_ && !is_writing_) start_write();
+  if (pool_.get_error()) {
     const uint64_t batch_bytes = queued_batches_.empty() ? 0 : queued_batches_.front().bytes.size();
     pool_.prepare_file(std::max(segment_bytes_, round_to_blocks(batch_bytes)), false);
   }
@@ -194,7 +250,7 @@ RecordLocation WriteAheadLog::locate_record(WalPosition position) const {
     const Segment& segment =
         *std::ranges::upper_bound(segments_, position, {}, &Segment::end_position);
     return {segment.log_file, position - segment.begin_position,
-            get_record_seed(segment.salt, position)};
+            get_record_seed(segment.get_salt(position), position)};
   }
   const auto spill_file = std::ranges::lower_bound(
       spill_files_, position, {}, [](const SpillFile& file) { return file.positions.back(); });
@@ -227,12 +283,14 @@ void WriteAheadLog::release_oldest_segment() {
   NYALA_CHECK(segments_.size() >= 2, "segment_count={}", segments_.size());
   Batch& batch = get_open_batch();
   batch.start_position = start_position_ = segments_.front().end_position;
-  batch.released_segments.push_back(std::move(segments_.front().log_file));
+  (segments_.front().format_version == kWalFormatVersion ? batch.reusable_files
+                                                         : batch.obsolete_files)
+      .push_back(std::move(segments_.front().log_file));
   segments_.pop_front();
 }
 
 void WriteAheadLog::release_spill_file(size_t index) {
-  get_open_batch().released_spill_files.push_back(std::move(spill_files_[index].log_file));
+  get_open_batch().obsolete_files.push_back(std::move(spill_files_[index].log_file));
   spill_files_.erase(spill_files_.begin() + static_cast<ptrdiff_t>(index));
 }
 

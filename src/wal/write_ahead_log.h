@@ -27,7 +27,7 @@ struct WalOptions {
 
 /// Thread ownership: the event loop. A record is durable once get_durable_position() is above its
 /// position. One batch is written at a time, and whatever is appended meanwhile forms the next. A
-/// failed write aborts the process.
+/// failed write is repeated whole, from memory, at each tick until it succeeds.
 class WriteAheadLog {
  public:
   /// Replays the directory, which is created if absent, blocking the calling thread. Nothing is
@@ -44,8 +44,9 @@ class WriteAheadLog {
   /// Starts to write the queued records, unless a write is in progress. The owner calls it after a
   /// series of appends, and again after WalOptions::on_durable.
   void submit_records();
-  /// To be called a few times a second. Retries a failed allocation. When the log has become idle
-  /// it writes an empty batch, so that damage to the last records does not look like a torn write.
+  /// To be called a few times a second. Retries a failed write or allocation. When the log has
+  /// become idle it writes an empty batch, so that damage to the last records does not look like a
+  /// torn write.
   void handle_tick();
 
   WalPosition get_durable_position() const { return durable_position_; }
@@ -53,8 +54,15 @@ class WriteAheadLog {
   uint64_t get_queued_bytes() const;
   /// Returns the number of consecutive ticks at which a write was pending and none had completed.
   size_t get_stalled_tick_count() const { return stalled_tick_count_; }
-  /// True if no further segment can be allocated. The current one still accepts records.
-  bool is_disk_full() const { return pool_.is_disk_full(); }
+  /// True if a write lacks space, or if no further segment can be allocated. In the second case the
+  /// current one still accepts records.
+  bool is_disk_full() const;
+  /// True if the queued records do not fit into the allocated segments, and the disk is full.
+  bool is_awaiting_space() const;
+  /// Returns the bytes that can be appended without a new file.
+  uint64_t get_allocated_free_bytes() const;
+  /// Returns the error that keeps the queued records from being written, if there is one.
+  std::optional<Error> get_blocking_error() const;
 
   /// Requires a durable record that is in an unreleased segment or in a spill file.
   RecordLocation locate_record(WalPosition position) const;
@@ -79,16 +87,18 @@ class WriteAheadLog {
     /// Starts with space for the header.
     std::string bytes;
     WalPosition start_position;
-    std::vector<std::shared_ptr<LogFile>> released_segments;
-    std::vector<std::shared_ptr<LogFile>> released_spill_files;
+    std::vector<std::shared_ptr<LogFile>> reusable_files;
+    std::vector<std::shared_ptr<LogFile>> obsolete_files;
   };
 
   Batch& get_open_batch();
+  uint64_t get_segment_free_bytes() const;
   /// Returns false if a batch of `size_bytes` has to wait for a segment.
   bool reserve_segment_space(uint64_t size_bytes);
   void write_batch();
   void adapt_segment_size(const Segment& full_segment);
-  void finish_write(const Result<void>& result, Batch batch, MonotonicTime start_time);
+  void start_write();
+  void finish_write(const Result<void>& result, MonotonicTime start_time);
 
   Environment& environment_;
   const WalOptions options_;
@@ -101,6 +111,12 @@ class WriteAheadLog {
   size_t segment_write_count_ = 0;
 
   std::deque<Batch> queued_batches_;
+  /// The batch at durable_position_, while it is submitted. Its bytes are in submitted_bytes_.
+  Batch submitted_batch_;
+  SharedBytes submitted_bytes_;
+  bool is_writing_ = false;
+  /// Of the last attempt to write submitted_batch_.
+  std::optional<Error> write_error_;
   WalPosition start_position_;
   WalPosition durable_position_;
   /// The end of the write in progress, or durable_position_.
@@ -117,6 +133,7 @@ class WriteAheadLog {
   size_t idle_tick_count_ = 0;
 
   prometheus::Counter& written_bytes_;
+  prometheus::Counter& failed_writes_;
   prometheus::Histogram& write_seconds_;
 };
 

@@ -172,6 +172,138 @@ TEST(WriteAheadLog, refuses_a_newer_format) {
   EXPECT_EQ(fixture.reopen_log().error().code, ErrorCode::kUnsupported);
 }
 
+/// Returns the header of a batch without records, as anyone who knows the format can compute it.
+std::string make_header(BatchHeader header) {
+  header.magic = load_unaligned<uint32_t>("NYWL");
+  header.size_bytes = std::max<uint64_t>(header.size_bytes, header.get_header_bytes());
+  const std::string_view bytes(reinterpret_cast<const char*>(&header), header.get_header_bytes());
+  header.keyed_checksum = header.checksum =
+      hash_bytes(bytes.substr(0, offsetof(BatchHeader, checksum)));
+  return std::string(bytes);
+}
+
+/// Returns the only record of a batch at `batch_position`. It has a header of `format_version` at
+/// the start of each further block, whose position is `position_error` more than the block's.
+std::string make_record_with_headers(WalPosition batch_position, size_t header_bytes,
+                                     uint32_t format_version, uint64_t position_error) {
+  std::string batch;
+  for (size_t block_index = 1; block_index <= 3; ++block_index) {
+    batch.resize(block_index * kDiskBlockBytes, 'x');
+    batch += make_header({.format_version = format_version,
+                          .salt = 99,
+                          .position = batch_position + batch.size() + position_error});
+  }
+  return batch.substr(header_bytes + kRecordHeaderBytes);
+}
+
+TEST(WriteAheadLog, never_takes_record_contents_for_a_header) {
+  enum class Location : uint8_t { kValidBatch, kTornBatch, kTornFirstBatch, kRecycledSegment };
+  using enum Location;
+  for (const Location location : {kValidBatch, kTornBatch, kTornFirstBatch, kRecycledSegment}) {
+    for (const uint32_t format_version : {1, 2, 3}) {
+      for (const uint64_t position_error : {uint64_t{0}, uint64_t{1} << 40}) {
+        WalFixture fixture;
+        Records expected = fixture.write_records(location == kTornFirstBatch ? 8 : 1);
+        const std::string contents =
+            make_record_with_headers(fixture.wal->get_durable_position(), sizeof(BatchHeader),
+                                     format_version, position_error);
+        const WalPosition position = fixture.wal->append_record(contents);
+        fixture.sync_log();
+        if (location == kValidBatch) {
+          expected[position] = contents;
+        } else if (location == kRecycledSegment) {
+          const std::string path = fixture.wal->get_segments().front().log_file->path;
+          do {
+            if (fixture.wal->get_segments().size() > 1) fixture.wal->release_oldest_segment();
+            expected.merge(fixture.write_records(1));
+          } while (fixture.wal->get_segments().back().log_file->path != path ||
+                   !fixture.wal->get_segments().back().begin_position);
+          expected.erase(expected.begin(),
+                         expected.lower_bound(fixture.wal->get_segments().front().begin_position));
+        } else {
+          fixture.overwrite_bytes(fixture.wal->locate_record(position), kHeaderDisplacement,
+                                  std::string(512, '\0'));
+        }
+        EXPECT_EQ(fixture.reopen_log().value(), expected);
+        expected.merge(fixture.write_records(1));
+        EXPECT_EQ(fixture.reopen_log().value(), expected);
+      }
+    }
+  }
+}
+
+/// Two segments as release 0.2.0 wrote them. Each record holds headers of another log.
+class VersionOneLog : public testing::Test {
+ protected:
+  static constexpr size_t kHeaderBytes = 48;
+
+  void SetUp() override {
+    WalPosition position;
+    for (const char* path : {"/wal/segment-a", "/wal/segment-b"}) {
+      std::string bytes;
+      for (size_t batch_index = 0; batch_index < 2; ++batch_index) {
+        constexpr uint64_t kSalt = 7;
+        const WalPosition record_position = position + kHeaderBytes;
+        std::string record;
+        write_record(record, get_record_seed(kSalt, record_position),
+                     records_[record_position] =
+                         make_record_with_headers(position, kHeaderBytes, 1, uint64_t{1} << 40),
+                     {});
+        bytes += make_header({.format_version = 1,
+                              .salt = kSalt,
+                              .position = position,
+                              .size_bytes = kHeaderBytes + record.size()}) +
+                 record;
+        bytes.resize(round_to_blocks(bytes.size()));
+        position = position + round_to_blocks(kHeaderBytes + record.size());
+      }
+      bytes.resize(2 * bytes.size());
+      last_file_ = check_ok(fixture_.get_file_system().open_file(path, OpenMode::kCreate));
+      check_ok(last_file_->write_bytes(0, bytes));
+    }
+  }
+
+  void zero_first_sector(size_t batch_index) {
+    check_ok(last_file_->write_bytes(batch_index * 4 * kDiskBlockBytes, std::string(512, '\0')));
+  }
+
+  WalFixture fixture_;
+  Records records_;
+  std::shared_ptr<File> last_file_;
+};
+
+TEST_F(VersionOneLog, is_replayed_and_continued) {
+  EXPECT_EQ(fixture_.reopen_log().value(), records_);
+  records_.merge(fixture_.write_records(3));
+  EXPECT_EQ(fixture_.reopen_log().value(), records_);
+  for (const auto& [position, contents] : records_) {
+    EXPECT_EQ(read_record(fixture_.wal->locate_record(position))->get_view(), contents);
+  }
+}
+
+TEST_F(VersionOneLog, drops_a_torn_last_batch) {
+  zero_first_sector(1);
+  records_.erase(std::prev(records_.end()));
+  EXPECT_EQ(fixture_.reopen_log().value(), records_);
+}
+
+TEST_F(VersionOneLog, drops_a_torn_first_batch_of_a_segment) {
+  zero_first_sector(0);
+  zero_first_sector(1);
+  records_.erase(std::prev(records_.end(), 2), records_.end());
+  EXPECT_EQ(fixture_.reopen_log().value(), records_);
+}
+
+TEST_F(VersionOneLog, reports_a_damaged_first_header) {
+  zero_first_sector(0);
+  EXPECT_EQ(fixture_.reopen_log().error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(VersionOneLog, reports_a_damaged_record) {
+  check_ok(last_file_->write_bytes(100, "?"));
+  EXPECT_EQ(fixture_.reopen_log().error().code, ErrorCode::kCorruption);
+}
+
 TEST(WriteAheadLog, recycles_segments_without_replaying_their_old_records) {
   WalFixture fixture;
   Records expected;
@@ -218,6 +350,61 @@ TEST(WriteAheadLog, waits_for_space_on_a_full_disk) {
   fixture.sync_log();
   EXPECT_FALSE(fixture.wal->is_disk_full());
   EXPECT_EQ(fixture.reopen_log().value(), (Records{{position, "record"}}));
+}
+
+TEST(WriteAheadLog, restarts_repeatedly_on_a_full_disk) {
+  WalFixture fixture;
+  Records expected = fixture.write_records(1);
+  fixture.get_simulation().run_for(1s);
+  fixture.get_machine().set_disk_full(true);
+  // The current segment and the spare one have room for this many more.
+  for (size_t restart = 0; restart < 2 * kSegmentBytes / kDiskBlockBytes - 1; ++restart) {
+    fixture.get_machine().cut_power();
+    ASSERT_EQ(fixture.reopen_log().value(), expected);
+    expected.merge(fixture.write_records(1));
+  }
+  for (const auto& [position, contents] : expected) {
+    EXPECT_EQ(read_record(fixture.wal->locate_record(position))->get_view(), contents);
+  }
+}
+
+TEST(WriteAheadLog, repeats_a_write_that_finds_no_space_in_a_preallocated_segment) {
+  WalFixture fixture;
+  Records expected = fixture.write_records(1);
+  fixture.get_machine().set_copy_on_write(true);
+  fixture.get_machine().set_disk_full(true);
+  const WalPosition position = fixture.wal->append_record("record");
+  fixture.wal->submit_records();
+  fixture.get_simulation().run_for(1s);
+  EXPECT_TRUE(fixture.wal->is_disk_full());
+  EXPECT_LT(fixture.wal->get_durable_position(), position);
+  fixture.get_machine().set_disk_full(false);
+  fixture.wal->handle_tick();
+  fixture.sync_log();
+  expected[position] = "record";
+  EXPECT_EQ(fixture.reopen_log().value(), expected);
+}
+
+TEST(WriteAheadLog, keeps_every_durable_record_through_failed_writes_and_syncs) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    WalFixture fixture(seed);
+    const ErrorCode code = std::array{ErrorCode::kIoError, ErrorCode::kDiskFull,
+                                      ErrorCode::kResourceExhausted}[seed % 3];
+    fixture.get_machine().set_file_errors(code, 0.1);
+    Records expected;
+    for (size_t index = 0; index < 40; ++index) {
+      const std::string contents(150 * index, 'x');
+      expected[fixture.wal->append_record(contents)] = contents;
+      for (size_t tick = 0; fixture.wal->get_queued_bytes() > 0; ++tick) {
+        ASSERT_LT(tick, 1000) << "seed=" << seed;
+        fixture.wal->handle_tick();
+        fixture.get_simulation().run_for(125ms);
+      }
+    }
+    fixture.get_machine().set_file_errors(code, 0);
+    fixture.get_machine().cut_power();
+    ASSERT_EQ(fixture.reopen_log().value(), expected) << "seed=" << seed;
+  }
 }
 
 TEST(WriteAheadLog, keeps_every_durable_record_through_repeated_power_loss) {
