@@ -1,11 +1,12 @@
 // The entry point of the extension, which the postmaster preloads.
 #include "gateway/backend_client.h"
 #include "gateway/ddl/catalog_worker.h"
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/utility_hook.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
-#include "gateway/transaction.h"
-#include "gateway/write/commit.h"
+#include "gateway/transaction/commit.h"
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/planner_hook.h"
 
 extern "C" {
@@ -23,7 +24,7 @@ void _PG_init() {
   nyala::install_read_hooks();
   nyala::install_planner_hook();
   nyala::install_utility_hooks();
-  nyala::install_transaction_callbacks();
+  nyala::install_transaction_callbacks(nyala::get_pending_ddl());
   nyala::register_catalog_worker();
   MarkGUCPrefixReserved("nyala");
 }

@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "gateway/datum_conversion.h"
-#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/error_bridge.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <access/genam.h>
@@ -157,7 +157,8 @@ void set_table_id(Oid relation_id, TableId table_id) {
 
 TableHandle open_table_for_scan(Relation relation) {
   const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
-  const PendingDefinition pending = get_pending_definition(RelationGetRelid(relation));
+  const PendingDefinition pending =
+      get_transaction().get_ddl().get_definition(RelationGetRelid(relation));
   if (!local->table_id || pending.is_truncated) return nullptr;
   if (pending.has_dropped_range) {
     throw_unsupported("cannot use a table in the transaction that drops one of its ranges");

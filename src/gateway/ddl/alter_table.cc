@@ -12,7 +12,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_access_method.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -68,7 +68,7 @@ void record_differences(const TableDescription& before) {
     const ColumnSchema* column = after.schema.find_column(old_column.id);
     pb::TableChange change;
     if (column == nullptr) {
-      if (get_write_buffer().has_writes(before.relation_id)) {
+      if (get_transaction().get_writes().has_writes(before.relation_id)) {
         throw_unsupported("cannot drop a column of a table that this transaction has written");
       }
       change.set_drop_column(old_column.name);
@@ -211,7 +211,7 @@ void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement)
     pb::TableChange change;
     change.mutable_truncate_table();
     record_table_change(relation_id, get_table_name(relation_id), std::move(change));
-    get_write_buffer().discard_relation(relation_id);
+    get_transaction().get_writes().discard_relation(relation_id);
   }
 }
 
@@ -236,7 +236,7 @@ void record_dropped_table(Oid relation_id) {
   pb::TableChange change;
   change.mutable_drop_table();
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
-  get_write_buffer().discard_relation(relation_id);
+  get_transaction().get_writes().discard_relation(relation_id);
 }
 
 }  // namespace nyala

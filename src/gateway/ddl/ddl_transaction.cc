@@ -112,7 +112,26 @@ pb::DdlEntry append_entry() {
   }
 }
 
+class RecordedDdl final : public PendingDdl {
+ public:
+  bool has_changes() const override { return has_pending_ddl(); }
+  PendingDefinition get_definition(Oid relation_id) const override {
+    return get_pending_definition(relation_id);
+  }
+  DdlCommit prepare_commit() override {
+    commit_ddl();
+    return {};
+  }
+  void finish_commit() override {}
+  void discard_subtransaction(SubTransactionId id) override { discard_ddl(id); }
+};
+
 }  // namespace
+
+PendingDdl& get_pending_ddl() {
+  static RecordedDdl ddl;
+  return ddl;
+}
 
 uint64_t generate_request_id() {
   uint64_t request_id = 0;

@@ -6,11 +6,10 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "gateway/ddl/logged_statement.h"
-#include "gateway/postgres.h"
+#include "gateway/transaction/pending_ddl.h"
 
 namespace nyala {
 
@@ -18,6 +17,9 @@ namespace pb {
 class DdlEntry;
 class TableChange;
 }  // namespace pb
+
+/// Returns the DDL as GatewayTransaction uses it. Raises no error.
+PendingDdl& get_pending_ddl();
 
 /// Takes the gateway's DDL lock until the transaction ends, once the local catalog has caught up.
 void begin_ddl();
@@ -32,15 +34,6 @@ void record_statement(LoggedStatement statement);
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
 
-struct PendingDefinition {
-  bool is_changed = false;
-  bool is_truncated = false;
-  bool has_added_column = false;
-  bool has_added_range = false;
-  bool has_dropped_range = false;
-  /// Of a table that the transaction created.
-  std::optional<uint32_t> range_key_index;
-};
 /// Returns what this transaction has done to a table. Raises no error.
 PendingDefinition get_pending_definition(Oid relation_id);
 

@@ -10,7 +10,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <funcapi.h>
@@ -77,7 +77,7 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
   const OpenRelation table(relation_id, AccessShareLock);
   const ColumnSchema column =
       get_range_column(table.get_relation(), fetch_relation_table(table.get_relation()));
-  if (!is_addition && get_write_buffer().has_writes(relation_id)) {
+  if (!is_addition && get_transaction().get_writes().has_writes(relation_id)) {
     throw_unsupported("cannot drop a range of a table that this transaction has written");
   }
   pb::TableChange change;

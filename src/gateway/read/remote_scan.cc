@@ -6,7 +6,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/read/snapshot.h"
 #include "gateway/relation_table.h"
-#include "gateway/write/write_executor.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <commands/explain_format.h>
@@ -75,7 +75,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   const CommandId command_id = statement->es_snapshot->curcid;
-  WriteExecutor::report_table_use(relation_, command_id);
+  get_transaction().report_table_use(relation_, command_id);
   if (has_pending_changes(relation_, command_id)) {
     if (table_ && !options.snapshot) {
       const SnapshotTarget target{table_};

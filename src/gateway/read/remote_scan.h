@@ -9,7 +9,7 @@
 #include "client/scan.h"
 #include "gateway/read/expression_translator.h"
 #include "gateway/read/scan_description.h"
-#include "gateway/write/pending_scan.h"
+#include "gateway/transaction/pending_scan.h"
 
 namespace nyala {
 

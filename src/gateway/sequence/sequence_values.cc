@@ -11,7 +11,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
-#include "gateway/write/commit.h"
+#include "gateway/transaction/commit.h"
 
 extern "C" {
 #include <catalog/pg_sequence.h>

@@ -5,7 +5,8 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/read/snapshot.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/write_errors.h"
 
 namespace nyala {
 namespace {
@@ -202,7 +203,7 @@ void EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow
 void EvaluatedWriter::flush_rows() {
   if (queue_.empty()) return;
   RowRequest request{.columns = read_columns_,
-                     .operation_limit = get_write_buffer().get_operation_count(),
+                     .operation_limit = get_transaction().get_writes().get_operation_count(),
                      .snapshot = get_transaction_snapshot()};
   for (const QueuedRow& queued : queue_) request.keys.push_back(queued.key);
   auto pending_rows = read_pending_rows(writes_.get_relation(), std::move(request));

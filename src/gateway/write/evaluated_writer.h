@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "gateway/write/key_index.h"
-#include "gateway/write/pending_rows.h"
+#include "gateway/transaction/key_index.h"
+#include "gateway/transaction/pending_rows.h"
 #include "gateway/write/returning_rows.h"
 #include "gateway/write/source_row.h"
 #include "gateway/write/statement_writes.h"

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/table_cache.h"
-#include "gateway/write/column_rows.h"
-#include "gateway/write/pending_rows.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/pending_rows.h"
+#include "gateway/transaction/write_errors.h"
 
 namespace nyala {
 namespace {
@@ -88,7 +88,7 @@ StatementWrites::StatementWrites(Relation relation, bool is_immediate)
       local_table_(get_relation_table(relation)),
       table_(open_table_for_scan(relation)),
       is_immediate_(is_immediate),
-      first_operation_(get_write_buffer().get_operation_count()) {}
+      first_operation_(get_transaction().get_writes().get_operation_count()) {}
 
 void StatementWrites::mark_row_applied(RowNumber row) {
   if (row >= applied_rows_.size()) applied_rows_.resize(row * 2 + 1);
@@ -99,7 +99,7 @@ void StatementWrites::mark_row_applied(RowNumber row) {
 void StatementWrites::check_range_partitions(BatchBuilder& builder) {
   // The commit checks ranges that this transaction has added.
   if (table_ == nullptr || !table_->partition_schema.range_key_index ||
-      get_pending_definition(RelationGetRelid(relation_)).has_added_range) {
+      get_transaction().get_ddl().get_definition(RelationGetRelid(relation_)).has_added_range) {
     return;
   }
   const ColumnBatch& rows = builder.batch.rows;
@@ -147,10 +147,11 @@ void StatementWrites::predict_outcomes(BatchBuilder& builder) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
   // The keys that a statement inserts are distinct, so its own operations do not matter.
-  RowRequest request{
-      .keys = encode_keys(batch.rows, get_schema().key_columns.size()),
-      .operation_limit = is_insert ? first_operation_ : get_write_buffer().get_operation_count(),
-      .expects_absence = is_insert};
+  RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
+                     .operation_limit = is_insert
+                                            ? first_operation_
+                                            : get_transaction().get_writes().get_operation_count(),
+                     .expects_absence = is_insert};
   for (const Assignment& assignment : batch.spec.assignments) {
     if (assignment.guard != VersionGuard::kNone ||
         assignment.update_action == UpdateAction::kIncrement) {
@@ -185,7 +186,8 @@ void StatementWrites::append_to_buffer(BatchBuilder& builder) {
     for (const RowNumber row : full.row_numbers) mark_row_applied(row);
   }
   has_buffered_rows_ = true;
-  get_write_buffer().append_chunk(RelationGetRelid(relation_), std::move(full.batch), full.options);
+  get_transaction().get_writes().append_chunk(RelationGetRelid(relation_), std::move(full.batch),
+                                              full.options);
 }
 
 void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool is_last) {
@@ -201,8 +203,9 @@ void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder) {
 }
 
 std::vector<RowNumber> StatementWrites::send_rows() {
-  WriteBuffer& buffer = get_write_buffer();
-  if (buffer.get_operation_count() != operation_rows_.size() || has_pending_ddl()) {
+  WriteBuffer& buffer = get_transaction().get_writes();
+  if (buffer.get_operation_count() != operation_rows_.size() ||
+      get_transaction().get_ddl().has_changes()) {
     throw_unsupported("a function that is not VOLATILE cannot change Nyala tables during a write");
   }
   const std::vector<RowOutcome> outcomes = send_writes(buffer, ConflictPolicy::kReport, summary_);

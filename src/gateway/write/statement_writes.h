@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "gateway/relation_table.h"
-#include "gateway/write/commit.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/commit.h"
+#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

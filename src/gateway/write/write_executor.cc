@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
-#include "gateway/transaction.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/write_errors.h"
 
 extern "C" {
 #include <common/pg_prng.h>
@@ -15,8 +15,6 @@ namespace {
 
 constexpr int kInitialBackoffMicroseconds = 250;
 constexpr int kMaxBackoffMicroseconds = 32'000;
-
-std::vector<WriteExecutor*> running_executors;
 
 void report_partial_commit(void* writes) {
   const uint64_t row_count = static_cast<StatementWrites*>(writes)->get_sent_count();
@@ -44,19 +42,17 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && changes_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
   }
-  report_table_use(relation, command_id_);
-  running_executors.push_back(this);
+  get_transaction().report_table_use(relation, command_id_);
+  get_transaction().add_running_write(*this);
 }
 
-WriteExecutor::~WriteExecutor() { std::erase(running_executors, this); }
+WriteExecutor::~WriteExecutor() { get_transaction().remove_running_write(*this); }
 
 // Buffering the rows here would put them into the function's subtransaction, if it has one.
 void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
-  for (WriteExecutor* caller : running_executors) {
-    if (caller->writes_.get_relation() != relation || command_id <= caller->command_id_) continue;
-    caller->is_table_used_by_function_ = true;
-    caller->has_function_missed_rows_ |= caller->flushed_row_count_ < caller->earlier_row_count_;
-  }
+  if (writes_.get_relation() != relation || command_id <= command_id_) return;
+  is_table_used_by_function_ = true;
+  has_function_missed_rows_ |= flushed_row_count_ < earlier_row_count_;
 }
 
 void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output) {
@@ -135,7 +131,7 @@ void WriteExecutor::send_and_retry_rows() {
     const std::vector<RowNumber> conflicting_rows = writes_.send_rows();
     pg_call([&] { returning_.output_applied_rows(writes_); });
     if (conflicting_rows.empty() || plan_.command == WriteCommand::kInsertOrSkip)
-      return ignore_cancellation();
+      return get_transaction().ignore_cancellation();
     if (conflicting_rows.size() !=
         std::exchange(previous_conflict_count, conflicting_rows.size())) {
       deadline = Clock::now() + get_commit_timeout();

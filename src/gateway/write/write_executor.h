@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/blind_writer.h"
 #include "gateway/write/evaluated_writer.h"
 
@@ -12,7 +13,7 @@ namespace nyala {
 ///
 /// Rows reach the transaction's buffer in batches. But a volatile function that the statement calls
 /// must see its earlier rows, so once such a function uses the table, each row is buffered at once.
-class WriteExecutor {
+class WriteExecutor final : public RunningWrite {
  public:
   /// See StatementWrites for `is_immediate`. The arguments must outlive the executor.
   WriteExecutor(const WritePlan& plan, Relation relation, EState* executor, bool is_immediate);
@@ -20,8 +21,7 @@ class WriteExecutor {
   WriteExecutor(const WriteExecutor&) = delete;
   WriteExecutor& operator=(const WriteExecutor&) = delete;
 
-  /// Tells the running executors that the command `command_id` reads or writes `relation`.
-  static void report_table_use(Relation relation, CommandId command_id);
+  void report_table_use(Relation relation, CommandId command_id) override;
 
   /// See ReturningRows::initialize_projection.
   void set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output);

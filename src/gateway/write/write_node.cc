@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/write_executor.h"
 
 extern "C" {
@@ -46,8 +46,8 @@ bool is_sync_next() {
 
 /// True if the transaction commits as soon as this statement ends, and has nothing else to commit.
 bool is_whole_transaction(const EState* executor) {
-  if (IsTransactionBlock() || IsSubTransaction() || has_pending_ddl() ||
-      !get_write_buffer().get_chunks().empty() || ActivePortal == nullptr ||
+  if (IsTransactionBlock() || IsSubTransaction() || get_transaction().get_ddl().has_changes() ||
+      !get_transaction().get_writes().get_chunks().empty() || ActivePortal == nullptr ||
       list_length(ActivePortal->stmts) != 1 ||
       linitial(ActivePortal->stmts) != executor->es_plannedstmt) {
     return false;

@@ -1,4 +1,4 @@
-#include "gateway/write/spill_file.h"
+#include "gateway/transaction/spill_file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -10,8 +10,8 @@
 
 #include "common/row_operation.h"
 #include "gateway/postgres.h"
-#include "gateway/write/key_index.h"
-#include "gateway/write/spill_file.h"
+#include "gateway/transaction/key_index.h"
+#include "gateway/transaction/spill_file.h"
 
 namespace nyala {
 
@@ -94,8 +94,6 @@ class WriteBuffer {
   KeyIndex last_operations_;
   absl::flat_hash_map<OperationIndex, OperationIndex> previous_operations_;
 };
-
-WriteBuffer& get_write_buffer();
 
 /// Returns the rows of `chunk` that are set in a result of find_live_operations.
 std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "client/scan.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

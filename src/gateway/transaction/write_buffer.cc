@@ -1,4 +1,4 @@
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/write_buffer.h"
 
 #include <malloc.h>
 
@@ -167,11 +167,6 @@ void WriteBuffer::clear_writes() {
   clear_index();
   // A pooled connection would otherwise keep the peak memory of its largest transaction.
   if (has_spilled) malloc_trim(0);
-}
-
-WriteBuffer& get_write_buffer() {
-  static WriteBuffer buffer;
-  return buffer;
 }
 
 std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live) {

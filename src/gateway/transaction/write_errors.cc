@@ -1,4 +1,4 @@
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/write_errors.h"
 
 #include <fmt/ranges.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/write/pending_rows.h"
+#include "gateway/transaction/pending_rows.h"
 
 #include <algorithm>
 #include <cmath>
@@ -7,6 +7,7 @@
 #include "exec/expression_builder.h"
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 namespace nyala {
 namespace {
@@ -161,7 +162,7 @@ struct BufferedOperation {
 };
 
 void apply_buffered_operation(const Schema& schema, OperationIndex operation, PendingRow& pending) {
-  WriteBuffer& buffer = get_write_buffer();
+  WriteBuffer& buffer = get_transaction().get_writes();
   const WriteChunk& chunk = buffer.find_chunk(operation);
   const Timestamp unchanged_since = chunk.spec.unchanged_since;
   const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
@@ -203,7 +204,7 @@ PendingRows read_pending_rows(Relation relation, RowRequest request) {
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
 
-  WriteBuffer& buffer = get_write_buffer();
+  WriteBuffer& buffer = get_transaction().get_writes();
   const Oid relation_id = RelationGetRelid(relation);
   std::vector<BufferedOperation> operations;
   if (buffer.has_writes(relation_id, request.operation_limit)) {

@@ -7,7 +7,7 @@
 
 #include "client/write.h"
 #include "gateway/error_bridge.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

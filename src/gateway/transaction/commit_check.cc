@@ -1,14 +1,14 @@
-#include "gateway/write/commit_check.h"
+#include "gateway/transaction/commit_check.h"
 
 #include <algorithm>
 #include <map>
 
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
-#include "gateway/write/column_rows.h"
-#include "gateway/write/commit.h"
-#include "gateway/write/pending_rows.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/commit.h"
+#include "gateway/transaction/pending_rows.h"
+#include "gateway/transaction/write_errors.h"
 
 namespace nyala {
 namespace {

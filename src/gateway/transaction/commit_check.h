@@ -2,7 +2,7 @@
 // changes nothing. Only a write that races with the commit itself can still make it partial.
 #pragma once
 
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

@@ -1,12 +1,12 @@
-#include "gateway/write/commit.h"
+#include "gateway/transaction/commit.h"
 
 #include <algorithm>
 #include <climits>
 
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
-#include "gateway/write/column_rows.h"
-#include "gateway/write/write_errors.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/write_errors.h"
 
 extern "C" {
 #include <storage/proc.h>

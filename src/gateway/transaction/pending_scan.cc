@@ -1,4 +1,4 @@
-#include "gateway/write/pending_scan.h"
+#include "gateway/transaction/pending_scan.h"
 
 #include <algorithm>
 #include <functional>
@@ -7,8 +7,8 @@
 #include "exec/plan_validation.h"
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
-#include "gateway/ddl/ddl_transaction.h"
-#include "gateway/write/pending_rows.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/pending_rows.h"
 
 namespace nyala {
 namespace {
@@ -24,9 +24,9 @@ ValueCursor open_value_cursor(const Schema& schema, size_t row_count,
 }  // namespace
 
 bool has_pending_changes(Relation relation, CommandId command_id) {
-  const WriteBuffer& buffer = get_write_buffer();
+  const WriteBuffer& buffer = get_transaction().get_writes();
   const Oid relation_id = RelationGetRelid(relation);
-  const PendingDefinition definition = get_pending_definition(relation_id);
+  const PendingDefinition definition = get_transaction().get_ddl().get_definition(relation_id);
   return definition.is_truncated || definition.has_added_column ||
          !get_relation_table(relation)->table_id ||
          buffer.has_writes(relation_id, buffer.count_operations_before(command_id));
@@ -36,7 +36,7 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
                          std::optional<Snapshot> snapshot)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
-      operation_limit_(get_write_buffer().count_operations_before(command_id)),
+      operation_limit_(get_transaction().get_writes().count_operations_before(command_id)),
       snapshot_(std::move(snapshot)),
       is_streaming_(is_streaming_plan(plan)),
       executor_(get_or_throw(compile_scan_plan(plan, local_table_->schema))),
@@ -65,7 +65,8 @@ void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& 
 }
 
 std::vector<OperationIndex> PendingScan::list_operations(std::string_view key) const {
-  return get_write_buffer().list_operations(RelationGetRelid(relation_), key, operation_limit_);
+  return get_transaction().get_writes().list_operations(RelationGetRelid(relation_), key,
+                                                        operation_limit_);
 }
 
 Result<bool> PendingScan::consume_stored_rows() {
@@ -103,7 +104,7 @@ std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
                          [&](const std::string& key) { return !list_operations(key).empty(); });
     return keys;
   }
-  WriteBuffer& buffer = get_write_buffer();
+  WriteBuffer& buffer = get_transaction().get_writes();
   while (next_operation_ < operation_limit_ && keys.size() < kMaxBlockRows) {
     const WriteChunk& chunk = buffer.find_chunk(next_operation_);
     if (chunk.relation_id != RelationGetRelid(relation_) || chunk.discarded_by) {

@@ -1,4 +1,4 @@
-#include "gateway/write/key_index.h"
+#include "gateway/transaction/key_index.h"
 
 #include <sys/mman.h>
 
@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "common/bytes.h"
-#include "gateway/write/spill_file.h"
+#include "gateway/transaction/spill_file.h"
 
 namespace nyala {
 namespace {

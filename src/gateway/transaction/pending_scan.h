@@ -10,7 +10,7 @@
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
 #include "gateway/relation_table.h"
-#include "gateway/write/write_buffer.h"
+#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

@@ -1,0 +1,54 @@
+// What a transaction needs to know about its DDL. src/gateway/ddl implements it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "client/transaction.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// What the transaction has done to a table.
+struct PendingDefinition {
+  bool is_changed = false;
+  bool is_truncated = false;
+  bool has_added_column = false;
+  bool has_added_range = false;
+  bool has_dropped_range = false;
+  /// Of a table that the transaction created.
+  std::optional<uint32_t> range_key_index;
+};
+
+/// The DDL's part of a commit.
+struct DdlCommit {
+  /// By relation, the tables that receive the buffered writes in place of open_table_for_scan's.
+  std::map<Oid, TableHandle> write_targets;
+  /// See Transaction::add_participants.
+  std::vector<TableHandle> participants;
+  CatalogDecider decide_in_catalog;
+};
+
+/// Methods require C++ mode unless they raise no error.
+class PendingDdl {
+ public:
+  virtual ~PendingDdl() = default;
+
+  /// Raises no error.
+  virtual bool has_changes() const = 0;
+  /// Raises no error.
+  virtual PendingDefinition get_definition(Oid relation_id) const = 0;
+
+  /// Called once before the writes are sent, if there are changes. An error must mean no effect.
+  virtual DdlCommit prepare_commit() = 0;
+  /// Called once the cluster has committed, before the local transaction does. The client sees any
+  /// error as SQLSTATE 40003.
+  virtual void finish_commit() = 0;
+  /// Forgets what a subtransaction and all later ones recorded. Called with TopSubTransactionId
+  /// when the transaction ends in any way. Raises no error.
+  virtual void discard_subtransaction(SubTransactionId subtransaction_id) = 0;
+};
+
+}  // namespace nyala
