@@ -39,7 +39,6 @@ BLIND_STATEMENTS = [
     "WITH source AS (SELECT 7 AS id) INSERT INTO items (id) SELECT id FROM source",
     "INSERT INTO items (id) VALUES (5) RETURNING old.id, new.id, (SELECT count(*) FROM pairs)",
     "INSERT INTO items (id, version) VALUES (1, 1), (5, 2), (5, 3) ON CONFLICT DO NOTHING",
-    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
     "INSERT INTO items (id) VALUES (1) ON CONFLICT ON CONSTRAINT items_pkey DO NOTHING",
     UPSERT + "label = excluded.label",
     UPSERT + "id = excluded.id, label = upper(excluded.label), quantity = 7",
@@ -49,7 +48,6 @@ BLIND_STATEMENTS = [
     UPSERT + "version = items.version - excluded.version, price = items.price - 0.005",
     UPSERT + "version = excluded.version + 1 WHERE items.version < excluded.version",
     UPSERT + "version = NULL",
-    UPSERT + "label = (SELECT max(name) FROM pairs)",
     "INSERT INTO pairs VALUES (9, 'a', 1), (9, 'c', 1) ON CONFLICT (number, name)"
     " DO UPDATE SET value = excluded.value",
     "UPDATE items SET label = 'x', ratio = DEFAULT WHERE id = 1",
@@ -96,6 +94,8 @@ BLIND_STATEMENTS = [
 ]
 
 EVALUATED_STATEMENTS = [
+    UPSERT + "label = (SELECT max(name) FROM pairs)",
+    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
     UPSERT + "label = excluded.label RETURNING *, old.label, new.label",
     UPSERT + "version = greatest(items.version, excluded.version), label = items.label || '+'",
     UPSERT + "label = excluded.label WHERE items.label IS DISTINCT FROM 'two'",

@@ -6,6 +6,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/row_constraints.h"
+#include "gateway/write/speculative_evaluation.h"
 
 extern "C" {
 #include <access/stratnum.h>
@@ -75,14 +76,28 @@ std::optional<BlindValue> match_guard(Node* condition, Relation relation) {
                     .expression = comparison->value};
 }
 
+/// False if BlindWriter would evaluate something observable for a row that does not change.
+bool can_speculate(const WritePlan& plan, Relation relation) {
+  bool has_computed_value = false;
+  foreach_node(TargetEntry, entry, plan.assignments) {
+    has_computed_value |=
+        get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) != entry->resno;
+  }
+  List* checks = has_computed_value ? list_affected_checks(relation, plan.assignments) : NIL;
+  return std::ranges::all_of(std::array{plan.assignments, plan.conditions, checks}, [](List* list) {
+    return is_safe_to_speculate(reinterpret_cast<Node*>(list));
+  });
+}
+
 }  // namespace
 
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
   if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
-    plan.is_blind = true;
+    // RETURNING must not be evaluated for a skipped row.
+    plan.is_blind = plan.command == WriteCommand::kInsert || plan.returning == NIL;
     return;
   }
-  if (plan.returning != NIL || plan.assumed_values != NIL ||
+  if (plan.returning != NIL || plan.assumed_values != NIL || !can_speculate(plan, relation) ||
       (plan.command == WriteCommand::kDelete ? plan.conditions != NIL : plan.assignments == NIL)) {
     return;
   }

@@ -6,6 +6,7 @@
 #include "common/value_validator.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/write/expression_forms.h"
+#include "gateway/write/speculative_evaluation.h"
 
 namespace nyala {
 namespace {
@@ -124,6 +125,11 @@ bool BlindWriter::evaluate_value(size_t assignment_index, const SourceRow& sourc
 }
 
 bool BlindWriter::evaluate_row(const SourceRow& source) {
+  if (!update_constraints_) return evaluate_values(source);
+  return try_evaluation([&] { return evaluate_values(source); });
+}
+
+bool BlindWriter::evaluate_values(const SourceRow& source) {
   const std::span<const ValueView> key_values = source.get_key_values();
   ValueView* value = std::ranges::copy(key_values, values_.data()).out;
   for (size_t index = 0; index < sources_.size(); ++index) {

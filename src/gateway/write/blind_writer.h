@@ -15,8 +15,8 @@ class BlindWriter {
   BlindWriter(const WritePlan& plan, StatementWrites& writes, EState* executor);
 
   /// Evaluates the operation of the current row. Returns false if its effect depends on the stored
-  /// row after all: a value does not fit its column exactly, or violates a constraint only if the
-  /// row exists. Requires PostgreSQL mode.
+  /// row after all: a value does not fit its column exactly, or raises an error or violates a
+  /// constraint only if the row exists. Requires PostgreSQL mode.
   bool evaluate_row(const SourceRow& source);
 
   /// These require C++ mode. append_row adds the operation that was evaluated last.
@@ -37,6 +37,7 @@ class BlindWriter {
 
   void add_inserted_columns(const WritePlan& plan, WriteSpec& spec);
   void add_blind_value(const BlindValue& value, WriteSpec& spec);
+  bool evaluate_values(const SourceRow& source);
   bool evaluate_value(size_t assignment_index, const SourceRow& source, ValueView& value);
 
   StatementWrites& writes_;

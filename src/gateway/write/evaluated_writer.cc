@@ -138,7 +138,9 @@ bool EvaluatedWriter::evaluate_row(const QueuedRow& queued, const PendingRow& pe
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
             errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"));
   }
-  if (!pending.row && plan_.command != WriteCommand::kUpsert) return false;
+  if (pending.row ? plan_.command == WriteCommand::kInsertOrSkip : !is_insertion(plan_.command)) {
+    return false;
+  }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
   if (!pending.row) {
     returning_.add_row(queued.row_number, nullptr, source_.get_proposed_row());

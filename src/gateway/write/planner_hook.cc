@@ -134,6 +134,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
   plan.returning = plan_expressions(plan.returning, planned);
+  defer_subqueries(plan, planned->planTree);
   plan_blind_write(plan, relation, key_attributes);
   table_close(relation, NoLock);
 

@@ -32,14 +32,20 @@ Node* find_affected_check(Relation relation, const ConstrCheck& check,
 
 }  // namespace
 
-Bitmapset* find_checked_attributes(Relation relation, List* assignments) {
+List* list_affected_checks(Relation relation, List* assignments) {
   const Bitmapset* assigned_attributes = get_assigned_attributes(assignments);
-  Bitmapset* attributes = nullptr;
+  List* expressions = NIL;
   for (const ConstrCheck& check : get_checks(relation)) {
-    Node* expression = find_affected_check(relation, check, assigned_attributes);
-    attributes = bms_join(attributes, find_used_attributes(expression, kTargetVarno, relation));
+    if (Node* expression = find_affected_check(relation, check, assigned_attributes)) {
+      expressions = lappend(expressions, expression);
+    }
   }
-  return attributes;
+  return expressions;
+}
+
+Bitmapset* find_checked_attributes(Relation relation, List* assignments) {
+  return find_used_attributes(reinterpret_cast<Node*>(list_affected_checks(relation, assignments)),
+                              kTargetVarno, relation);
 }
 
 RowConstraints RowConstraints::create_for_insert(Relation relation, EState* executor) {

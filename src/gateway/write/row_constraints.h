@@ -5,7 +5,9 @@
 
 namespace nyala {
 
-/// Returns the attributes of the CHECK constraints that `assignments` (TargetEntry) can violate.
+/// Returns the expressions of the CHECK constraints that `assignments` (TargetEntry) can violate.
+List* list_affected_checks(Relation relation, List* assignments);
+/// Returns the attributes that those expressions use.
 Bitmapset* find_checked_attributes(Relation relation, List* assignments);
 
 /// Trivially destructible. It allocates in the executor's memory.

@@ -5,6 +5,7 @@
 
 extern "C" {
 #include <optimizer/optimizer.h>
+#include <rewrite/rewriteManip.h>
 }
 
 namespace nyala {
@@ -15,11 +16,69 @@ namespace {
           errmsg("a subquery in %s cannot refer to the written row of a Nyala table", clause));
 }
 
+bool has_correlated_subquery(Node* node, void* = nullptr) {
+  if (node == nullptr) return false;
+  if (IsA(node, SubLink)) return contain_vars_of_level(node, 0);
+  return expression_tree_walker(node, has_correlated_subquery, nullptr);
+}
+
+/// True for a subquery, and for a conditional expression that decides whether a correlated one
+/// runs.
+bool needs_source_query(Node* node) {
+  const bool is_conditional = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || IsA(node, BoolExpr);
+  return IsA(node, SubLink) || (is_conditional && has_correlated_subquery(node));
+}
+
 bool collect_sublinks(Node* node, void* sublinks) {
   if (node == nullptr) return false;
-  if (!IsA(node, SubLink)) return expression_tree_walker(node, collect_sublinks, sublinks);
+  if (!needs_source_query(node)) return expression_tree_walker(node, collect_sublinks, sublinks);
   *static_cast<List**>(sublinks) = lappend(*static_cast<List**>(sublinks), node);
   return false;
+}
+
+/// Turns an uncorrelated `value IN (subquery)` into a scalar subquery, which runs on first use.
+Node* wrap_uncorrelated_test(Node* node) {
+  if (!IsA(node, SubLink) || castNode(SubLink, node)->testexpr == nullptr ||
+      has_correlated_subquery(node) ||
+      contain_volatile_functions(castNode(SubLink, node)->testexpr)) {
+    return node;
+  }
+  IncrementVarSublevelsUp(node, 1, 0);
+  Query* query = makeNode(Query);
+  query->commandType = CMD_SELECT;
+  query->jointree = makeFromExpr(NIL, nullptr);
+  query->hasSubLinks = true;
+  query->targetList =
+      lappend(NIL, makeTargetEntry(reinterpret_cast<Expr*>(node), 1, nullptr, false));
+  SubLink* wrapper = makeNode(SubLink);
+  wrapper->subLinkType = EXPR_SUBLINK;
+  wrapper->subselect = reinterpret_cast<Node*>(query);
+  wrapper->location = -1;
+  return reinterpret_cast<Node*>(wrapper);
+}
+
+/// Returns the column's parameter if that holds the result of an uncorrelated subquery, or nullptr.
+Param* find_subquery_parameter(const Plan* source, AttrNumber column_number) {
+  Expr* expression = list_nth_node(TargetEntry, source->targetlist, column_number - 1)->expr;
+  if (!IsA(expression, Param)) return nullptr;
+  Param* parameter = castNode(Param, expression);
+  foreach_node(SubPlan, subquery, source->initPlan) {
+    if (parameter->paramkind == PARAM_EXEC &&
+        list_member_int(subquery->setParam, parameter->paramid)) {
+      return parameter;
+    }
+  }
+  return nullptr;
+}
+
+Node* substitute_parameters(Node* node, void* source) {
+  if (node == nullptr) return nullptr;
+  if (IsA(node, Var) && castNode(Var, node)->varno == OUTER_VAR) {
+    Param* parameter =
+        find_subquery_parameter(static_cast<Plan*>(source), castNode(Var, node)->varattno);
+    if (parameter != nullptr) return reinterpret_cast<Node*>(parameter);
+  }
+  return expression_tree_mutator(node, substitute_parameters, source);
 }
 
 class StatementSplitter {
@@ -94,9 +153,10 @@ class StatementSplitter {
       }
       return reinterpret_cast<Node*>(variable);
     }
-    if (IsA(node, SubLink) ||
+    if (needs_source_query(node) ||
         (IsA(node, Param) && castNode(Param, node)->paramkind == PARAM_MULTIEXPR)) {
-      return reinterpret_cast<Node*>(splitter.add_source_column(copyObject(node)));
+      return reinterpret_cast<Node*>(
+          splitter.add_source_column(wrap_uncorrelated_test(copyObject(node))));
     }
     return expression_tree_mutator(node, translate_node, argument);
   }
@@ -157,7 +217,11 @@ class StatementSplitter {
   bool split_by_key(List* conjuncts) {
     const std::optional<KeyConditions> keys =
         match_key_conditions(query_, relation_, key_attributes_, conjuncts);
-    if (!keys || find_subquery_attributes(query_->targetList) != nullptr) return false;
+    // The source query would run a correlated subquery for keys that do not exist, too.
+    if (!keys || has_correlated_subquery(reinterpret_cast<Node*>(query_->targetList)) ||
+        has_correlated_subquery(reinterpret_cast<Node*>(query_->returningList))) {
+      return false;
+    }
     List* source_conjuncts = NIL;
     List* target_conjuncts = NIL;
     foreach_ptr(Node, conjunct, keys->remaining_conjuncts) {
@@ -243,6 +307,19 @@ class StatementSplitter {
 
 WritePlan split_statement(Query* query, Relation relation, List* key_attributes) {
   return StatementSplitter(query, relation, key_attributes).split_statement();
+}
+
+void defer_subqueries(WritePlan& plan, Plan* source) {
+  for (List** expressions : {&plan.assignments, &plan.conditions, &plan.returning}) {
+    *expressions =
+        castNode(List, substitute_parameters(reinterpret_cast<Node*>(*expressions), source));
+  }
+  foreach_node(TargetEntry, entry, source->targetlist) {
+    const Param* parameter = find_subquery_parameter(source, entry->resno);
+    if (parameter == nullptr || entry->resno <= list_length(plan.source_attributes)) continue;
+    entry->expr = reinterpret_cast<Expr*>(
+        makeNullConst(parameter->paramtype, parameter->paramtypmod, parameter->paramcollid));
+  }
 }
 
 }  // namespace nyala

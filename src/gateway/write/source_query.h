@@ -10,4 +10,8 @@ namespace nyala {
 /// so PostgreSQL still checks privileges, locks it and invalidates the plan.
 WritePlan split_statement(Query* query, Relation relation, List* key_attributes);
 
+/// Makes the expressions of `plan` run uncorrelated subqueries when they first need the result, as
+/// PostgreSQL does. `source`, the plan of the source query, would run them for its first row.
+void defer_subqueries(WritePlan& plan, Plan* source);
+
 }  // namespace nyala
