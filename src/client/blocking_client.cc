@@ -16,6 +16,18 @@ Result<std::unique_ptr<Environment>> create_environment(const ConnectOptions& op
       {.executor_thread_count = 1, .credentials_directory = options.credentials_directory});
 }
 
+/// Repeats `encode_rows` if it found no range for a row, which may be newer than the routes.
+auto retry_with_new_ranges(BlockingClient& client, const TableHandle& table,
+                           const auto& encode_rows) -> decltype(encode_rows()) {
+  auto result = encode_rows();
+  if (result || result.error().code != ErrorCode::kNotFound ||
+      !table->partition_schema.range_key_index) {
+    return result;
+  }
+  RETURN_IF_ERROR(client.open_table(table->id));
+  return encode_rows();
+}
+
 }  // namespace
 
 class BlockingClient::Impl {
@@ -159,11 +171,7 @@ Result<OperationId> BlockingClient::submit_write(WriteSession& session, const Ta
     return session.submit_write(table, batches, options,
                                 [callback](WriteResult result) { (*callback)(std::move(result)); });
   };
-  Result<OperationId> id = submit_batches();
-  if (!id && id.error().code == ErrorCode::kNotFound && table->partition_schema.range_key_index) {
-    RETURN_IF_ERROR(open_table(table->id));  // The range may be newer than the routes.
-    id = submit_batches();
-  }
+  Result<OperationId> id = retry_with_new_ranges(*this, table, submit_batches);
   if (id) impl_->advance_writes();
   return id;
 }
@@ -183,6 +191,25 @@ Result<WriteResult> BlockingClient::write_rows(WriteSession& session, const Tabl
   impl_->wait_or_cancel([&] { return result.has_value(); },
                         [&] { get_async_client().cancel_operation(id); });
   return *std::move(result);
+}
+
+std::unique_ptr<Transaction> BlockingClient::create_transaction() {
+  return get_async_client().create_transaction();
+}
+
+Result<void> BlockingClient::add_writes(Transaction& transaction, const TableHandle& table,
+                                        const WriteBatch& batch, OutcomeSet allowed_outcomes) {
+  RETURN_IF_ERROR(retry_with_new_ranges(
+      *this, table, [&] { return transaction.add_writes(table, batch, allowed_outcomes); }));
+  if (!transaction.needs_staging()) return {};
+  return impl_->run_operation<void>(
+      [&](auto on_result) { return transaction.stage_writes(on_result); });
+}
+
+Result<CommitResult> BlockingClient::commit_writes(Transaction& transaction,
+                                                   CommitOptions options) {
+  return impl_->run_operation<CommitResult>(
+      [&](auto on_result) { return transaction.commit_writes(std::move(options), on_result); });
 }
 
 Result<Snapshot> BlockingClient::get_latest_snapshot(std::span<const SnapshotTarget> targets) {

@@ -34,6 +34,8 @@ struct ClientOptions {
   /// A submission with more bytes than this for one tablet becomes several log entries. A producer
   /// that repeats sequence numbers after a restart must keep the value.
   size_t max_tablet_write_bytes = 1 << 20;
+  /// The encoded bytes that a transaction buffers before it stages them on the tablets.
+  size_t max_transaction_buffer_bytes = 16 << 20;
   /// The size of a row stream's chunks, and the bytes that one scanner may read ahead.
   size_t scan_chunk_bytes = 1 << 20;
   size_t max_prefetch_bytes = 16 << 20;
@@ -53,6 +55,8 @@ struct ClientStatistics {
   uint64_t call_count = 0;
   /// Writes to one tablet that had to be attempted again.
   uint64_t write_retry_count = 0;
+  /// Attempts to commit a transaction that were aborted and repeated.
+  uint64_t commit_retry_count = 0;
   /// Tablets that a read reissued because their server was slow or silent.
   uint64_t hedged_tablet_count = 0;
   /// Scans of the latest snapshot that tried a single round, and those that then needed two more.

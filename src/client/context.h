@@ -41,6 +41,14 @@ class OperationTable {
     return id;
   }
 
+  /// Registers an operation that reports its own cancellation, after `on_cancel` has run.
+  OperationId add_operation(Task on_cancel) {
+    const OperationId id = allocate_id();
+    entries_[id] = {nullptr, std::move(on_cancel)};
+    return id;
+  }
+  void remove_operation(OperationId id) { entries_.erase(id); }
+
   /// Returns false if `id` is not a running operation of this table.
   bool cancel_operation(OperationId id) {
     auto entry = entries_.extract(id);
@@ -92,6 +100,8 @@ struct Context {
   WritePipeline writes;
   /// A blocking client replaces it, to renew leases on another thread.
   std::function<std::unique_ptr<SnapshotLease>(LeaseDescription)> start_lease;
+  /// The next attempt of each coordinator ID whose earlier attempts have all resolved.
+  std::vector<TransactionId> idle_coordinators;
   OperationTable operations;
 };
 

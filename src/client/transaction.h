@@ -19,6 +19,9 @@ namespace nyala {
 inline constexpr uint64_t kMaxTransactionRowCount = 200'000'000;
 inline constexpr uint64_t kMaxTransactionBytes = uint64_t{64} << 30;
 
+/// The most rows for CommitOptions::reports_row_outcomes.
+inline constexpr uint64_t kMaxReportedRowCount = 10'000'000;
+
 /// Every outcome but those that SQL reports as an error.
 inline constexpr OutcomeSet kSuccessfulOutcomes{RowOutcome::kInserted, RowOutcome::kUpdated,
                                                 RowOutcome::kDeleted, RowOutcome::kSkipped,
@@ -82,9 +85,9 @@ class Transaction {
   /// kLimitExceeded.
   virtual Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                                   OutcomeSet allowed_outcomes = kSuccessfulOutcomes) = 0;
-  /// Makes every tablet of `table` vote, although it may get no row. From its vote until the
-  /// decision, a tablet serves no snapshot at or above the commit timestamp.
-  virtual void add_participants(const TableHandle& table) = 0;
+  /// Makes the commit close the tablets that `table` lists, as a truncation does: from the commit
+  /// timestamp on, they serve no snapshot and take no write. Requires decide_in_catalog.
+  virtual void remove_tablets(const TableHandle& table) = 0;
 
   /// True once so many bytes are buffered that stage_writes should precede the next add_writes.
   virtual bool needs_staging() const = 0;

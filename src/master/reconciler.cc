@@ -153,25 +153,46 @@ class ReconciliationPass {
     const ServerList voters = load_.list_voters(tablet.membership());
     size_t dropped_count = 0;
     size_t remaining_count = 0;
+    const bool must_drain = can_drain(tablet_view, voters);
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
         ++dropped_count;
         continue;
       }
-      if (server->is_live) add_drop_command(server->server_id, tablet_id);
-      const bool is_gone =
-          server->has_failed && (server->record->is_replaced() ||
-                                 server->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
-      if (!is_gone) ++remaining_count;
+      if (server->is_live) add_drop_command(server->server_id, tablet_id, must_drain);
+      if (!is_removed(*server)) ++remaining_count;
     }
     if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
       plan_.update.add_fenced_tablet_ids(tablet_id.value);
     }
   }
 
-  void add_drop_command(ServerId server_id, TabletId tablet_id) {
-    add_command(server_id, tablet_id).mutable_delete_replica()->set_is_dropped(true);
+  static bool is_removed(const ServerLoad& server) {
+    return server.has_failed && (server.record->is_replaced() ||
+                                 server.record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
+  }
+
+  /// True if the group has yet to resolve its transactions and can still get a majority to do so.
+  /// A replica drops itself only after that, so one dropped replica speaks for all.
+  bool can_drain(const TabletView& tablet_view, const ServerList& voters) const {
+    if (std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
+                              &ReplicaView::state)) {
+      return false;
+    }
+    const auto may_have_data = [&](const ServerLoad* server) {
+      if (!server->is_live) return !is_removed(*server);
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      return replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED;
+    };
+    return view_.find_leader(tablet_view) != nullptr ||
+           2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters);
+  }
+
+  void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false) {
+    pb::DeleteReplica& command = *add_command(server_id, tablet_id).mutable_delete_replica();
+    command.set_is_dropped(true);
+    command.set_must_drain(must_drain);
   }
 
   /// A tablet ID that this catalog has not allocated is left alone: the catalog may be outdated.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <concepts>
+#include <ranges>
 #include <type_traits>
 
 #include "protocol/tserver_protocol.h"
@@ -39,6 +40,7 @@ constexpr bool is_valid_value(Enum value) {
 class FieldEncoder {
  public:
   explicit FieldEncoder(std::string& output) : writer_(output) {}
+  explicit FieldEncoder(ByteWriter writer) : writer_(writer) {}
 
   void code_fields(const auto&... fields) { (write_field(fields), ...); }
   /// The receiver checks it.
@@ -66,10 +68,14 @@ class FieldEncoder {
     writer_.write_fixed<uint8_t>(value.has_value());
     if (value) write_field(*value);
   }
-  template <class T>
-  void write_field(const std::vector<T>& values) {
+  template <class First, class Second>
+  void write_field(const std::pair<First, Second>& value) {
+    code_fields(value.first, value.second);
+  }
+  template <std::ranges::sized_range Range>
+  void write_field(const Range& values) {
     writer_.write_varint(values.size());
-    for (const T& value : values) write_field(value);
+    for (const auto& value : values) write_field(value);
   }
   template <class T>
   void write_field(const T& value) {
@@ -124,11 +130,25 @@ class FieldDecoder {
   void read_field(std::optional<T>& value) {
     if (reader_.read_fixed<uint8_t>() != 0) read_field(value.emplace());
   }
-  template <class T>
-  void read_field(std::vector<T>& values) {
+  template <class First, class Second>
+  void read_field(std::pair<First, Second>& value) {
+    code_fields(value.first, value.second);
+  }
+  template <std::ranges::sized_range Range>
+  void read_field(Range& values) {
     const size_t count = reader_.read_count();
-    values.reserve(std::min(count, kMaxReservedElements));
-    while (values.size() < count && !reader_.has_failed()) read_field(values.emplace_back());
+    if constexpr (requires { values.reserve(count); }) {
+      values.reserve(std::min(count, kMaxReservedElements));
+    }
+    for (size_t index = 0; index < count && !reader_.has_failed(); ++index) {
+      if constexpr (requires { typename Range::mapped_type; }) {
+        std::pair<typename Range::key_type, typename Range::mapped_type> entry;
+        read_field(entry);
+        values.insert(values.end(), std::move(entry));
+      } else {
+        read_field(values.emplace_back());
+      }
+    }
   }
   template <class T>
   void read_field(T& value) {

@@ -96,10 +96,14 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
     return core_.get_host().remove_replica(tablet_id, {command.membership_index()},
                                            make_completion(tablet_id));
   }
-  core_.get_host().drop_replica(tablet_id, [this, tablet_id](Result<void> dropped) {
-    if (dropped) heartbeater_.report_dropped_tablet(tablet_id);
-    make_completion(tablet_id)(std::move(dropped));
-  });
+  auto drop_replica = [this, tablet_id] {
+    core_.get_host().drop_replica(tablet_id, [this, tablet_id](Result<void> dropped) {
+      if (dropped) heartbeater_.report_dropped_tablet(tablet_id);
+      make_completion(tablet_id)(std::move(dropped));
+    });
+  };
+  if (!command.must_drain()) return drop_replica();
+  service_.drain_tablet(tablet_id, std::move(drop_replica));
 }
 
 Result<Replica*> CommandExecutor::find_leader(TabletId tablet_id) {

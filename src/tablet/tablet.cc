@@ -30,17 +30,30 @@ bool is_small_batch(std::span<const LogEntry> entries, size_t max_bytes) {
   return true;
 }
 
+bool needs_resolution(const StateSummary& summary) {
+  return summary.has_open_transactions || summary.close_time != kMaxTimestamp;
+}
+
 struct AppliedBatch {
   std::vector<LogEntry> entries;
+  /// Of the leading entries that were applied.
   std::vector<CommandResult> results;
+  std::vector<DeferredResult> deferred_results;
 };
 
 Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entries) {
-  std::vector<CommandResult> results(entries.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    RETURN_IF_ERROR(state.apply_entry(entries[index], ApplyMode::kMayBlock, results[index]));
+  AppliedBatch batch{std::move(entries)};
+  batch.results.reserve(batch.entries.size());
+  size_t remaining_bytes = kMaxTaskBytes;
+  while (true) {
+    if (state.has_executable_work()) {
+      RETURN_IF_ERROR(
+          state.execute_held_work(ApplyMode::kMayBlock, remaining_bytes, batch.deferred_results));
+    }
+    if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
+    const LogEntry& entry = batch.entries[batch.results.size()];
+    RETURN_IF_ERROR(state.apply_entry(entry, ApplyMode::kMayBlock, batch.results.emplace_back()));
   }
-  return AppliedBatch{std::move(entries), std::move(results)};
 }
 
 Result<Checkpoint> open_checkpoint(FileSystem& file_system, const TabletStore& store,
@@ -51,6 +64,12 @@ Result<Checkpoint> open_checkpoint(FileSystem& file_system, const TabletStore& s
     ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                      file_system.open_file(directory + "/" + entry.name, OpenMode::kRead));
     checkpoint.files.push_back({entry.name, std::move(file), entry.size_bytes});
+  }
+  ASSIGN_OR_RETURN(const auto staging_files, TabletState::list_staging_files(stored.mark));
+  for (const StagingFile& staged : staging_files) {
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                     StagingDirectory(file_system, directory).open_file(staged, OpenMode::kRead));
+    checkpoint.files.push_back({staged.get_name(), std::move(file), staged.size_bytes});
   }
   return checkpoint;
 }
@@ -86,12 +105,19 @@ void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
 void Tablet::start_replica(Replica& replica) {
   replica_ = &replica;
   owner_.add_tablet(*this);
+  if (needs_resolution(summary_)) owner_.handle_unresolved_state(*this);
+  run_next_writer_task();
 }
 
 void Tablet::stop_replica(Task on_stopped) {
   if (replica_ != nullptr && !has_failed_) owner_.remove_tablet(*this);
   on_stopped_ = std::move(on_stopped);
   fail_proposals(Term{UINT64_MAX});
+  for (auto& [index, on_done] : std::exchange(deferred_proposals_, {})) {
+    on_done(make_error(ErrorCode::kOutcomeUnknown, "tablet {} stopped before index={} was executed",
+                       tablet_id_, index));
+  }
+  notify_observers(nullptr);
   queued_entries_.clear();
   if (running_work_count_ == 0) std::exchange(on_stopped_, [] {})();
 }
@@ -103,15 +129,17 @@ void Tablet::report_failure(const Error& reason) {
   replica_->report_failure(reason);
 }
 
-Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_done) {
+Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_done,
+                                     ProposalClass proposal_class) {
   // The tablet may be gone by the time this runs, so it is looked up again.
   auto handle_replication_result = [&owner = owner_, tablet_id = tablet_id_,
                                     term = replica_->get_term()](const Result<void>& replicated) {
     if (replicated) return;
     if (Tablet* tablet = owner.find_tablet(tablet_id)) tablet->fail_proposals(term);
   };
-  ASSIGN_OR_RETURN(const LogPosition position,
-                   replica_->propose_entry(std::move(payload), handle_replication_result));
+  ASSIGN_OR_RETURN(
+      const LogPosition position,
+      replica_->propose_entry(std::move(payload), handle_replication_result, proposal_class));
   proposals_.push_back({position, std::move(on_done)});
   return {};
 }
@@ -124,7 +152,36 @@ void Tablet::finish_proposal(const LogEntry& entry, CommandResult& result) {
   if (position.index != entry.index || position.term != entry.term) return;
   CommandCallback on_done = std::move(proposals_.front().on_done);
   proposals_.pop_front();
-  on_done(std::move(result));
+  if (result && result->is_deferred) {
+    deferred_proposals_.emplace_hint(deferred_proposals_.end(), entry.index, std::move(on_done));
+  } else {
+    on_done(std::move(result));
+  }
+}
+
+void Tablet::finish_deferred_proposals(std::vector<DeferredResult> results) {
+  for (auto& [index, result] : results) {
+    if (auto proposal = deferred_proposals_.extract(index)) proposal.mapped()(std::move(result));
+  }
+}
+
+void Tablet::observe_summary(std::weak_ptr<void> token,
+                             std::move_only_function<bool(const StateSummary*)> observer) {
+  if (observers_.size() == observers_.capacity()) {
+    std::erase_if(observers_, [](const SummaryObserver& entry) { return entry.token.expired(); });
+  }
+  observers_.push_back({std::move(token), std::move(observer)});
+}
+
+void Tablet::notify_observers(const StateSummary* summary) {
+  std::erase_if(observers_, [&](SummaryObserver& entry) {
+    return entry.token.expired() || entry.observer(summary) || summary == nullptr;
+  });
+}
+
+void Tablet::inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect) {
+  if (!is_writer_busy_) return inspect(state_.get_transactions());
+  pending_inspection_ = std::move(inspect);
 }
 
 void Tablet::fail_proposals(Term last_term) {
@@ -140,16 +197,17 @@ void Tablet::fail_proposals(Term last_term) {
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
-  if (!is_writer_busy_ && queued_entries_.empty() && is_small_batch(entries, max_inline_bytes) &&
-      owner_.admit_apply() && !environment_.should_inject_fault("tablet.apply_on_executor")) {
-    entries = entries.subspan(apply_inline(entries));
-    if (entries.empty()) return;
+  if (!is_writer_busy_ && queued_entries_.empty() && !summary_.has_executable_work &&
+      is_small_batch(entries, max_inline_bytes) && owner_.admit_apply() &&
+      !environment_.should_inject_fault("tablet.apply_on_executor")) {
+    entries = entries.subspan(apply_inline(entries, max_inline_bytes));
+    if (entries.empty() && !summary_.has_executable_work) return;
   }
   queued_entries_.insert(queued_entries_.end(), entries.begin(), entries.end());
   run_next_writer_task();
 }
 
-size_t Tablet::apply_inline(std::span<const LogEntry> entries) {
+size_t Tablet::apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes) {
   size_t applied_count = 0;
   CommandResult result;
   for (const LogEntry& entry : entries) {
@@ -158,6 +216,13 @@ size_t Tablet::apply_inline(std::span<const LogEntry> entries) {
     if (!is_done.value_or(false)) break;
     ++applied_count;
     finish_proposal(entry, result);
+    if (!state_.has_executable_work()) continue;
+    std::vector<DeferredResult> results;
+    const Result<void> executed =
+        state_.execute_held_work(ApplyMode::kMustNotBlock, max_held_bytes, results);
+    if (!executed) report_failure(executed.error());
+    finish_deferred_proposals(std::move(results));
+    if (state_.has_executable_work()) break;
   }
   if (applied_count != 0 && is_active()) publish_state();
   return applied_count;
@@ -165,9 +230,13 @@ size_t Tablet::apply_inline(std::span<const LogEntry> entries) {
 
 void Tablet::run_next_writer_task() {
   if (is_writer_busy_) return;
+  if (pending_inspection_ && is_active()) {
+    std::exchange(pending_inspection_, nullptr)(state_.get_transactions());
+  }
   if (pending_flush_) {
     submit_flush();
-  } else if (is_active() && !queued_entries_.empty() && owner_.admit_apply()) {
+  } else if (is_active() && (!queued_entries_.empty() || summary_.has_executable_work) &&
+             owner_.admit_apply()) {
     submit_queued_entries();
   }
 }
@@ -189,9 +258,12 @@ void Tablet::submit_queued_entries() {
         is_writer_busy_ = false;
         if (!batch) report_failure(batch.error());
         if (is_active()) {
-          for (size_t index = 0; index < batch->entries.size(); ++index) {
+          const size_t applied_count = batch->results.size();
+          for (size_t index = 0; index < applied_count; ++index) {
             finish_proposal(batch->entries[index], batch->results[index]);
           }
+          finish_deferred_proposals(std::move(batch->deferred_results));
+          queued_entries_.prepend_range(std::span(batch->entries).subspan(applied_count));
           publish_state();
         }
         run_next_writer_task();
@@ -200,6 +272,8 @@ void Tablet::submit_queued_entries() {
 
 void Tablet::publish_state() {
   summary_ = state_.get_summary();
+  if (needs_resolution(summary_)) owner_.handle_unresolved_state(*this);
+  if (!observers_.empty()) notify_observers(&summary_);
   if (descriptor_ != state_.get_descriptor()) {
     descriptor_ = state_.get_descriptor();
     owner_.handle_schema_change(*this);
@@ -220,11 +294,10 @@ void Tablet::submit_flush() {
     finish_maintenance({}, std::move(flush.on_done));
     return;
   }
-  auto run_job = [this, summary = summary_,
-                  flush = std::move(flush)](std::unique_ptr<FlushJob> job) mutable {
+  auto run_job = [this, summary = summary_, flush = std::move(flush)](StateFlush job) mutable {
     submit_work(
         flush.priority,
-        [job = std::move(job)] mutable { return std::exchange(job, {})->run_flush(); },
+        [job = std::move(job)] mutable { return StateFlush(std::move(job)).run_flush(); },
         [this, summary, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
           if (flushed) {
             flushed_index_ = summary.applied_index;

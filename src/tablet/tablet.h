@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -23,6 +24,8 @@ class TabletOwner {
   virtual void remove_tablet(Tablet& tablet) = 0;
   virtual Tablet* find_tablet(TabletId tablet_id) = 0;
   virtual void handle_schema_change(Tablet& tablet) = 0;
+  /// Called after each apply while the tablet has open transactions or is closed.
+  virtual void handle_unresolved_state(Tablet& tablet) = 0;
   /// Called before entries are applied. After false, the owner must call Tablet::resume_apply once
   /// it has memory again.
   virtual bool admit_apply() = 0;
@@ -30,8 +33,6 @@ class TabletOwner {
  protected:
   ~TabletOwner() = default;
 };
-
-using CommandCallback = std::move_only_function<void(CommandResult)>;
 
 /// Decides which thread runs the TabletState. A few small entries apply on the event loop, without
 /// a hand-off. Large ones, and those that must read a file, apply on the executor, one task at a
@@ -48,13 +49,25 @@ class Tablet final : public StateMachine {
   LogIndex get_flushed_index() const override { return flushed_index_; }
   void request_flush() override { is_flush_requested_ = true; }
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
+  void handle_leadership_change(bool is_leader) override { has_applied_earlier_terms_ = is_leader; }
   void stop_replica(Task on_stopped) override;
 
   /// Appends an encoded TabletCommand. After an error, which is one of Replica::propose_entry,
   /// `on_done` is dropped. Otherwise it later gets the command's result or kOutcomeUnknown.
-  Result<void> propose_command(SharedBytes payload, CommandCallback on_done);
+  Result<void> propose_command(SharedBytes payload, CommandCallback on_done,
+                               ProposalClass proposal_class = ProposalClass::kNormal);
   /// Continues after TabletOwner::admit_apply returned false.
   void resume_apply() { run_next_writer_task(); }
+
+  /// Calls `observer` after each change of the summary until it returns true or `token` expires,
+  /// and with null if the tablet stops first. It must not call this tablet's other methods.
+  void observe_summary(std::weak_ptr<void> token,
+                       std::move_only_function<bool(const StateSummary*)> observer);
+  /// Calls `inspect` now or when the running apply has finished, unless the tablet stops first.
+  /// Replaces a pending call.
+  void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);
+  /// True on a leader that has applied every entry of its predecessors.
+  bool has_applied_earlier_terms() const { return has_applied_earlier_terms_; }
 
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.
   /// An error other than a resource error has already failed the replica.
@@ -88,15 +101,22 @@ class Tablet final : public StateMachine {
     CompletionCallback on_done;
   };
 
+  struct SummaryObserver {
+    std::weak_ptr<void> token;
+    std::move_only_function<bool(const StateSummary*)> observer;
+  };
+
   bool is_active() const { return !has_failed_ && !on_stopped_; }
   /// Returns the number of leading entries that it applied.
-  size_t apply_inline(std::span<const LogEntry> entries);
+  size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
   void submit_queued_entries();
   void submit_flush();
   void publish_state();
   void finish_proposal(const LogEntry& entry, CommandResult& result);
+  void finish_deferred_proposals(std::vector<DeferredResult> results);
   void fail_proposals(Term last_term);
+  void notify_observers(const StateSummary* summary);
   void finish_maintenance(Result<void> result, CompletionCallback on_done);
 
   /// Runs `work` on the executor and passes its result to `on_done` on the event loop.
@@ -121,6 +141,11 @@ class Tablet final : public StateMachine {
   std::deque<LogEntry> queued_entries_;
   /// In the order of their proposal.
   std::deque<Proposal> proposals_;
+  /// Committed and held, so a change of leadership does not end them.
+  std::map<LogIndex, CommandCallback> deferred_proposals_;
+  std::vector<SummaryObserver> observers_;
+  std::move_only_function<void(const TransactionTable&)> pending_inspection_;
+  bool has_applied_earlier_terms_ = false;
 
   std::optional<PendingFlush> pending_flush_;
   bool is_in_maintenance_ = false;

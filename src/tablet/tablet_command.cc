@@ -1,5 +1,7 @@
 #include "tablet/tablet_command.h"
 
+#include "common/check.h"
+#include "protocol/transaction_fields.h"
 #include "storage/compression.h"
 
 namespace nyala {
@@ -26,6 +28,21 @@ void write_fields(ByteWriter& writer, const LeaseCommand& command) {
 
 void write_fields(ByteWriter&, const AdvanceTimeCommand&) {}
 
+void write_fields(ByteWriter& writer, const TransactionCommand& command) {
+  FieldEncoder{writer}.code_fields(command.header, command.step);
+}
+
+void write_fields(ByteWriter&, const CloseCommand&) {}
+
+TransactionCommand read_transaction_command(ByteReader& reader) {
+  const SharedBytes input(nullptr, reader.get_remaining());
+  FieldDecoder decoder(input);
+  TransactionCommand command;
+  decoder.code_fields(command.header, command.step);
+  if (decoder.get_reader().has_failed()) reader.mark_failed();
+  return command;
+}
+
 Result<TabletCommand> read_command(ByteReader& reader) {
   switch (const auto kind = reader.read_fixed<uint8_t>()) {
     case 0:
@@ -42,6 +59,10 @@ Result<TabletCommand> read_command(ByteReader& reader) {
                           .duration = Duration(reader.read_fixed<Duration::rep>())};
     case 3:
       return AdvanceTimeCommand{};
+    case 4:
+      return read_transaction_command(reader);
+    case 5:
+      return CloseCommand{};
     default:
       return make_error(ErrorCode::kUnsupported, "decode_command: unknown kind={}", kind);
   }
@@ -88,6 +109,11 @@ Result<TabletCommand> decode_command(std::string_view payload, std::string& scra
                       payload.size());
   }
   return command;
+}
+
+WriteCommand decode_held_write(const SharedBytes& payload) {
+  ByteReader reader(payload.get_view());
+  return std::get<WriteCommand>(check_ok(read_command(reader)));
 }
 
 }  // namespace nyala

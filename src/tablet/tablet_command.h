@@ -5,7 +5,7 @@
 #include <string_view>
 #include <variant>
 
-#include "protocol/tserver_protocol.h"
+#include "protocol/transaction_protocol.h"
 #include "tablet/tablet_descriptor.h"
 
 namespace nyala {
@@ -32,8 +32,18 @@ struct LeaseCommand {
 /// Only raises the log time, so that history, leases and retry records expire on an idle tablet.
 struct AdvanceTimeCommand {};
 
+struct TransactionCommand {
+  TransactionHeader header;
+  /// When decoded, its bytes refer to the payload without owning it.
+  TabletStep step;
+};
+
+/// Precedes the deletion of the tablet, which waits until its transactions have resolved.
+struct CloseCommand {};
+
 /// The first byte of a payload is the index of the alternative: append only.
-using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand>;
+using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand,
+                                   TransactionCommand, CloseCommand>;
 
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 56;
@@ -46,5 +56,7 @@ SharedBytes compress_payload(std::string_view payload);
 size_t get_uncompressed_size(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
+/// Requires the result of encode_command for a WriteCommand, to which the result refers.
+WriteCommand decode_held_write(const SharedBytes& payload);
 
 }  // namespace nyala

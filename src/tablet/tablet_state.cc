@@ -3,39 +3,76 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "tablet/saved_transactions.h"
 
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+/// Version 2 added the transactions and the pending descriptor.
+constexpr uint8_t kFormatVersion = 2;
+/// The cost of executing held work, apart from its operations.
+constexpr size_t kWorkOverheadBytes = 32;
+
+/// The fields with which FlushMark::caller_state begins.
+struct StatePrefix {
+  std::string_view descriptor;
+  std::string_view pending_descriptor;
+  TransactionTable transactions;
+};
+
+Result<StatePrefix> read_prefix(ByteReader& reader) {
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "tablet state: format_version={} supported={}",
+                      version, kFormatVersion);
+  }
+  StatePrefix prefix{.descriptor = reader.read_string()};
+  if (version < 2) return prefix;
+  prefix.pending_descriptor = reader.read_string();
+  ASSIGN_OR_RETURN(prefix.transactions, SavedTransactions::decode_table(reader.read_string()));
+  return prefix;
+}
 
 }  // namespace
 
-TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor)
-    : store_(std::move(store)),
-      descriptor_(std::make_shared<const TabletDescriptor>(std::move(descriptor))) {}
-
-Result<void> TabletState::create_state(StorageContext& context, const std::string& directory,
-                                       TabletDescriptor descriptor) {
-  std::unique_ptr<TabletStore> store =
-      TabletStore::create_store(context, directory, descriptor.schema);
-  TabletState state(std::move(store), std::move(descriptor));
-  if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
-  state.update_history_policy();
-  return state.begin_flush()->run_flush();
+Result<void> StateFlush::run_flush() {
+  RETURN_IF_ERROR(staging.sync_files(staging_files));
+  RETURN_IF_ERROR(std::exchange(job, {})->run_flush());
+  // The state is durable. A file that cannot be removed now is tried again with the next flush.
+  if (may_have_obsolete_files)
+    std::ignore = staging.remove_other_files(staging_files, applied_index);
+  return {};
 }
 
-Result<TabletState> TabletState::open_state(StorageContext& context, const std::string& directory) {
+TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor,
+                         StagingDirectory staging)
+    : store_(std::move(store)),
+      descriptor_(std::make_shared<const TabletDescriptor>(std::move(descriptor))),
+      staging_(std::move(staging)) {}
+
+Result<void> TabletState::create_state(StorageContext& context, FileSystem& file_system,
+                                       const std::string& directory, TabletDescriptor descriptor) {
+  std::unique_ptr<TabletStore> store =
+      TabletStore::create_store(context, directory, descriptor.schema);
+  TabletState state(std::move(store), std::move(descriptor), {file_system, directory});
+  if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
+  state.update_history_policy();
+  return state.begin_flush().run_flush();
+}
+
+Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem& file_system,
+                                            const std::string& directory) {
   ASSIGN_OR_RETURN(std::unique_ptr<TabletStore> store, TabletStore::open_store(context, directory));
   const FlushMark mark = store->get_flush_mark();
   ByteReader reader(mark.caller_state);
-  if (const auto version = reader.read_fixed<uint8_t>(); version > kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported,
-                      "open_state: directory={} format_version={} supported={}", directory, version,
-                      kFormatVersion);
+  Result<StatePrefix> prefix = read_prefix(reader);
+  if (!prefix) return add_context(prefix.error(), "open_state: directory=" + directory);
+  ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(prefix->descriptor));
+  TabletState state(std::move(store), std::move(descriptor), {file_system, directory});
+  if (!prefix->pending_descriptor.empty()) {
+    ASSIGN_OR_RETURN(state.pending_descriptor_, decode_descriptor(prefix->pending_descriptor));
   }
-  ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(reader.read_string()));
-  TabletState state(std::move(store), std::move(descriptor));
+  state.transactions_ = std::move(prefix->transactions);
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.empty_until_ = reader.read_fixed<Timestamp>();
@@ -45,23 +82,35 @@ Result<TabletState> TabletState::open_state(StorageContext& context, const std::
     return make_error(ErrorCode::kCorruption, "open_state: malformed tablet state: directory={}",
                       directory);
   }
+  const std::vector<StagingFile> files = state.transactions_.list_staging_files();
+  RETURN_IF_ERROR(state.staging_.remove_other_files(files, LogIndex{UINT64_MAX}));
+  state.has_staged_files_ = !files.empty();
   state.update_history_policy();
   return state;
 }
 
-std::unique_ptr<FlushJob> TabletState::begin_flush() {
+Result<std::vector<StagingFile>> TabletState::list_staging_files(const FlushMark& mark) {
+  ByteReader reader(mark.caller_state);
+  ASSIGN_OR_RETURN(const StatePrefix prefix, read_prefix(reader));
+  return prefix.transactions.list_staging_files();
+}
+
+StateFlush TabletState::begin_flush() {
   FlushMark mark{.applied_index = applied_index_};
   ByteWriter writer(mark.caller_state);
   writer.write_fixed(kFormatVersion);
   writer.write_string(encode_descriptor(*descriptor_));
+  writer.write_string(pending_descriptor_ ? encode_descriptor(*pending_descriptor_) : "");
+  writer.write_string(SavedTransactions::encode_table(transactions_));
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
-  return store_->begin_flush(
-      std::move(mark), [records = retry_records_.capture_records()](std::string& state) mutable {
-        ByteWriter state_writer(state);
-        records.write_records(state_writer);
-      });
+  auto write_records = [records = retry_records_.capture_records()](std::string& state) mutable {
+    ByteWriter state_writer(state);
+    records.write_records(state_writer);
+  };
+  return {store_->begin_flush(std::move(mark), std::move(write_records)), staging_,
+          transactions_.list_staging_files(), applied_index_, has_staged_files_};
 }
 
 Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
@@ -70,33 +119,106 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
               "index={} applied_index={} timestamp={} log_time={}", entry.index, applied_index_,
               entry.timestamp, log_time_);
   if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
-  retry_records_.remove_expired_records(entry.timestamp);
+  // A held write is checked against the records as of its own, earlier timestamp.
+  retry_records_.remove_expired_records(
+      std::min(entry.timestamp, transactions_.get_queue().get_first_unexecuted_time()));
+  transactions_.remove_expired_records(entry.timestamp);
 
   std::string scratch;
   Result<TabletCommand> command = entry.kind == EntryKind::kCommand
                                       ? decode_command(entry.payload.get_view(), scratch)
                                       : AdvanceTimeCommand{};
   if (!command) return add_context(command.error(), fmt::format("index={}", entry.index));
-  result = TabletWriteResult{WriteStatus::kApplied};
-  if (const auto* write = std::get_if<WriteCommand>(&*command)) {
-    ASSIGN_OR_RETURN(const bool is_done, apply_write(*write, entry.timestamp, mode, result));
-    if (!is_done) return false;
-  } else if (auto* alter = std::get_if<AlterCommand>(&*command)) {
-    apply_alter(std::move(*alter));
-  } else if (const auto* lease = std::get_if<LeaseCommand>(&*command)) {
-    const Result<void> leased = apply_lease(*lease, entry.timestamp);
-    if (!leased) result = std::unexpected(leased.error());
-  }
-  store_->advance_log_time(entry.timestamp);
+  result = CommandReply{{WriteStatus::kApplied}};
+  ASSIGN_OR_RETURN(const bool is_done, apply_command(*command, entry, mode, result));
+  if (!is_done) return false;
   applied_index_ = entry.index;
   log_time_ = entry.timestamp;
+  if (!has_executable_work()) finish_entry();
   return true;
+}
+
+Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& entry,
+                                        ApplyMode mode, CommandResult& result) {
+  if (const auto* write = std::get_if<WriteCommand>(&command)) {
+    WorkQueue& queue = transactions_.get_queue();
+    if (queue.is_empty()) return apply_write(*write, entry.timestamp, mode, result);
+    queue.add_local_work(entry.timestamp, {.age = entry.timestamp,
+                                           .write_index = entry.index,
+                                           .write_command = encode_command(*write)});
+    empty_until_ = std::min(empty_until_, entry.timestamp);
+    result->is_deferred = true;
+  } else if (const auto* step = std::get_if<TransactionCommand>(&command)) {
+    return apply_step(*step, entry, mode, result);
+  } else if (auto* alter = std::get_if<AlterCommand>(&command)) {
+    apply_alter(std::move(*alter));
+  } else if (const auto* lease = std::get_if<LeaseCommand>(&command)) {
+    const Result<void> leased = apply_lease(*lease, entry.timestamp);
+    if (!leased) result = std::unexpected(leased.error());
+  } else if (std::holds_alternative<CloseCommand>(command)) {
+    transactions_.close_tablet(entry.timestamp);
+  }
+  return true;
+}
+
+Result<bool> TabletState::apply_step(const TransactionCommand& command, const LogEntry& entry,
+                                     ApplyMode mode, CommandResult& result) {
+  ASSIGN_OR_RETURN(
+      const bool is_done,
+      transactions_.apply_step(make_context(mode), command, entry.index, entry.timestamp,
+                               pending_descriptor_.has_value(), result));
+  if (!is_done) return false;
+  has_staged_files_ |= command.header.step == TransactionStep::kStage;
+  if (has_operations(command.header.step)) empty_until_ = std::min(empty_until_, entry.timestamp);
+  // Every step counts, so that a flush follows the one that makes a staging file obsolete.
+  applied_bytes_ += kWorkOverheadBytes + command.step.operations.get_size();
+  return true;
+}
+
+Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_bytes,
+                                            std::vector<DeferredResult>& results) {
+  WorkQueue& queue = transactions_.get_queue();
+  while (const auto* next = queue.find_executable_work()) {
+    const auto& [position, work] = *next;
+    const size_t cost = kWorkOverheadBytes + (work.write_index ? work.write_command.get_size()
+                                                               : work.body.get_next_chunk_bytes());
+    if (remaining_bytes < (mode == ApplyMode::kMayBlock ? 1 : cost)) return {};
+    remaining_bytes -= std::min(remaining_bytes, cost);
+    if (!work.write_index) {
+      // The bytes of a staged chunk may have been counted before an earlier flush.
+      if (work.body.staged_chunk_count != 0) applied_bytes_ += cost;
+      ASSIGN_OR_RETURN(const bool is_done,
+                       transactions_.execute_chunk(make_context(mode), results));
+      if (!is_done) return {};
+      continue;
+    }
+    CommandResult result = CommandReply{{WriteStatus::kApplied}};
+    ASSIGN_OR_RETURN(const bool is_done, apply_write(decode_held_write(work.write_command),
+                                                     position.first, mode, result));
+    if (!is_done) return {};
+    results.push_back({queue.take_executable_work().write_index, std::move(result)});
+  }
+  finish_entry();
+  return {};
+}
+
+void TabletState::finish_entry() {
+  const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
+  store_->advance_log_time(std::min(log_time_, first_undecided_time));
+  if (!pending_descriptor_ || first_undecided_time != kMaxTimestamp) return;
+  store_->alter_schema(pending_descriptor_->schema);
+  descriptor_ = std::make_shared<const TabletDescriptor>(*std::exchange(pending_descriptor_, {}));
+  update_history_policy();
 }
 
 Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp timestamp,
                                       ApplyMode mode, CommandResult& result) {
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
-    result = *std::move(earlier_result);
+    result = CommandReply{*std::move(earlier_result)};
+    return true;
+  }
+  if (timestamp >= transactions_.get_close_time()) {
+    result = std::unexpected(make_closed_error());
     return true;
   }
   // A schema change was appended before this write, and applied after its validation.
@@ -108,13 +230,9 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
   }
   thread_local std::vector<RowOutcome> outcomes;
   outcomes.clear();
-  if (mode == ApplyMode::kMayBlock) {
-    RETURN_IF_ERROR(store_->apply_operations(timestamp, command.operations, outcomes));
-  } else {
-    ASSIGN_OR_RETURN(const bool is_done,
-                     store_->try_apply_operations(timestamp, command.operations, outcomes));
-    if (!is_done) return false;
-  }
+  ASSIGN_OR_RETURN(const bool is_done,
+                   apply_to_store(*store_, mode, timestamp, command.operations, outcomes));
+  if (!is_done) return false;
   retry_records_.record_write(command.identity, timestamp, outcomes);
   empty_until_ = std::min(empty_until_, timestamp);
   result->commit_timestamp = timestamp;
@@ -125,10 +243,9 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
 }
 
 void TabletState::apply_alter(AlterCommand command) {
-  if (command.descriptor.schema.version <= descriptor_->schema.version) return;
-  store_->alter_schema(command.descriptor.schema);
-  descriptor_ = std::make_shared<const TabletDescriptor>(std::move(command.descriptor));
-  update_history_policy();
+  const TabletDescriptor& newest = pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
+  if (command.descriptor.schema.version <= newest.schema.version) return;
+  pending_descriptor_ = std::move(command.descriptor);
 }
 
 Result<void> TabletState::apply_lease(const LeaseCommand& command, Timestamp timestamp) {
@@ -143,15 +260,25 @@ void TabletState::update_history_policy() {
 }
 
 StateSummary TabletState::get_summary() const {
+  const WorkQueue& queue = transactions_.get_queue();
   return {.applied_index = applied_index_,
           .log_time = log_time_,
           .empty_until = empty_until_,
           .applied_row_count = applied_row_count_,
           .applied_bytes = applied_bytes_,
-          .retry_record_bytes = retry_records_.get_size_bytes(),
-          .has_expiring_retry_records = retry_records_.has_expiring_records(),
+          .retry_record_bytes = retry_records_.get_size_bytes() + transactions_.get_memory_bytes(),
+          .has_expiring_retry_records =
+              retry_records_.has_expiring_records() || transactions_.has_records(),
           .lease_count = leases_.get_lease_count(),
-          .next_lease_expiry = leases_.get_next_expiry()};
+          .next_lease_expiry = leases_.get_next_expiry(),
+          .first_unexecuted_time = queue.get_first_unexecuted_time(),
+          .first_undecided_time = queue.get_first_undecided_time(),
+          .max_commit_time = transactions_.get_max_commit_time(),
+          .close_time = transactions_.get_close_time(),
+          .held_bytes = queue.get_memory_bytes(),
+          .unforgotten_count = transactions_.get_unforgotten_count(),
+          .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
+          .has_executable_work = queue.has_executable_work()};
 }
 
 }  // namespace nyala

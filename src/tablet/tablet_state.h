@@ -9,13 +9,9 @@
 #include "storage/tablet_store.h"
 #include "tablet/retry_records.h"
 #include "tablet/snapshot_leases.h"
+#include "tablet/transaction_table.h"
 
 namespace nyala {
-
-/// An error means that the command had no effect. Commands other than writes set only the status.
-using CommandResult = Result<TabletWriteResult>;
-
-enum class ApplyMode : uint8_t { kMayBlock, kMustNotBlock };
 
 /// Counters that only increase, and facts that a maintenance policy needs.
 struct StateSummary {
@@ -28,39 +24,91 @@ struct StateSummary {
   /// The rows and payload bytes of the writes that were applied since the state was opened.
   uint64_t applied_row_count = 0;
   uint64_t applied_bytes = 0;
+  /// These two include the records of transactions.
   size_t retry_record_bytes = 0;
   bool has_expiring_retry_records = false;
   size_t lease_count = 0;
   Timestamp next_lease_expiry = kMaxTimestamp;
+
+  /// No snapshot from this timestamp on is complete, because work waits for a decision or for
+  /// execute_held_work.
+  Timestamp first_unexecuted_time = kMaxTimestamp;
+  /// The timestamp of the first prepare without a decision.
+  Timestamp first_undecided_time = kMaxTimestamp;
+  /// Of the transactions with several tablets. Another tablet may have shown it to a reader.
+  Timestamp max_commit_time;
+  /// The tablet takes no write and serves no snapshot from this timestamp on.
+  Timestamp close_time = kMaxTimestamp;
+  size_t held_bytes = 0;
+  /// Commits that other participants may still ask about.
+  size_t unforgotten_count = 0;
+  /// A prepare, a reservation or staged chunks wait for a coordinator.
+  bool has_open_transactions = false;
+  bool has_executable_work = false;
 };
 
-/// The rows, the descriptor, the retry records and the leases. They are flushed together at one
-/// applied index, so recovery and copies never separate a write from its retry record.
-/// One thread uses it at a time; the store's thread-safe methods may be called concurrently.
+/// A flush of the rows and of everything else at the same applied index.
+struct StateFlush {
+  /// See FlushJob::run_flush.
+  Result<void> run_flush();
+
+  std::unique_ptr<FlushJob> job;
+  StagingDirectory staging;
+  std::vector<StagingFile> staging_files;
+  LogIndex applied_index;
+  bool may_have_obsolete_files = false;
+};
+
+/// The rows, the descriptor, the retry records, the leases and the transactions. They are flushed
+/// together at one applied index, so recovery and copies never separate a write from its retry
+/// record. One thread uses it at a time; the store's thread-safe methods may be called
+/// concurrently.
 class TabletState {
  public:
   /// Writes an empty tablet to `directory`, durably. Blocks.
-  static Result<void> create_state(StorageContext& context, const std::string& directory,
-                                   TabletDescriptor descriptor);
+  static Result<void> create_state(StorageContext& context, FileSystem& file_system,
+                                   const std::string& directory, TabletDescriptor descriptor);
   /// Opens the state of the last flush. Blocks.
-  static Result<TabletState> open_state(StorageContext& context, const std::string& directory);
+  static Result<TabletState> open_state(StorageContext& context, FileSystem& file_system,
+                                        const std::string& directory);
+  /// Returns the files besides the store's to which the flush with `mark` refers.
+  static Result<std::vector<StagingFile>> list_staging_files(const FlushMark& mark);
 
   /// Applies the next entry and sets `result`. With kMustNotBlock it returns false if a file has to
   /// be read; the entry must then be applied again. After an error the replica must be rebuilt.
+  /// Requires !has_executable_work().
   Result<bool> apply_entry(const LogEntry& entry, ApplyMode mode, CommandResult& result);
+  /// True if an entry has released held work, which must execute before the next entry applies.
+  bool has_executable_work() const { return transactions_.get_queue().has_executable_work(); }
+  /// Executes about `remaining_bytes` of that work, subtracts what it has used, and appends the
+  /// results of the entries that were deferred. With kMustNotBlock it stops before a file read. A
+  /// flush may happen between two calls. Errors are those of apply_entry.
+  Result<void> execute_held_work(ApplyMode mode, size_t& remaining_bytes,
+                                 std::vector<DeferredResult>& results);
   /// See TabletStore::begin_flush.
-  std::unique_ptr<FlushJob> begin_flush();
+  StateFlush begin_flush();
 
+  const TransactionTable& get_transactions() const { return transactions_; }
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   StateSummary get_summary() const;
 
  private:
-  TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor);
+  TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor,
+              StagingDirectory staging);
 
+  Result<bool> apply_command(TabletCommand& command, const LogEntry& entry, ApplyMode mode,
+                             CommandResult& result);
+  Result<bool> apply_step(const TransactionCommand& command, const LogEntry& entry, ApplyMode mode,
+                          CommandResult& result);
+  /// Requires !has_executable_work().
+  void finish_entry();
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
   void apply_alter(AlterCommand command);
+  ExecutionContext make_context(ApplyMode mode) const {
+    return {*store_, descriptor_->schema, staging_, mode};
+  }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
 
@@ -68,6 +116,11 @@ class TabletState {
   std::shared_ptr<const TabletDescriptor> descriptor_;
   RetryRecords retry_records_;
   SnapshotLeases leases_;
+  StagingDirectory staging_;
+  TransactionTable transactions_;
+  /// A schema change waits for the prepared transactions, which were validated without it.
+  std::optional<TabletDescriptor> pending_descriptor_;
+  bool has_staged_files_ = false;
   LogIndex applied_index_;
   Timestamp log_time_;
   Timestamp empty_until_;

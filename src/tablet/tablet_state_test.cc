@@ -37,17 +37,19 @@ std::string encode_increment(int64_t key) {
 class TabletStateTest : public testing::Test {
  protected:
   TabletStateTest() {
-    check_ok(TabletState::create_state(*storage_, "/tablet", make_descriptor()));
+    check_ok(TabletState::create_state(*storage_, environment_.get_file_system(), "/tablet",
+                                       make_descriptor()));
     reopen_state();
   }
 
   void reopen_state() {
     state_.reset();
-    state_ = check_ok(TabletState::open_state(*storage_, "/tablet"));
+    state_ =
+        check_ok(TabletState::open_state(*storage_, environment_.get_file_system(), "/tablet"));
   }
 
   void flush_and_reopen_state() {
-    check_ok(state_->begin_flush()->run_flush());
+    check_ok(state_->begin_flush().run_flush());
     reopen_state();
   }
 
@@ -66,8 +68,8 @@ class TabletStateTest : public testing::Test {
   }
 
   const std::unique_ptr<Simulation> simulation_ = Simulation::create_simulation({});
-  const std::unique_ptr<StorageContext> storage_ =
-      StorageContext::create_context(simulation_->get_machine("server").start_process([] {}), {});
+  Environment& environment_ = simulation_->get_machine("server").start_process([] {});
+  const std::unique_ptr<StorageContext> storage_ = StorageContext::create_context(environment_, {});
   std::optional<TabletState> state_;
   Timestamp now_ = make_timestamp(1'800'000'000s);
 };

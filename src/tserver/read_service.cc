@@ -38,6 +38,8 @@ std::string_view describe_refusal(ErrorCode code) {
       return "cannot confirm that the proposed snapshot is the latest";
     case ErrorCode::kTimedOut:
       return "did not reach a majority in time";
+    case ErrorCode::kConflict:
+      return "waits for the decision of a transaction";
     default:
       return "is behind the snapshot";
   }
@@ -71,17 +73,23 @@ void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponde
 }
 
 void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder) {
-  auto send_response = [this, tablet_ids = request.tablets,
-                        responder = std::move(responder)](Result<ReadGrant> grant) mutable {
-    if (!grant) return responder.send_error(grant.error());
-    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
+  auto send_response = [this, tablet_ids = request.tablets, responder](
+                           ReadGrant grant, Timestamp max_commit_time) mutable {
+    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
     std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
-    const Timestamp clock = tablet_ids.empty() ? host_.read_clock() : grant->timestamp;
+    const Timestamp clock =
+        tablet_ids.empty() ? host_.read_clock() : std::max(grant.timestamp, max_commit_time);
     responder.send_response(encode_message(
-        LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant->refusals)}));
+        LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant.refusals)}));
+  };
+  auto on_grant = [this, tablet_ids = request.tablets, responder = std::move(responder),
+                   send_response = std::move(send_response)](Result<ReadGrant> grant) mutable {
+    if (!grant) return responder.send_error(grant.error());
+    wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
+                       WaitTarget::kDecided, std::move(send_response));
   };
   host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
-                           std::move(send_response));
+                           std::move(on_grant));
 }
 
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
@@ -136,7 +144,8 @@ void ReadService::start_read(Read read) {
   auto owned_read = std::make_unique<Read>(std::move(read));
   const ScanRequest& request = owned_read->request;
   ReadCallback on_grant = [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
-    handle_grant(std::move(read), std::move(grant));
+    const bool must_be_latest = read->request.snapshot_mode != SnapshotMode::kAtTimestamp;
+    wait_for_execution(std::move(read), std::move(grant), must_be_latest);
   };
   const Duration timeout = std::min(request.timeout, kMaxSnapshotWait);
   if (request.snapshot_mode == SnapshotMode::kAtTimestamp) {
@@ -162,6 +171,37 @@ ReadGrant ReadService::refuse_snapshot(const ScanRequest& request, ReadGrant gra
     grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
   }
   return grant;
+}
+
+void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant,
+                                     bool must_be_latest) {
+  if (!grant) return handle_grant(std::move(read), std::move(grant));
+  const std::vector<TabletId>& tablet_ids = read->request.tablets;
+  auto on_executed = [this, read = std::move(read), must_be_latest](
+                         ReadGrant executed, Timestamp max_commit_time) mutable {
+    if (must_be_latest && max_commit_time > executed.timestamp) {
+      if (read->request.snapshot_mode == SnapshotMode::kLatest) {
+        return raise_snapshot(std::move(read), std::move(executed), max_commit_time);
+      }
+      executed = refuse_snapshot(read->request, std::move(executed));
+    }
+    handle_grant(std::move(read), std::move(executed));
+  };
+  wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
+                     WaitTarget::kExecuted, std::move(on_executed));
+}
+
+void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {
+  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  std::vector<TabletId> tablet_ids = read->request.tablets;
+  std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+  const Duration timeout = std::min(read->request.timeout, kMaxSnapshotWait);
+  host_.wait_until_safe(tablet_ids, timestamp, timeout,
+                        [this, read = std::move(read),
+                         refusals = std::move(grant.refusals)](Result<ReadGrant> raised) mutable {
+                          if (raised) raised->refusals.append_range(refusals);
+                          wait_for_execution(std::move(read), std::move(raised), false);
+                        });
 }
 
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
@@ -270,7 +310,8 @@ std::vector<TabletError> ReadService::convert_refusals(
     }
     errors.push_back(make_tablet_error(
         tablet_id,
-        {code, fmt::format("the replica of tablet {} {}", tablet_id, describe_refusal(code))},
+        {code == ErrorCode::kConflict ? ErrorCode::kReplicaLagging : code,
+         fmt::format("the replica of tablet {} {}", tablet_id, describe_refusal(code))},
         leader_hint));
   }
   return errors;

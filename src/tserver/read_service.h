@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "tserver/decision_wait.h"
 #include "tserver/query_admission.h"
 #include "tserver/read_job.h"
 #include "tserver/tablet_registry.h"
@@ -49,6 +50,10 @@ class ReadService {
   /// Makes the client ask for the snapshot in a request of its own.
   /// Refuses the tablets that `grant` does not refuse already.
   ReadGrant refuse_snapshot(const ScanRequest& request, ReadGrant grant = {}) const;
+  /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
+  /// the snapshot must also cover the transactions that were prepared before it.
+  void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, bool must_be_latest);
+  void raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp);
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);

@@ -31,7 +31,8 @@ TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage
 Result<void> TabletRegistry::create_state(TabletId, const std::string& directory,
                                           std::string_view metadata) {
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
-  return TabletState::create_state(storage_, directory, std::move(descriptor));
+  return TabletState::create_state(storage_, environment_.get_file_system(), directory,
+                                   std::move(descriptor));
 }
 
 Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::string& directory,
@@ -47,7 +48,8 @@ Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::s
 
 Result<std::unique_ptr<StateMachine>> TabletRegistry::open_state(TabletId tablet_id,
                                                                  const std::string& directory) {
-  ASSIGN_OR_RETURN(TabletState state, TabletState::open_state(storage_, directory));
+  ASSIGN_OR_RETURN(TabletState state,
+                   TabletState::open_state(storage_, environment_.get_file_system(), directory));
   return std::make_unique<Tablet>(environment_, *this, tablet_id, directory, std::move(state));
 }
 

@@ -16,6 +16,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
  public:
   struct Callbacks {
     std::function<void(TabletId)> on_schema_change;
+    /// See TabletOwner::handle_unresolved_state.
+    std::function<void(TabletId)> on_unresolved_state;
     /// Runs before an apply while the write pressure is at least kFlushPressure.
     std::function<void()> on_write_pressure;
     /// Runs each time the write buffers have grown or shrunk by 1/64 of the memory limit.
@@ -37,6 +39,9 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   /// Returns null unless the replica is running.
   Tablet* find_tablet(TabletId tablet_id) override;
   void handle_schema_change(Tablet& tablet) override;
+  void handle_unresolved_state(Tablet& tablet) override {
+    callbacks_.on_unresolved_state(tablet.get_tablet_id());
+  }
   bool admit_apply() override;
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }

@@ -7,8 +7,10 @@
 
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
+#include "tserver/decision_service.h"
 #include "tserver/read_service.h"
 #include "tserver/scrubber.h"
+#include "tserver/transaction_resolver.h"
 #include "tserver/write_service.h"
 
 namespace nyala {
@@ -43,6 +45,7 @@ class TabletServer final : public Server, public TabletService {
                                                 budget_.fit_storage_options(options.storage))),
         registry_(environment, *storage_, budget_, metrics_,
                   {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
+                   .on_unresolved_state = [this](TabletId id) { resolver_->watch_tablet(id); },
                    .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
                    .on_buffer_change = [this] { balance_memory(); }}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
@@ -60,6 +63,8 @@ class TabletServer final : public Server, public TabletService {
         std::min(replication.max_peer_queue_bytes, budget_.get_peer_queue_bytes());
     replication.wal_target_bytes =
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
+    own_address_ = options.get_advertised_address();
+    master_addresses_ = options.master_addresses;
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
     return {};
   }
@@ -72,7 +77,15 @@ class TabletServer final : public Server, public TabletService {
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
                            metrics_);
     read_service_.emplace(environment_, rpc_server, host, registry_, budget_, metrics_);
+    const CommandTarget target{environment_.get_loop(), host, registry_};
+    resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_);
+    decision_service_.emplace(target, rpc_server, metrics_,
+                              [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
+  }
+
+  void drain_tablet(TabletId tablet_id, Task on_drained) override {
+    resolver_->drain_tablet(tablet_id, std::move(on_drained));
   }
 
   Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
@@ -105,6 +118,7 @@ class TabletServer final : public Server, public TabletService {
  private:
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
+    resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());
     balance_memory();
     update_tablet_metrics();
@@ -193,10 +207,14 @@ class TabletServer final : public Server, public TabletService {
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;
   uint64_t last_activity_count_ = 0;
-  /// These three are set by start_service.
+  Address own_address_;
+  std::vector<Address> master_addresses_;
+  /// These five are set by start_service.
   ReplicaHost* host_ = nullptr;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
+  std::optional<TransactionResolver> resolver_;
+  std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.
   std::unique_ptr<ClusterMember> member_;
 };

@@ -11,6 +11,9 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                   "Write requests rejected for lack of memory or disk space")),
       apply_suspensions(get_counter(registry, "nyala_apply_suspensions_total",
                                     "Times that committed entries had to wait for a flush")),
+      recovered_transactions(
+          get_counter(registry, "nyala_recovered_transactions_total",
+                      "Attempts to resolve a transaction whose coordinator was silent.")),
       write_latency(get_latency_histogram(registry, "nyala_write_seconds",
                                           "Time from a write request to its response")),
       scanned_rows(get_counter(registry, "nyala_scanned_rows_total",

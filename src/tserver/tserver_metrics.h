@@ -14,6 +14,7 @@ struct TabletServerMetrics {
   prometheus::Counter& throttled_writes;
   prometheus::Counter& rejected_writes;
   prometheus::Counter& apply_suspensions;
+  prometheus::Counter& recovered_transactions;
   prometheus::Histogram& write_latency;
 
   prometheus::Counter& scanned_rows;

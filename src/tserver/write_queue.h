@@ -3,28 +3,12 @@
 
 #include <deque>
 #include <functional>
-#include <optional>
 
-#include "protocol/tserver_protocol.h"
 #include "tserver/memory_budget.h"
+#include "tserver/received_write.h"
 #include "tserver/tablet_registry.h"
 
 namespace nyala {
-
-struct ReceivedWrite {
-  WriteRequest request;
-  RpcResponder responder;
-  size_t size_bytes = 0;
-  MonotonicTime arrival_time;
-  MonotonicTime admission_time;
-  /// Empty, or for each write of the request the result of append_payload if it has been made.
-  std::vector<std::optional<Result<SharedBytes>>> payloads;
-  size_t pending_payload_count = 0;
-};
-
-/// Validates `write` and appends the payload of its log entry. Thread-safe.
-Result<void> append_payload(std::string& output, const TabletDescriptor& descriptor,
-                            const TabletWrite& write);
 
 /// Holds each request until its admission time. Meanwhile the executor validates and compresses its
 /// large writes. Requests leave in arrival order. Thread ownership: the event loop.

@@ -2,128 +2,40 @@
 
 #include <algorithm>
 
+#include "tserver/decision_service.h"
+
 namespace nyala {
 namespace {
 
-/// The longest time for which a request can hold server state.
-constexpr Duration kMaxTimeout = std::chrono::minutes(1);
-
-TabletWriteResult make_failed_result(TabletError failure) {
-  return {.status = WriteStatus::kFailed, .failure = std::move(failure)};
-}
-
-/// Its payload gets its own allocation. A shared one stays in memory until the last of its entries
-/// is released, and no account covers the rest of it.
-bool is_large_write(const TabletWrite& write) { return write.operations.get_size() >= 4 << 10; }
+/// The limit on a tablet's held work is its part of 1/16 of the memory limit, within this range.
+constexpr size_t kMinHeldBytes = 2 << 20;
+constexpr size_t kMaxHeldBytes = 32 << 20;
 
 }  // namespace
-
-/// The commands of one request. It responds when each has a result, or at the timeout, so that a
-/// tablet without a majority does not withhold the results of the others.
-class WriteService::CommandBatch : public std::enable_shared_from_this<CommandBatch> {
- public:
-  using ResultsCallback = std::move_only_function<void(std::vector<TabletWriteResult>)>;
-
-  CommandBatch(WriteService& service, size_t command_count, ResultsCallback on_results)
-      : service_(service), on_results_(std::move(on_results)) {
-    tablet_ids_.reserve(command_count);
-    results_.reserve(command_count);
-  }
-
-  /// Adds a command for `tablet_id`. If this server leads it, `make_payload` gets its descriptor
-  /// and returns a Result<SharedBytes>.
-  void propose_command(TabletId tablet_id, const auto& make_payload) {
-    const size_t index = results_.size();
-    tablet_ids_.push_back(tablet_id);
-    results_.emplace_back();
-    Tablet* tablet = service_.registry_.find_tablet(tablet_id);
-    if (tablet == nullptr) {
-      results_[index].failure = make_absent_tablet_error(service_.host_, tablet_id);
-      return;
-    }
-    if (!tablet->get_replica().is_leader()) {
-      set_error(index,
-                {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)});
-      return;
-    }
-    Result<void> proposed = make_payload(*tablet->get_descriptor()).and_then([&](auto payload) {
-      return tablet->propose_command(std::move(payload),
-                                     [self = shared_from_this(), index](CommandResult result) {
-                                       self->handle_result(index, std::move(result));
-                                     });
-    });
-    if (proposed) {
-      ++pending_count_;
-    } else {
-      set_error(index, std::move(proposed).error());
-    }
-  }
-
-  /// Call it after the last propose_command.
-  void wait_for_results(Duration timeout) {
-    if (pending_count_ == 0) return deliver_results();
-    timer_ = service_.environment_.get_loop().start_timer(
-        std::min(timeout, kMaxTimeout), [self = shared_from_this()] { self->handle_timeout(); });
-  }
-
- private:
-  void set_error(size_t index, Error error) {
-    const Tablet* tablet = service_.registry_.find_tablet(tablet_ids_[index]);
-    results_[index].failure = make_tablet_error(
-        tablet_ids_[index], std::move(error),
-        tablet != nullptr ? tablet->get_replica().get_leader_hint() : LeaderHint{});
-  }
-
-  void handle_result(size_t index, CommandResult result) {
-    if (!on_results_) return;
-    if (result) {
-      results_[index] = *std::move(result);
-    } else {
-      set_error(index, std::move(result).error());
-    }
-    if (--pending_count_ != 0) return;
-    service_.environment_.get_loop().cancel_timer(timer_);
-    deliver_results();
-  }
-
-  void handle_timeout() {
-    for (size_t index = 0; index < results_.size(); ++index) {
-      if (results_[index].status != WriteStatus::kFailed || results_[index].failure) continue;
-      set_error(index, {ErrorCode::kTimedOut,
-                        fmt::format("tablet {} did not commit in time", tablet_ids_[index])});
-    }
-    deliver_results();
-  }
-
-  void deliver_results() { std::exchange(on_results_, nullptr)(std::move(results_)); }
-
-  WriteService& service_;
-  ResultsCallback on_results_;
-  std::vector<TabletId> tablet_ids_;
-  /// A pending command has the status kFailed and no failure.
-  std::vector<TabletWriteResult> results_;
-  size_t pending_count_ = 0;
-  TimerId timer_;
-};
 
 WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                            TabletRegistry& registry, const MaintenanceScheduler& scheduler,
                            const MemoryBudget& budget, TabletServerMetrics& metrics)
     : environment_(environment),
+      target_{environment.get_loop(), host, registry},
       host_(host),
       registry_(registry),
       scheduler_(scheduler),
       budget_(budget),
       metrics_(metrics),
-      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_writes, this)) {
+      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
   rpc_server.register_handler(kWriteMethod, PeerRole::kReadWrite,
-                              std::bind_front(&WriteService::handle_write, this));
+                              std::bind_front(&WriteService::handle_request<WriteRequest>, this));
+  rpc_server.register_handler(
+      kTransactionMethod, PeerRole::kReadWrite,
+      std::bind_front(&WriteService::handle_request<TransactionRequest>, this));
   rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
                               std::bind_front(&WriteService::handle_lease, this));
 }
 
-void WriteService::handle_write(const SharedBytes& encoded, RpcResponder responder) {
-  Result<WriteRequest> request = decode_message<WriteRequest>(encoded);
+template <class Request>
+void WriteService::handle_request(const SharedBytes& encoded, RpcResponder responder) {
+  Result<Request> request = decode_message<Request>(encoded);
   if (!request) return responder.send_error(request.error());
   ReceivedWrite write{.request = *std::move(request),
                       .responder = std::move(responder),
@@ -165,57 +77,72 @@ Result<void> WriteService::admit_write(ReceivedWrite& write) {
 
 void WriteService::reject_write(const ReceivedWrite& write, const Error& error) {
   metrics_.rejected_writes.Increment();
-  WriteResponse response{.server_clock = host_.read_clock()};
-  for (const TabletWrite& tablet_write : write.request.writes) {
+  std::vector<TabletError> failures;
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const TabletId tablet_id = write.get_tablet_id(index);
     // With the hint, a client leaves this server as soon as it no longer leads the tablet.
-    const Tablet* tablet = registry_.find_tablet(tablet_write.tablet_id);
-    response.results.push_back(make_failed_result(
-        tablet == nullptr ? make_absent_tablet_error(host_, tablet_write.tablet_id)
-                          : make_tablet_error(tablet_write.tablet_id, error,
-                                              tablet->get_replica().get_leader_hint())));
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    failures.push_back(
+        tablet == nullptr
+            ? make_absent_tablet_error(host_, tablet_id)
+            : make_tablet_error(tablet_id, error, tablet->get_replica().get_leader_hint()));
   }
+  if (std::holds_alternative<TransactionRequest>(write.request)) {
+    return write.responder.send_response(encode_message(
+        TransactionResponse{.server_clock = host_.read_clock(), .errors = std::move(failures)}));
+  }
+  WriteResponse response{.server_clock = host_.read_clock()};
+  for (TabletError& failure : failures) response.results.push_back({.failure = std::move(failure)});
   write.responder.send_response(encode_message(response));
 }
 
-void WriteService::propose_writes(ReceivedWrite write) {
+void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count) {
+  metrics_.written_rows.Increment(static_cast<double>(row_count));
+  metrics_.write_latency.Observe(
+      convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+}
+
+void WriteService::propose_request(ReceivedWrite write) {
+  if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
+    auto on_results = [this, responder = std::move(write.responder),
+                       arrival_time = write.arrival_time](const TransactionResponse& response) {
+      record_latency(arrival_time, count_executed_rows(response));
+      responder.send_response(encode_message(response));
+    };
+    return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
+                            request->timeout);
+  }
   auto send_response = [this, responder = std::move(write.responder),
                         arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
     size_t row_count = 0;
     for (const TabletWriteResult& result : results) row_count += result.outcomes.size();
-    metrics_.written_rows.Increment(static_cast<double>(row_count));
-    metrics_.write_latency.Observe(
-        convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+    record_latency(arrival_time, row_count);
     responder.send_response(encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
   };
-  const std::vector<TabletWrite>& writes = write.request.writes;
-  const auto batch = std::make_shared<CommandBatch>(*this, writes.size(), std::move(send_response));
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, write.get_command_count(), std::move(send_response));
+  propose_commands(write, *batch, std::get<WriteRequest>(write.request).timeout);
+}
 
-  const auto is_prepared = [&](size_t index) {
-    return !write.payloads.empty() && write.payloads[index];
-  };
-  // One allocation holds the other small payloads. It never grows, so the slices stay valid.
-  const auto payloads = std::make_shared<std::string>();
-  size_t payload_bytes = 0;
-  for (size_t index = 0; index < writes.size(); ++index) {
-    if (is_prepared(index) || is_large_write(writes[index])) continue;
-    payload_bytes += kMaxWriteHeaderBytes + writes[index].operations.get_size();
-  }
-  payloads->reserve(payload_bytes);
-  for (size_t index = 0; index < writes.size(); ++index) {
-    const auto make_payload = [&](const TabletDescriptor& descriptor) -> Result<SharedBytes> {
-      if (is_prepared(index)) return *std::move(write.payloads[index]);
-      if (is_large_write(writes[index])) {
-        std::string payload;
-        RETURN_IF_ERROR(append_payload(payload, descriptor, writes[index]));
-        return SharedBytes(std::move(payload));
+template <class Batch>
+void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
+  const size_t max_held_bytes =
+      std::clamp(budget_.get_limit_bytes() / 16 / (registry_.get_tablets().size() + 1),
+                 kMinHeldBytes, kMaxHeldBytes);
+  PayloadBuilder payloads(write);
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
+      if (tablet.get_summary().held_bytes > max_held_bytes) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "too much work waits for an undecided transaction: tablet_id={} "
+                          "held_bytes={} limit={}",
+                          tablet.get_tablet_id(), tablet.get_summary().held_bytes, max_held_bytes);
       }
-      const size_t offset = payloads->size();
-      RETURN_IF_ERROR(append_payload(*payloads, descriptor, writes[index]));
-      return SharedBytes(payloads, std::string_view(*payloads).substr(offset));
+      return payloads.make_payload(index, *tablet.get_descriptor());
     };
-    batch->propose_command(writes[index].tablet_id, make_payload);
+    batch.propose_command(write.get_tablet_id(index), make_payload);
   }
-  batch->wait_for_results(write.request.timeout - (write.admission_time - write.arrival_time));
+  batch.wait_for_results(timeout - (write.admission_time - write.arrival_time));
 }
 
 void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {
@@ -234,12 +161,12 @@ void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder respond
     }
     responder.send_response(encode_message(response));
   };
-  const auto batch =
-      std::make_shared<CommandBatch>(*this, request->tablets.size(), std::move(send_response));
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, request->tablets.size(), std::move(send_response));
   const Result<SharedBytes> payload =
       encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
   for (const TabletId tablet_id : request->tablets) {
-    batch->propose_command(tablet_id, [&](const TabletDescriptor&) { return payload; });
+    batch->propose_command(tablet_id, [&](const Tablet&) { return payload; });
   }
   batch->wait_for_results(request->timeout);
 }

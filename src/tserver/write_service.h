@@ -1,7 +1,9 @@
-// The requests that append to tablet logs: writes and snapshot leases.
+// The requests that append to tablet logs: writes, the operations of transactions, and snapshot
+// leases.
 #pragma once
 
 #include "protocol/tserver_protocol.h"
+#include "tserver/command_batch.h"
 #include "tserver/maintenance_scheduler.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/write_queue.h"
@@ -23,16 +25,19 @@ class WriteService {
   size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:
-  class CommandBatch;
-
-  void handle_write(const SharedBytes& encoded, RpcResponder responder);
+  template <class Request>
+  void handle_request(const SharedBytes& encoded, RpcResponder responder);
   /// Sets the admission time, or returns why the request is rejected.
   Result<void> admit_write(ReceivedWrite& write);
   void reject_write(const ReceivedWrite& write, const Error& error);
-  void propose_writes(ReceivedWrite write);
+  void propose_request(ReceivedWrite write);
+  template <class Batch>
+  void propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout);
+  void record_latency(MonotonicTime arrival_time, uint64_t row_count);
   void handle_lease(const SharedBytes& encoded, RpcResponder responder);
 
   Environment& environment_;
+  const CommandTarget target_;
   ReplicaHost& host_;
   TabletRegistry& registry_;
   const MaintenanceScheduler& scheduler_;

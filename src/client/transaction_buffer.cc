@@ -1,0 +1,151 @@
+#include "client/transaction_buffer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "protocol/key_footprint.h"
+
+namespace nyala::client_internal {
+namespace {
+
+bool needs_check(const Schema& schema, std::string_view operations, OutcomeSet allowed_outcomes) {
+  OperationReader reader;
+  reader.reset_input(operations);
+  while (reader.advance_run()) {
+    if (!allowed_outcomes.has_all(find_possible_outcomes(schema, reader))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+SharedBytes BufferedTablet::get_last_chunk() const {
+  return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
+}
+
+std::string BufferedTablet::encode_footprint() const {
+  KeyFootprint footprint;
+  if (is_removed || staged_chunk_count != 0) {
+    footprint.add_all_keys(locks_all_keys());
+  } else {
+    footprint.add_groups(get_last_chunk().get_view());
+  }
+  return footprint.encode_footprint();
+}
+
+BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
+                                                      RemoteTablet& tablet) {
+  const auto [entry, is_new] = positions_.try_emplace(tablet.id, tablets_.size());
+  if (!is_new) return tablets_[entry->second];
+  if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
+  return tablets_.emplace_back(&tablet, routes->table->schema.version);
+}
+
+Result<void> TransactionBuffer::add_writes(const TableHandle& table, const WriteBatch& batch,
+                                           OutcomeSet allowed_outcomes) {
+  Submission submission(context_.scheduler);
+  submission.routes = context_.router.resolve_table(table);
+  const Table& newest = *submission.routes->table;
+  if (!context_.options.ignores_sql_rules) {
+    RETURN_IF_ERROR(refuse_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
+  }
+  const size_t max_chunk_bytes = context_.options.max_tablet_write_bytes;
+  RETURN_IF_ERROR(encoder_.encode_batches({&batch, 1}, max_chunk_bytes, submission));
+  const uint64_t row_count = row_count_ + batch.rows.row_count;
+  const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();
+  if (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the transaction is too large: row_count={} size_bytes={} max_row_count={} "
+                      "max_bytes={}. Divide it, or write without atomicity",
+                      row_count, size_bytes, kMaxTransactionRowCount, kMaxTransactionBytes);
+  }
+  for (const PendingWrite& write : submission.writes) {
+    BufferedTablet& tablet = find_or_add_tablet(submission.routes, *write.tablet);
+    OperationGroup group{.batch_index = batch_count_,
+                         .operations = submission.get_operations(write)};
+    if (needs_check(newest.schema, group.operations, allowed_outcomes)) {
+      group.allowed_outcomes = allowed_outcomes;
+      tablet.has_checked_rows = true;
+    }
+    if (tablet.chunks.empty() ||
+        tablet.chunks.back().size() + group.operations.size() > max_chunk_bytes) {
+      tablet.chunks.emplace_back();
+    }
+    std::string& chunk = tablet.chunks.back();
+    const size_t previous_size = chunk.size();
+    append_group(chunk, group);
+    buffered_bytes_ += chunk.size() - previous_size;
+    total_bytes_ += chunk.size() - previous_size;
+    if (row_count > kMaxReportedRowCount) continue;
+    for (const uint32_t row :
+         std::span(submission.row_indexes).subspan(write.first_row, write.row_count)) {
+      tablet.row_indexes.push_back(static_cast<uint32_t>(row_count_) + row);
+    }
+  }
+  row_count_ = row_count;
+  ++batch_count_;
+  return {};
+}
+
+void TransactionBuffer::remove_tablets(const TableHandle& table) {
+  const RoutesHandle& routes = context_.router.resolve_table(table);
+  absl::flat_hash_set<TabletId> removed_ids;
+  for (const TabletRoute& route : table->tablets) removed_ids.insert(route.id);
+  for (const auto& tablet : routes->tablets) {
+    if (removed_ids.contains(tablet->id)) find_or_add_tablet(routes, *tablet).is_removed = true;
+  }
+}
+
+void TransactionBuffer::clear_rows() {
+  tablets_.clear();
+  positions_.clear();
+  owners_.clear();
+  batch_count_ = 0;
+  row_count_ = total_bytes_ = buffered_bytes_ = 0;
+}
+
+void TransactionBuffer::mark_chunk_staged(BufferedTablet& tablet) {
+  buffered_bytes_ -= tablet.chunks.front().size();
+  tablet.chunks.pop_front();
+  ++tablet.staged_chunk_count;
+}
+
+bool TransactionBuffer::has_chunks_to_stage() const {
+  return buffered_bytes_ != 0 &&
+         (has_staged_chunks() || buffered_bytes_ >= context_.options.max_transaction_buffer_bytes ||
+          std::ranges::any_of(tablets_,
+                              [](const auto& tablet) { return tablet.chunks.size() > 1; }));
+}
+
+TabletSet TransactionBuffer::make_tablet_set() const {
+  TabletSet set{owners_};
+  for (const BufferedTablet& tablet : tablets_) set.tablets.push_back(tablet.tablet);
+  return set;
+}
+
+TabletSet TransactionBuffer::make_tablet_set(std::span<const uint32_t> positions) const {
+  TabletSet set{owners_};
+  for (const uint32_t position : positions) set.tablets.push_back(tablets_[position].tablet);
+  return set;
+}
+
+SharedBytes TransactionBuffer::encode_participants(size_t count) const {
+  ParticipantList list;
+  absl::flat_hash_map<const RemoteServer*, uint32_t> address_indexes;
+  for (const BufferedTablet& buffered : std::span(tablets_).first(count)) {
+    const RemoteTablet& tablet = *buffered.tablet;
+    Participant& participant =
+        list.participants.emplace_back(tablet.table->routes->table->id, tablet.id);
+    std::vector<uint32_t>& indexes = participant.replica_indexes;
+    for (const RemoteServer* server : tablet.replicas) {
+      const auto [entry, is_new] = address_indexes.try_emplace(server, list.addresses.size());
+      if (is_new) list.addresses.push_back(server->address);
+      indexes.insert(server == tablet.leader ? indexes.begin() : indexes.end(), entry->second);
+    }
+  }
+  return SharedBytes(encode_message(list));
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,36 @@
+// The encoding of the structures that messages, log entries and a tablet's files share.
+#pragma once
+
+#include "protocol/field_codec.h"
+#include "protocol/transaction_protocol.h"
+
+namespace nyala {
+
+constexpr TransactionStep get_last_value(TransactionStep) { return TransactionStep::kPing; }
+constexpr TransactionState get_last_value(TransactionState) { return TransactionState::kUnknown; }
+
+void visit_fields(auto& codec, MessageOf<TransactionId> auto& value) {
+  codec.code_fields(value.coordinator_id, value.sequence);
+}
+void visit_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
+  codec.code_fields(value.step, value.id, value.attempt_time, value.timestamp, value.first_sequence,
+                    value.reports_row_outcomes, value.is_decided_in_catalog,
+                    value.keeps_staged_chunks);
+  codec.require_condition(value.id.coordinator_id && value.id.sequence != 0);
+  // Adding kRetryWindow must not overflow.
+  codec.require_condition(value.attempt_time.value <= kMaxTimestamp.value / 2);
+}
+void visit_fields(auto& codec, MessageOf<TabletStep> auto& value) {
+  codec.code_fields(value.tablet_id, value.schema_version, value.staged_chunk_count,
+                    value.operations, value.participants, value.is_removed_by_commit);
+}
+void visit_fields(auto& codec, MessageOf<RowRejection> auto& value) {
+  codec.code_fields(value.batch_index, value.key, value.outcome);
+}
+void visit_fields(auto& codec, MessageOf<TransactionReply> auto& value) {
+  codec.code_fields(value.state, value.timestamp, value.rejection, value.error, value.is_contended,
+                    value.outcome_counts, value.outcomes);
+  codec.require_condition(value.outcome_counts.size() <= OutcomeCounts::kOutcomeLimit);
+}
+
+}  // namespace nyala

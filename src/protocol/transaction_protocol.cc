@@ -1,0 +1,49 @@
+#include "protocol/transaction_protocol.h"
+
+#include "protocol/transaction_fields.h"
+
+namespace nyala {
+
+void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
+  codec.code_fields(value.timeout, value.header, value.steps);
+}
+void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
+  codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors);
+  codec.require_condition(value.tablets.size() == value.replies.size());
+}
+void visit_fields(auto& codec, MessageOf<Participant> auto& value) {
+  codec.code_fields(value.table_id, value.tablet_id, value.replica_indexes);
+  codec.require_condition(!value.replica_indexes.empty());
+}
+void visit_fields(auto& codec, MessageOf<ParticipantList> auto& value) {
+  codec.code_fields(value.addresses, value.participants);
+  codec.require_condition(!value.participants.empty());
+  for (const Participant& participant : value.participants) {
+    for (const uint32_t index : participant.replica_indexes) {
+      codec.require_condition(index < value.addresses.size());
+    }
+  }
+}
+
+void append_group(std::string& output, const OperationGroup& group) {
+  ByteWriter writer(output);
+  writer.write_varint(group.batch_index);
+  writer.write_varint(group.allowed_outcomes ? uint64_t{group.allowed_outcomes->get_bits()} + 1
+                                             : 0);
+  writer.write_string(group.operations);
+}
+
+OperationGroup read_group(ByteReader& reader) {
+  OperationGroup group{.batch_index = static_cast<uint32_t>(reader.read_varint())};
+  if (const uint64_t bits = reader.read_varint(); bits != 0) {
+    group.allowed_outcomes = OutcomeSet::from_bits(static_cast<uint32_t>(bits - 1));
+  }
+  group.operations = reader.read_string();
+  return group;
+}
+
+NYALA_INSTANTIATE_MESSAGE(TransactionRequest);
+NYALA_INSTANTIATE_MESSAGE(TransactionResponse);
+NYALA_INSTANTIATE_MESSAGE(ParticipantList);
+
+}  // namespace nyala

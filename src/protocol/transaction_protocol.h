@@ -1,0 +1,159 @@
+// The messages of atomic commits. docs/transactions.md describes the protocol, and
+// docs/formats/tablet-protocol.md the bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/outcome_set.h"
+#include "common/transaction_id.h"
+#include "protocol/tserver_protocol.h"
+
+namespace nyala {
+
+/// Each takes a TransactionRequest. See get_step_method.
+inline constexpr RpcMethod kTransactionMethod{110};  ///< Requires PeerRole::kReadWrite.
+inline constexpr RpcMethod kDecisionMethod{111};     ///< The same, but under any load and catalog.
+inline constexpr RpcMethod kRecoveryMethod{112};     ///< Requires PeerRole::kServer.
+
+/// A participant resolves a transaction whose coordinator has been silent for this long.
+inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
+/// A participant discards staged chunks whose coordinator has been silent for this long.
+inline constexpr Duration kStagingTimeout = std::chrono::minutes(5);
+
+/// Each step but kPing is one log entry on each tablet, and is idempotent. The values are part of
+/// the wire and log formats: append only.
+enum class TransactionStep : uint8_t {
+  kStage = 1,  ///< Stores a chunk of operations, which holds nothing back.
+  kPrepare,    ///< Votes. After a yes, the tablet holds back all later work until the decision.
+  kExecute,    ///< The whole commit of a transaction with one tablet.
+  /// The coordinator's decision, which a fenced tablet ignores. Answered after the execution.
+  kCommit,
+  kAbort,
+  /// Makes the tablet ignore kCommit, and aborts the transaction unless it is prepared.
+  kFence,
+  kForceCommit,  ///< A decision that another participant or the masters have logged.
+  kForget,       ///< Nobody will ask for the decision, so its record may expire.
+  kRelease,      ///< Ends a reservation of keys. Decides nothing.
+  kPing,         ///< Tells the server that the coordinator is running, and reads its clock.
+};
+
+/// True if a step carries rows, and is therefore subject to backpressure.
+constexpr bool has_operations(TransactionStep step) { return step <= TransactionStep::kExecute; }
+
+constexpr RpcMethod get_step_method(TransactionStep step) {
+  if (has_operations(step)) return kTransactionMethod;
+  const bool is_recovery = step >= TransactionStep::kFence && step <= TransactionStep::kForget;
+  return is_recovery ? kRecoveryMethod : kDecisionMethod;
+}
+
+/// What is the same for all tablets of one step.
+struct TransactionHeader {
+  TransactionStep step = TransactionStep::kPing;
+  TransactionId id;
+  /// A server's clock at the start of the attempt. A tablet without a record of the attempt ignores
+  /// its steps from kRetryWindow after this, and keeps a record until then.
+  Timestamp attempt_time;
+  /// The commit timestamp for kCommit and kForceCommit. Otherwise the attempt_time of the first
+  /// attempt, which orders reservations.
+  Timestamp timestamp;
+  /// The sequence of the transaction's first attempt, under which its chunks are staged.
+  uint64_t first_sequence = 0;
+  bool reports_row_outcomes = false;
+  bool is_decided_in_catalog = false;
+  /// For kAbort and kRelease: another attempt may follow.
+  bool keeps_staged_chunks = false;
+};
+
+/// What is particular to one tablet.
+struct TabletStep {
+  TabletId tablet_id;
+  uint32_t schema_version = 0;
+  /// The number of chunks that were staged before this step.
+  uint32_t staged_chunk_count = 0;
+  /// With has_operations, OperationGroups. For kAbort, the KeyFootprint to reserve, or nothing.
+  SharedBytes operations;
+  /// For kPrepare, an encoded ParticipantList. Empty if the decision is in the catalog.
+  SharedBytes participants;
+  /// For kPrepare: the tablet serves nothing from the commit timestamp on.
+  bool is_removed_by_commit = false;
+};
+
+struct TransactionRequest {
+  Duration timeout{};
+  TransactionHeader header;
+  std::vector<TabletStep> steps;
+};
+
+/// The values are part of the wire and file formats: append only.
+enum class TransactionState : uint8_t {
+  kOpen = 1,
+  kPrepared,
+  kCommitted,
+  kAborted,
+  /// The tablet has no record of the attempt, and will never prepare or execute it.
+  kUnknown,
+};
+
+/// A row whose outcome would not have been among the allowed ones.
+struct RowRejection {
+  uint32_t batch_index = 0;
+  std::string key;
+  RowOutcome outcome{};
+};
+
+struct TransactionReply {
+  TransactionState state = TransactionState::kUnknown;
+  /// The prepare or commit timestamp.
+  Timestamp timestamp;
+  /// Why the tablet voted no: a rejection, perhaps with the error of an expression, or only an
+  /// error. kConflict means that another attempt may succeed.
+  std::optional<RowRejection> rejection;
+  std::optional<Error> error;
+  /// After kAbort with a reservation: older work on the reserved keys is unfinished.
+  bool is_contended = false;
+  /// After the execution: the number of rows by the value of their outcome, and the outcome of each
+  /// row with reports_row_outcomes.
+  std::vector<uint64_t> outcome_counts;
+  RowOutcomes outcomes;
+};
+
+struct TransactionResponse {
+  Timestamp server_clock;
+  /// Parallel to `replies`.
+  std::vector<TabletId> tablets;
+  std::vector<TransactionReply> replies;
+  std::vector<TabletError> errors;
+};
+
+/// Where a participant was when the transaction began.
+struct Participant {
+  TableId table_id;
+  TabletId tablet_id;
+  /// Indexes into ParticipantList::addresses, the leader first.
+  std::vector<uint32_t> replica_indexes;
+};
+
+/// The first participant is the transaction's home, which resolves it if the coordinator fails. The
+/// home stores all participants, and every other participant stores only the home.
+struct ParticipantList {
+  std::vector<Address> addresses;
+  std::vector<Participant> participants;
+};
+
+/// Rows of one batch for one tablet.
+struct OperationGroup {
+  uint32_t batch_index = 0;
+  /// Nothing if every possible outcome is allowed.
+  std::optional<OutcomeSet> allowed_outcomes;
+  /// Runs from OperationEncoder.
+  std::string_view operations;
+};
+
+void append_group(std::string& output, const OperationGroup& group);
+/// Reads the next of concatenated groups. Marks `reader` failed if it is malformed.
+OperationGroup read_group(ByteReader& reader);
+
+}  // namespace nyala

@@ -1,0 +1,71 @@
+// The operations of one transaction on one tablet: their storage, their check and their execution.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/key_footprint.h"
+#include "storage/tablet_store.h"
+#include "tablet/command_result.h"
+#include "tablet/staging_directory.h"
+
+namespace nyala {
+
+struct ExecutionContext {
+  TabletStore& store;
+  const Schema& schema;
+  const StagingDirectory& staging;
+  ApplyMode mode;
+};
+
+/// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
+Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
+                            std::string_view operations, std::vector<RowOutcome>& outcomes);
+
+/// Where a chunk is stored differs between replicas, and affects no result. Methods that return a
+/// bool return false if they would have to block, and must then be called again with kMayBlock.
+struct TransactionBody {
+  /// OperationGroups, in memory or in `file`.
+  struct Chunk {
+    /// The version under which the leader validated the operations.
+    uint32_t schema_version = 0;
+    SharedBytes groups;
+    std::optional<ChunkLocation> location;
+
+    size_t get_size() const { return location ? location->size_bytes : groups.get_size(); }
+  };
+
+  /// Blocks. A chunk that cannot be written stays in memory.
+  void stage_chunk(const StagingDirectory& staging, LogIndex index, const TabletStep& step);
+  /// Adds the operations of a kPrepare or kExecute step.
+  void add_last_chunk(const TabletStep& step);
+  /// Undoes add_last_chunk, for another attempt.
+  void remove_last_chunk();
+
+  KeyFootprint make_footprint() const;
+  size_t get_memory_bytes() const;
+  /// Returns the bytes that the next execute_chunk applies.
+  size_t get_next_chunk_bytes() const;
+  bool is_executed() const { return next_chunk_index == chunks.size(); }
+
+  /// Sets the rejection or the error of `reply` unless every row's outcome would now be allowed.
+  Result<bool> verify_operations(const ExecutionContext& context, Timestamp timestamp,
+                                 TransactionReply& reply) const;
+  /// Applies the rest of the next chunk and adds its outcomes to `reply`. Requires !is_executed().
+  Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
+                             TransactionReply& reply);
+
+  std::vector<Chunk> chunks;
+  uint32_t staged_chunk_count = 0;
+  /// See TransactionHeader.
+  uint64_t first_sequence = 0;
+  StagingFile file;
+  bool has_checked_rows = false;
+  bool removes_tablet = false;
+  bool reports_row_outcomes = false;
+  /// The position of the first group that has not been applied.
+  uint32_t next_chunk_index = 0;
+  uint64_t next_group_offset = 0;
+};
+
+}  // namespace nyala
