@@ -64,23 +64,33 @@ Result<void> print_status(MasterConnection& masters, const AdminArguments& argum
     fmt::print(kRow, server.address(), format_hex_id(server.server_id()), describe_state(server),
                server.replica_count(), server.leader_count(), server.peer_count(), server.rack());
   }
+  if (!status.gateways().empty()) fmt::println("\n{:<24}{}", "GATEWAY", "STATE");
+  for (const auto& gateway : status.gateways()) {
+    fmt::println("{:<23} {}", gateway.address(), gateway.is_live() ? "live" : "down");
+  }
   fmt::println("\n{} tablets: {}", status.health().tablet_count(),
                describe_health(status.health()));
+  for (const auto& problem : status.problems()) {
+    fmt::println("{}: {}", problem.is_critical() ? "Critical" : "Warning", problem.description());
+  }
   return {};
 }
 
 Result<void> print_tables(MasterConnection& masters, const AdminArguments& arguments) {
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kListTablesMethod));
   if (arguments.prints_json) return print_json(response);
-  constexpr std::string_view kRow = "{:<32} {:>8}{:>9}{:>14}{:>12}  {}\n";
-  fmt::print(kRow, "TABLE", "TABLETS", "REPLICAS", "ROWS", "MIB", "HEALTH");
+  constexpr std::string_view kRow = "{:<32} {:>8}{:>9}{:>16}{:>12}  {}\n";
+  fmt::print(kRow, "TABLE", "TABLETS", "REPLICAS", "ESTIMATED ROWS", "MIB", "HEALTH");
   for (const auto& entry : response.tables()) {
     const pb::TabletHealth& health = entry.health();
     const bool is_healthy = health.leaderless_count() + health.under_replicated_count() == 0;
+    const pb::TableStatistics& statistics = entry.statistics();
+    const bool is_known = statistics.unreported_tablet_count() == 0;
     fmt::print(
         kRow, entry.table().name(), health.tablet_count(), entry.table().replication_factor(),
-        entry.statistics().row_count(),
-        fmt::format("{:.1f}", static_cast<double>(entry.statistics().disk_bytes()) / (1 << 20)),
+        is_known ? std::to_string(statistics.row_count()) : "unknown",
+        is_known ? fmt::format("{:.1f}", static_cast<double>(statistics.disk_bytes()) / (1 << 20))
+                 : "unknown",
         is_healthy ? "ok" : describe_health(health));
   }
   return {};

@@ -110,6 +110,13 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
 void Router::assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses) {
   tablet.replicas.clear();
   for (const Address& address : addresses) tablet.replicas.push_back(&servers_.get_server(address));
+  for (RemoteServer* server : tablet.replicas) {
+    for (const RemoteServer* peer : tablet.replicas) {
+      if (peer != server && !std::ranges::contains(server->peers, peer)) {
+        server->peers.push_back(peer);
+      }
+    }
+  }
   // A leader learned from the servers is more recent than the master's.
   if (!std::ranges::contains(tablet.replicas, tablet.leader)) tablet.leader = tablet.replicas[0];
 }

@@ -14,6 +14,15 @@ constexpr Duration kAvoidanceDuration = 2s;
 
 }  // namespace
 
+ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock)
+    : scheduler_(scheduler), clock_(clock), rpc_client_(environment) {
+  rpc_client_.enable_relays([this](const Address& target) {
+    std::vector<Address> addresses;
+    for (const RemoteServer* peer : get_server(target).peers) addresses.push_back(peer->address);
+    return addresses;
+  });
+}
+
 RemoteServer& ServerPool::get_server(const Address& address) {
   RemoteServer*& server = servers_by_address_[address];
   if (server == nullptr) server = &servers_.emplace_back(address, servers_.size(), scheduler_);

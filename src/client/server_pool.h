@@ -21,6 +21,8 @@ struct RemoteServer {
   const Address address;
   /// Dense, for arrays with one element per server.
   const size_t index;
+  /// The servers with which it shares a tablet, and which can therefore relay calls to it.
+  std::vector<const RemoteServer*> peers;
   MonotonicTime last_response_time;
   /// Set while a ping is unanswered.
   std::optional<MonotonicTime> ping_time;
@@ -37,8 +39,7 @@ class ServerPool {
   static constexpr Duration kCheckDelay = std::chrono::milliseconds(100);
   static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
 
-  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock)
-      : scheduler_(scheduler), clock_(clock), rpc_client_(environment) {}
+  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock);
 
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);

@@ -11,6 +11,7 @@
 #include "io/credentials.h"
 #include "io/free_address.h"
 #include "io/rpc.h"
+#include "io/rpc_frame.h"
 #include "io/socket_stream.h"
 
 namespace nyala {
@@ -145,6 +146,39 @@ TEST_F(RealEnvironmentTest, enforces_authority_and_role) {
 
   start_server(reader);
   EXPECT_EQ(call_server(reader, kEcho, {"a"})[0], "PERMISSION_DENIED");
+}
+
+TEST_F(RealEnvironmentTest, a_relay_keeps_the_role_of_its_caller_and_serves_only_allowed_targets) {
+  const std::string server_credentials = create_credentials("cluster", PeerRole::kServer);
+  start_server(server_credentials);
+  const Address relay_address = find_free_address();
+  RpcServer relay(*server_environment_);
+  bool is_allowed = true;
+  relay.serve_as_relay([&](const Address& target) { return is_allowed && target == address_; });
+  check_ok(relay.start_listening(relay_address));
+  // Returns the kind of the response, or nothing if the relay closes the connection.
+  const auto call_through_relay = [&](PeerRole role, RpcMethod method) {
+    const auto environment = check_ok(
+        create_real_environment({.credentials_directory = create_credentials("cluster", role)}));
+    std::optional<FrameKind> kind;
+    bool is_closed = false;
+    const auto connection = open_routed_connection(
+        environment->get_network(), address_, relay_address,
+        {[&](SharedBytes frame) { kind = FrameKind{split_header(frame).kind}; },
+         [&](const Error&) { is_closed = true; }});
+    const char claimed_role = static_cast<char>(PeerRole::kServer);
+    send_rpc_frame(*connection, {FrameKind::kRelayedRole}, {&claimed_role, 1});
+    send_rpc_frame(*connection, {FrameKind::kRequest, method.value, 1}, "a");
+    while (!environment->get_loop().run_until([&] { return kind || is_closed; }, 100us)) {
+      server_environment_->get_loop().run_until([] { return false; }, 100us);
+    }
+    return kind;
+  };
+  EXPECT_EQ(call_through_relay(PeerRole::kReadOnly, kEcho), FrameKind::kResponse);
+  EXPECT_EQ(call_through_relay(PeerRole::kReadOnly, kAdminEcho), FrameKind::kError);
+  EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kAdminEcho), FrameKind::kResponse);
+  is_allowed = false;
+  EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kEcho), std::nullopt);
 }
 
 TEST_F(RealEnvironmentTest, refuses_public_address_without_credentials) {

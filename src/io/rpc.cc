@@ -1,4 +1,3 @@
-// A frame is a FrameHeader and a body. The body of an error is its code and its message.
 #include "io/rpc.h"
 
 #include <absl/container/btree_map.h>
@@ -7,6 +6,9 @@
 #include <optional>
 
 #include "common/limits.h"
+#include "io/route_selector.h"
+#include "io/rpc_frame.h"
+#include "io/rpc_relay.h"
 
 namespace nyala {
 namespace {
@@ -15,27 +17,6 @@ namespace {
 /// this time, or else as soon as the refusal of its request has been sent.
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
 constexpr Duration kRefusalCloseDelay = std::chrono::milliseconds(1);
-
-enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel };
-
-struct [[gnu::packed]] FrameHeader {
-  FrameKind kind;
-  uint16_t method;
-  uint64_t call_id;  ///< 0 for a one-way message.
-};
-static_assert(sizeof(FrameHeader) == 11);
-
-void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
-  connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
-}
-
-/// Removes the header from `frame`. A truncated frame gives a header of no valid kind.
-FrameHeader split_header(SharedBytes& frame) {
-  ByteReader reader(frame.get_view());
-  const auto header = reader.read_fixed<FrameHeader>();
-  frame = frame.make_slice(reader.get_remaining());
-  return header;
-}
 
 Error make_size_error(size_t size) {
   return make_error(ErrorCode::kLimitExceeded, "message has {} bytes; the limit is {}", size,
@@ -51,6 +32,7 @@ class RpcClient::Impl {
       : loop_(environment.get_loop()), network_(environment.get_network()) {}
 
   ~Impl() {
+    if (tick_timer_) loop_.cancel_timer(tick_timer_);
     for (const auto& [address, channel] : channels_) {
       for (const auto& [call_id, call] : channel->calls) loop_.cancel_timer(call.timer);
     }
@@ -103,9 +85,18 @@ class RpcClient::Impl {
     }
   }
 
+  void enable_relays(RelayFinder find_relays) { routes_.emplace(network_, std::move(find_relays)); }
+
+  bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
+
   std::function<void(const Address&, bool is_refused)> on_disconnect;
 
  private:
+  /// A channel that awaits a frame is pinged after the first count of silent ticks, and counts as
+  /// failing from the second.
+  static constexpr uint32_t kTicksBeforePing = 2;
+  static constexpr uint32_t kTicksBeforeFailure = 4;
+
   struct PendingCall {
     RpcCallback on_response;
     TimerId timer;
@@ -114,22 +105,58 @@ class RpcClient::Impl {
     Address address;
     std::unique_ptr<Connection> connection;
     absl::btree_map<uint64_t, PendingCall> calls;
+    /// A frame was sent after the last one arrived.
+    bool has_unanswered_frame = true;
+    uint32_t silent_tick_count = 0;
   };
 
+  /// Returns the channel on which to send a frame.
   Channel& get_channel(const Address& address) {
+    start_tick_timer();
     std::unique_ptr<Channel>& channel = channels_[address];
-    if (channel) return *channel;
+    if (channel) {
+      channel->has_unanswered_frame = true;
+      return *channel;
+    }
     channel = std::make_unique<Channel>(address);
     Channel* const target = channel.get();
-    channel->connection = network_.open_connection(
-        address,
+    channel->connection = open_routed_connection(
+        network_, address, routes_ ? routes_->get_relay(address) : Address(),
         {.on_frame = [this, target](SharedBytes frame) { handle_frame(*target, std::move(frame)); },
          .on_close = [this, target](const Error& error) { handle_close(*target, error); }});
     return *channel;
   }
 
+  void start_tick_timer() {
+    if (tick_timer_ || !routes_) return;
+    tick_timer_ = loop_.start_timer(RouteSelector::kTickInterval, [this] { handle_tick(); });
+  }
+
+  /// Counts ticks and not time, so that a client whose loop did not run suspects nobody.
+  void handle_tick() {
+    tick_timer_ = {};
+    bool awaits_frame = false;
+    for (const auto& [address, channel] : channels_) {
+      if (!channel->has_unanswered_frame && channel->calls.empty()) continue;
+      awaits_frame = true;
+      if (++channel->silent_tick_count == kTicksBeforePing) {
+        send_rpc_frame(*channel->connection, {FrameKind::kPing}, {});
+      }
+      if (channel->silent_tick_count >= kTicksBeforeFailure) routes_->report_failure(address);
+    }
+    const std::vector<Address> rerouted_addresses = routes_->handle_tick();
+    if (awaits_frame || routes_->needs_ticks()) start_tick_timer();
+    for (const Address& address : rerouted_addresses) {
+      close_channel(address, {ErrorCode::kConnectionLost, "changed the route to " + address});
+      if (on_disconnect) on_disconnect(address, false);
+    }
+  }
+
   void handle_frame(Channel& channel, SharedBytes frame) {
+    channel.has_unanswered_frame = false;
+    channel.silent_tick_count = 0;
     const FrameHeader header = split_header(frame);
+    if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
     if (header.kind == FrameKind::kResponse) {
       complete_call(channel, header.call_id, std::move(frame));
@@ -144,8 +171,12 @@ class RpcClient::Impl {
 
   void handle_close(Channel& channel, const Error& error) {
     const Address address = std::move(channel.address);
-    const bool is_refused = channel.connection->is_refused();
+    const bool is_refused = channel.connection->is_refused() && !is_relayed(address);
     close_channel(address, error);
+    if (routes_ && error.code != ErrorCode::kPermissionDenied) {
+      routes_->report_failure(address);
+      start_tick_timer();
+    }
     if (on_disconnect) on_disconnect(address, is_refused);
   }
 
@@ -168,6 +199,8 @@ class RpcClient::Impl {
   Network& network_;
   /// Ordered, so that destruction closes the connections in the same order in every simulation.
   absl::btree_map<Address, std::unique_ptr<Channel>> channels_;
+  std::optional<RouteSelector> routes_;
+  TimerId tick_timer_;
   uint64_t last_call_id_ = 0;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
@@ -202,10 +235,24 @@ void RpcClient::set_disconnect_callback(
   impl_->on_disconnect = std::move(on_disconnect);
 }
 
+void RpcClient::enable_relays(RelayFinder find_relays) {
+  impl_->enable_relays(std::move(find_relays));
+}
+
+bool RpcClient::is_relayed(const Address& address) const { return impl_->is_relayed(address); }
+
 /// An accepted connection.
 class RpcSession {
  public:
+  PeerRole get_role() const { return std::min(connection->get_peer_role(), max_role); }
+
   std::unique_ptr<Connection> connection;
+  /// Lowered by a relay to the role of its caller.
+  PeerRole max_role = PeerRole::kServer;
+  /// A relayed connection is not relayed again.
+  bool is_relayed = false;
+  /// If set, it takes every frame.
+  std::unique_ptr<RpcRelay> relay;
   /// The owners of the tokens from track_call, by call ID.
   absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
   bool is_admitted = true;
@@ -241,7 +288,19 @@ class RpcServer::Impl {
   };
 
   explicit Impl(Environment& environment)
-      : loop_(environment.get_loop()), network_(environment.get_network()) {}
+      : loop_(environment.get_loop()),
+        network_(environment.get_network()),
+        metrics_(environment.get_metrics()) {}
+
+  void serve_as_relay(std::function<bool(const Address&)> is_allowed_target) {
+    is_allowed_target_ = std::move(is_allowed_target);
+    relay_gauge_ = &get_gauge(metrics_, "nyala_relayed_connections",
+                              "Connections that this server relays around a broken link");
+  }
+
+  size_t count_relayed_connections() const {
+    return relay_gauge_ == nullptr ? 0 : static_cast<size_t>(relay_gauge_->Value());
+  }
 
   Result<void> start_listening(const Address& address) {
     const auto on_accept = [this](std::unique_ptr<Connection> connection) {
@@ -270,16 +329,37 @@ class RpcServer::Impl {
     });
   }
 
+  bool may_relay(const RpcSession& session, const Address& target) const {
+    return !session.is_relayed &&
+           (session.is_admitted || session.get_role() == PeerRole::kServer) && is_allowed_target_ &&
+           is_allowed_target_(target);
+  }
+
   void handle_frame(uint64_t session_id, SharedBytes frame) {
+    const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
+    if (session->relay) return session->relay->forward_frame(frame);
     const FrameHeader header = split_header(frame);
-    if (header.kind == FrameKind::kCancel) {
-      sessions_.at(session_id)->tracked_calls.erase(uint64_t{header.call_id});
-      return;
-    }
-    if (header.kind != FrameKind::kRequest) {
+    const std::string_view body = frame.get_view();
+    if (header.kind == FrameKind::kRequest) {
+      handle_request(session_id, header, std::move(frame));
+    } else if (header.kind == FrameKind::kCancel) {
+      session->tracked_calls.erase(uint64_t{header.call_id});
+    } else if (header.kind == FrameKind::kPing) {
+      send_rpc_frame(*session->connection, {FrameKind::kPong}, {});
+    } else if (header.kind == FrameKind::kRelayedRole && body.size() == 1) {
+      session->max_role = std::min(session->max_role, static_cast<PeerRole>(body.front()));
+      session->is_relayed = true;
+    } else if (header.kind == FrameKind::kRelayTo && may_relay(*session, Address(body))) {
+      session->is_admitted = true;
+      session->relay = std::make_unique<RpcRelay>(
+          network_, *session->connection, session->get_role(), Address(body), *relay_gauge_,
+          [this, session_id] { sessions_.erase(session_id); });
+    } else {
       sessions_.erase(session_id);
-      return;
     }
+  }
+
+  void handle_request(uint64_t session_id, FrameHeader header, SharedBytes frame) {
     const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
     RpcResponder responder(session, header.call_id);
     const RpcMethod method{header.method};
@@ -287,11 +367,10 @@ class RpcServer::Impl {
     if (found == registrations.end()) {
       responder.send_error({ErrorCode::kUnavailable,
                             fmt::format("the server does not serve method {} now", method)});
-    } else if (session->connection->get_peer_role() < found->second.required_role) {
-      responder.send_error(
-          {ErrorCode::kPermissionDenied,
-           fmt::format("method {} requires {} credentials; the caller has {}", method,
-                       found->second.required_role, session->connection->get_peer_role())});
+    } else if (session->get_role() < found->second.required_role) {
+      responder.send_error({ErrorCode::kPermissionDenied,
+                            fmt::format("method {} requires {} credentials; the caller has {}",
+                                        method, found->second.required_role, session->get_role())});
     } else if (!session->is_admitted && found->second.required_role < PeerRole::kAdmin) {
       responder.send_error({ErrorCode::kUnavailable,
                             "the server has too many connections for its descriptor limit"});
@@ -305,6 +384,9 @@ class RpcServer::Impl {
 
   EventLoop& loop_;
   Network& network_;
+  MetricRegistry& metrics_;
+  std::function<bool(const Address&)> is_allowed_target_;
+  prometheus::Gauge* relay_gauge_ = nullptr;
   absl::btree_map<uint64_t, std::shared_ptr<RpcSession>> sessions_;
   uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;
@@ -320,5 +402,11 @@ void RpcServer::register_handler(RpcMethod method, PeerRole required_role, RpcHa
 Result<void> RpcServer::start_listening(const Address& address) {
   return impl_->start_listening(address);
 }
+
+void RpcServer::serve_as_relay(std::function<bool(const Address&)> is_allowed_target) {
+  impl_->serve_as_relay(std::move(is_allowed_target));
+}
+
+size_t RpcServer::count_relayed_connections() const { return impl_->count_relayed_connections(); }
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "io/environment.h"
 
@@ -18,6 +19,9 @@ using RpcMethod = TaggedInteger<struct RpcMethodTag, uint16_t>;
 /// kConnectionLost and kTimedOut.
 using RpcCallback = std::move_only_function<void(Result<SharedBytes>)>;
 using RpcCallId = TaggedInteger<struct RpcCallIdTag, uint64_t>;
+
+/// Returns the servers that may be able to relay a connection to `target`.
+using RelayFinder = std::function<std::vector<Address>(const Address& target)>;
 
 /// Keeps one connection per address, opened on demand. Use a second RpcClient for bulk traffic.
 class RpcClient {
@@ -39,6 +43,10 @@ class RpcClient {
   /// `on_disconnect` runs when a connection is reset or cannot be established. Its second argument
   /// is Connection::is_refused.
   void set_disconnect_callback(std::function<void(const Address&, bool is_refused)> on_disconnect);
+  /// From now on, a server that answers through a relay but not directly is reached through the
+  /// relay (io/route_selector.h). A change of route is a disconnection.
+  void enable_relays(RelayFinder find_relays);
+  bool is_relayed(const Address& address) const;
 
  private:
   class Impl;
@@ -78,6 +86,10 @@ class RpcServer {
   /// Callers below `required_role` get kPermissionDenied. Replaces an earlier handler.
   void register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler);
   Result<void> start_listening(const Address& address);
+  /// Relays the connections of any caller, with the caller's role, to the addresses for which
+  /// `is_allowed_target` is true.
+  void serve_as_relay(std::function<bool(const Address&)> is_allowed_target);
+  size_t count_relayed_connections() const;
 
  private:
   class Impl;

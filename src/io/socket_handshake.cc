@@ -11,7 +11,7 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
-constexpr uint16_t kProtocolVersion = 2;
+constexpr uint16_t kProtocolVersion = 3;
 constexpr char kAcceptedByte = 'A';
 
 struct Greeting {

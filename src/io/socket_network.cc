@@ -86,8 +86,11 @@ class SocketListener final : public Listener {
 class SocketNetwork final : public Network {
  public:
   SocketNetwork(AsioEventLoop& loop, std::unique_ptr<asio::ssl::context> tls_context,
-                bool is_insecure)
-      : loop_(loop), tls_context_(std::move(tls_context)), is_insecure_(is_insecure) {}
+                bool is_insecure, HostLookup look_up_host)
+      : loop_(loop),
+        resolver_(loop, std::move(look_up_host)),
+        tls_context_(std::move(tls_context)),
+        is_insecure_(is_insecure) {}
 
   std::unique_ptr<Connection> open_connection(const Address& address,
                                               ConnectionCallbacks callbacks) override {
@@ -95,7 +98,7 @@ class SocketNetwork final : public Network {
         std::make_shared<SocketStream>(loop_, tcp::socket(loop_.get_context()), address);
     // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
     loop_.defer_task([this, stream, callbacks = std::move(callbacks)]() mutable {
-      stream->start_stream(tls_context_.get(), std::move(callbacks));
+      stream->start_stream(tls_context_.get(), std::move(callbacks), &resolver_);
     });
     return std::make_unique<SocketConnection>(stream);
   }
@@ -126,6 +129,7 @@ class SocketNetwork final : public Network {
 
  private:
   AsioEventLoop& loop_;
+  HostResolver resolver_;
   const std::unique_ptr<asio::ssl::context> tls_context_;
   const bool is_insecure_;
 };
@@ -133,12 +137,14 @@ class SocketNetwork final : public Network {
 }  // namespace
 
 Result<std::unique_ptr<Network>> create_socket_network(AsioEventLoop& loop,
-                                                       const RealEnvironmentOptions& options) {
+                                                       const RealEnvironmentOptions& options,
+                                                       HostLookup look_up_host) {
   std::unique_ptr<asio::ssl::context> tls_context;
   if (!options.credentials_directory.empty()) {
     ASSIGN_OR_RETURN(tls_context, load_tls_context(options.credentials_directory));
   }
-  return std::make_unique<SocketNetwork>(loop, std::move(tls_context), options.is_insecure);
+  return std::make_unique<SocketNetwork>(loop, std::move(tls_context), options.is_insecure,
+                                         std::move(look_up_host));
 }
 
 }  // namespace nyala

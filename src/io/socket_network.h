@@ -4,12 +4,12 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "io/host_resolver.h"
 
 namespace nyala {
 
-class AsioEventLoop;
-
-Result<std::unique_ptr<Network>> create_socket_network(AsioEventLoop& loop,
-                                                       const RealEnvironmentOptions& options);
+Result<std::unique_ptr<Network>> create_socket_network(
+    AsioEventLoop& loop, const RealEnvironmentOptions& options,
+    HostLookup look_up_host = look_up_system_host);
 
 }  // namespace nyala

@@ -52,14 +52,15 @@ Result<std::pair<std::string, uint16_t>> split_address(const Address& address) {
   return std::pair(std::move(host), static_cast<uint16_t>(port));
 }
 
-void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks) {
+void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks,
+                                HostResolver* resolver) {
   callbacks_ = std::move(callbacks);
   if (state_ == State::kClosed) return;
   handshake_timer_ = loop_.start_timer(kHandshakeTimeout, [self = shared_from_this()] {
     self->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
   });
   asio::co_spawn(
-      loop_.get_context(), establish_connection(tls_context),
+      loop_.get_context(), establish_connection(tls_context, resolver),
       [this, self = shared_from_this()](std::exception_ptr exception, Result<void> result) {
         if (exception) std::rethrow_exception(exception);
         if (!result) return fail_stream(std::move(result).error());
@@ -72,22 +73,20 @@ void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallb
       });
 }
 
-asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::context* tls_context) {
+asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::context* tls_context,
+                                                                 HostResolver* resolver) {
   tcp::socket& socket = secure_socket_.socket;
-  const bool is_client = !socket.is_open();
+  const bool is_client = resolver != nullptr;
   try {
     if (is_client && state_ != State::kClosed) {
       const auto parts = split_address(peer_address_);
       if (!parts) co_return std::unexpected(parts.error());
-      asio::error_code parse_error;
-      std::vector<tcp::endpoint> endpoints = {
-          {asio::ip::make_address(parts->first, parse_error), parts->second}};
-      if (parse_error) {
-        // The resolver starts a thread, so it is used only for host names.
-        tcp::resolver resolver(loop_.get_context());
-        const auto results = co_await resolver.async_resolve(
-            parts->first, std::to_string(parts->second), asio::use_awaitable);
-        endpoints.assign(results.begin(), results.end());
+      const HostAddresses addresses = co_await resolver->resolve_host(parts->first);
+      if (!addresses) co_return std::unexpected(addresses.error());
+      if (state_ == State::kClosed) co_return Result<void>{};
+      std::vector<tcp::endpoint> endpoints;
+      for (const asio::ip::address& address : *addresses) {
+        endpoints.emplace_back(address, parts->second);
       }
       co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
       // TCP connects a socket to itself if its ephemeral port equals a free target port.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/asio_event_loop.h"
+#include "io/host_resolver.h"
 #include "io/socket_handshake.h"
 
 namespace nyala {
@@ -14,8 +15,10 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   SocketStream(AsioEventLoop& loop, asio::ip::tcp::socket socket, Address peer_address)
       : loop_(loop), secure_socket_{std::move(socket)}, peer_address_(std::move(peer_address)) {}
 
-  /// Connects to the peer address unless the socket is already open, then performs the handshake.
-  void start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks);
+  /// With a `resolver`, connects to the peer address; without one, the socket is an accepted one.
+  /// Then performs the handshake.
+  void start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks,
+                    HostResolver* resolver = nullptr);
   /// No callback runs afterwards.
   void close_stream();
 
@@ -25,7 +28,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   bool is_refused() const { return is_refused_; }
 
  private:
-  asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context);
+  asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context,
+                                                     HostResolver* resolver);
   void fail_stream(Error error);
   void start_read();
   void handle_input(size_t size);

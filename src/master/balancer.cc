@@ -131,7 +131,8 @@ class ReplicaBalancer {
       const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
       if (tablet == nullptr || find_member(tablet->membership(), target.server_id)) continue;
       ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
-      if (count_domain_conflicts(target, staying) > count_domain_conflicts(source, staying)) {
+      if (count_domain_conflicts(target, staying) > count_domain_conflicts(source, staying) ||
+          count_broken_links(target, staying) > 0) {
         continue;
       }
       const TableId table_id{tablet->table_id()};

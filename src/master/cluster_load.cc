@@ -36,7 +36,7 @@ pb::Member ServerLoad::make_member() const {
 }
 
 ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
-                         const MasterOptions& options)
+                         const MasterOptions& options, Scope scope)
     : unknown_server_{.record = &pb::ServerRecord::default_instance(), .has_failed = true} {
   std::map<std::string, uint32_t> rack_indexes;
   std::map<std::string, uint32_t> host_indexes;
@@ -57,6 +57,19 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full});
   }
+  for (ServerLoad& server : servers_) {
+    for (const ServerId peer_id :
+         view.list_unreachable_peers(server.server_id, options.repair_grace_period)) {
+      ServerLoad& peer = get_server(peer_id);
+      if (server.record->mode() == pb::SERVER_MODE_MAINTENANCE ||
+          peer.record->mode() == pb::SERVER_MODE_MAINTENANCE) {
+        continue;
+      }
+      server.unreachable_ids.insert(peer_id);
+      peer.unreachable_ids.insert(server.server_id);
+    }
+  }
+  if (scope == Scope::kServers) return;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
   }
@@ -118,6 +131,12 @@ int count_domain_conflicts(const ServerLoad& candidate, const ServerList& member
     conflict_count += member->host_index == candidate.host_index ? kHostConflictWeight : 1;
   }
   return conflict_count;
+}
+
+int count_broken_links(const ServerLoad& candidate, const ServerList& members) {
+  return static_cast<int>(std::ranges::count_if(members, [&](const ServerLoad* member) {
+    return candidate.unreachable_ids.contains(member->server_id);
+  }));
 }
 
 int count_new_peers(const ServerLoad& candidate, const ServerList& members) {

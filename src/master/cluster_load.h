@@ -39,6 +39,8 @@ struct ServerLoad {
   uint32_t incoming_copy_count = 0;
   /// The servers with which it shares a tablet.
   absl::btree_set<ServerId> peer_ids;
+  /// The servers to which it has had no direct link for the grace period.
+  absl::btree_set<ServerId> unreachable_ids;
   std::vector<TabletId> tablet_ids;
 
   bool is_active() const {
@@ -60,8 +62,12 @@ using ServerList = absl::InlinedVector<ServerLoad*, 4>;
 
 class ClusterLoad {
  public:
+  /// kServers leaves every count at zero, and so costs nothing per tablet.
+  enum class Scope : uint8_t { kServers, kServersAndTablets };
+
   /// Refers to `catalog`, and is invalid once that changes.
-  ClusterLoad(const Catalog& catalog, const ClusterView& view, const MasterOptions& options);
+  ClusterLoad(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+              Scope scope = Scope::kServersAndTablets);
 
   /// Ordered by server ID.
   std::span<ServerLoad> get_servers() { return servers_; }
@@ -84,6 +90,8 @@ class ClusterLoad {
 /// Returns 0 if `candidate` shares no failure domain with `members`. A shared machine counts for
 /// more than any number of shared racks.
 int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members);
+/// Returns the number of `members` that `candidate` cannot reach directly.
+int count_broken_links(const ServerLoad& candidate, const ServerList& members);
 /// Returns the number of `members` that are not yet Raft peers of `candidate`.
 int count_new_peers(const ServerLoad& candidate, const ServerList& members);
 ServerList exclude_server(ServerList servers, const ServerLoad& excluded);

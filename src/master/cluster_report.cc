@@ -22,36 +22,81 @@ pb::TableStatistics sum_statistics(const ClusterView& view, const pb::TableRecor
     statistics.set_row_count(statistics.row_count() + tablet.row_count);
     statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes);
     statistics.set_tablet_count(statistics.tablet_count() + 1);
+    statistics.set_unreported_tablet_count(statistics.unreported_tablet_count() +
+                                           !tablet.has_statistics);
   }
   return statistics;
 }
 
+/// Counts the healthy voters that exchange messages with the leader, or without a leader, with the
+/// best connected one.
+uint32_t count_connected_voters(const ClusterView& view, const TabletView& tablet,
+                                const pb::Membership& membership, const ReplicaView* leader) {
+  absl::InlinedVector<ServerId, 5> healthy_ids;
+  for (const pb::Member& member : membership.members()) {
+    const ServerId server_id{member.server_id()};
+    if (!member.is_learner() && view.is_replica_healthy(tablet, server_id) &&
+        !view.is_server_stalled(server_id)) {
+      healthy_ids.push_back(server_id);
+    }
+  }
+  const auto count_connected = [&](ServerId center_id) -> uint32_t {
+    return std::ranges::count_if(healthy_ids,
+                                 [&](ServerId id) { return view.are_connected(center_id, id); });
+  };
+  if (leader != nullptr) return count_connected(leader->server_id);
+  return healthy_ids.empty()
+             ? 0
+             : std::ranges::max(healthy_ids | std::views::transform(count_connected));
+}
+
 void add_table_health(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
                       pb::TabletHealth& health) {
-  const uint32_t replication_factor = table.definition().replication_factor();
   for (const TabletId tablet_id : list_table_tablet_ids(table)) {
-    const TabletView& tablet = view.get_tablet(tablet_id);
-    const auto& members = catalog.get_tablets().at(tablet_id).membership().members();
-    uint32_t voter_count = 0;
-    uint32_t healthy_count = 0;
-    for (const pb::Member& member : members) {
-      if (member.is_learner()) continue;
-      ++voter_count;
-      healthy_count += view.is_replica_healthy(tablet, {member.server_id()}) &&
-                       !view.is_server_stalled({member.server_id()});
-    }
-    const bool is_moving =
-        voter_count > replication_factor || std::ranges::any_of(members, &pb::Member::is_learner);
-    health.set_tablet_count(health.tablet_count() + 1);
-    health.set_leaderless_count(health.leaderless_count() + (view.find_leader(tablet) == nullptr));
-    health.set_under_replicated_count(health.under_replicated_count() +
-                                      (healthy_count < replication_factor));
-    health.set_unavailable_count(health.unavailable_count() + (2 * healthy_count <= voter_count));
-    health.set_moving_count(health.moving_count() + is_moving);
+    add_tablet_health(view, catalog.get_tablets().at(tablet_id),
+                      table.definition().replication_factor(), health);
   }
 }
 
 }  // namespace
+
+void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
+                       uint32_t replication_factor, pb::TabletHealth& health) {
+  const TabletView& tablet = view.get_tablet({record.tablet_id()});
+  const ReplicaView* leader = view.find_leader(tablet);
+  const auto& members = record.membership().members();
+  const uint32_t learner_count = std::ranges::count_if(members, &pb::Member::is_learner);
+  const uint32_t voter_count = members.size() - learner_count;
+  const uint32_t connected_count =
+      count_connected_voters(view, tablet, record.membership(), leader);
+  health.set_tablet_count(health.tablet_count() + 1);
+  health.set_leaderless_count(health.leaderless_count() + (leader == nullptr));
+  health.set_under_replicated_count(health.under_replicated_count() +
+                                    (connected_count < replication_factor));
+  health.set_unavailable_count(health.unavailable_count() + (2 * connected_count <= voter_count));
+  health.set_moving_count(health.moving_count() +
+                          (voter_count > replication_factor || learner_count > 0));
+}
+
+std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
+                                                                        const ClusterView& view) {
+  const auto& servers = catalog.get_servers();
+  std::map<std::pair<std::string, std::string>, bool> is_relayed_by_addresses;
+  for (const auto& [server_id, server] : servers) {
+    for (const ServerId peer_id :
+         view.list_unreachable_peers(server_id, ClusterView::kLinkSetupTime)) {
+      is_relayed_by_addresses[std::minmax(server.address(), servers.at(peer_id).address())] =
+          view.are_connected(server_id, peer_id);
+    }
+  }
+  std::vector<pb::GetClusterStatusResponse::BrokenLink> links;
+  for (const auto& [addresses, is_relayed] : is_relayed_by_addresses) {
+    links.emplace_back().set_first_address(addresses.first);
+    links.back().set_second_address(addresses.second);
+    links.back().set_is_relayed(is_relayed);
+  }
+  return links;
+}
 
 bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table) {
   if (catalog.has_unfenced_tablets({table.definition().table_id()})) return false;
@@ -135,9 +180,10 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     status.set_replica_count(server.total.replica_count);
     status.set_leader_count(leader_counts[server.server_id]);
     status.set_peer_count(server.peer_ids.size());
-    if (includes_metrics && server.is_live) {
-      *status.mutable_metrics() = view.get_server(server.server_id).metrics;
-    }
+    if (!server.is_live) continue;
+    const ServerView& server_view = view.get_server(server.server_id);
+    status.set_relayed_connection_count(server_view.relayed_connection_count);
+    if (includes_metrics) *status.mutable_metrics() = server_view.metrics;
   }
   auto& servers = *response.mutable_servers();
   std::stable_sort(

@@ -14,6 +14,13 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
 
 pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view);
 
+void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
+                       uint32_t replication_factor, pb::TabletHealth& health);
+
+/// Returns the broken links between tablet servers, ordered by address.
+std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
+                                                                        const ClusterView& view);
+
 pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view);
 
 /// Omits the servers that have left for good: replaced or decommissioned, down and without

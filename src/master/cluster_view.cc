@@ -5,6 +5,9 @@
 namespace nyala {
 namespace {
 
+/// A gateway holds no data, so one that stays away has probably been retired.
+constexpr Duration kGatewayRetention = std::chrono::minutes(10);
+
 template <class Id, class View>
 const View& get_view_or_empty(const std::map<Id, View>& views, Id id) {
   static const View kEmptyView;
@@ -39,6 +42,9 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
   server.heartbeat_time = now_;
   server.is_disk_full = request.is_disk_full();
+  server.is_relayed = request.is_relayed();
+  server.relayed_connection_count = request.relayed_connection_count();
+  server.open_scans = request.open_scans();
   server.incarnation = request.incarnation();
   server.sequence = request.sequence();
   server.wal_position = std::max(server.wal_position, request.durable_wal_position());
@@ -54,16 +60,62 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
     if (const auto tablet = tablets_.find({statistics.tablet_id()}); tablet != tablets_.end()) {
       tablet->second.row_count = statistics.row_count();
       tablet->second.disk_bytes = statistics.disk_bytes();
+      tablet->second.has_statistics = true;
     }
   }
 }
 
 void ClusterView::apply_peer_reports(const pb::HeartbeatRequest& request) {
+  auto& broken_links = servers_[{request.server_id()}].broken_links;
+  const auto previous_links = std::exchange(broken_links, {});
   for (const pb::PeerReport& report : request.peers()) {
-    ServerView& peer = servers_[{report.server_id()}];
+    const ServerId peer_id{report.server_id()};
+    if ((!report.is_up() || report.is_relayed()) && is_server_live(peer_id)) {
+      const auto previous = previous_links.find(peer_id);
+      broken_links[peer_id] = {
+          previous == previous_links.end() ? now_ : previous->second.start_time, report.is_up()};
+    }
+    ServerView& peer = servers_[peer_id];
     peer.witnessed_wal_position = std::max(peer.witnessed_wal_position, report.wal_position());
     peer.peer_observations[{request.server_id()}] = {now_, report.is_up()};
   }
+}
+
+void ClusterView::apply_gateway_report(
+    const std::string& address,
+    const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans) {
+  if (!gateways_.contains(address)) gateways_ = get_gateways();
+  gateways_[address] = {now_, open_scans};
+}
+
+std::map<std::string, GatewayView> ClusterView::get_gateways() const {
+  std::map<std::string, GatewayView> gateways = gateways_;
+  std::erase_if(gateways, [&](const auto& entry) {
+    return now_ - entry.second.report_time > kGatewayRetention;
+  });
+  return gateways;
+}
+
+std::vector<ServerId> ClusterView::list_unreachable_peers(ServerId server_id,
+                                                          Duration min_duration) const {
+  std::vector<ServerId> peer_ids;
+  for (const auto& [peer_id, link] : get_server(server_id).broken_links) {
+    if (now_ - link.start_time >= min_duration && is_server_live(server_id) &&
+        is_server_live(peer_id)) {
+      peer_ids.push_back(peer_id);
+    }
+  }
+  return peer_ids;
+}
+
+bool ClusterView::are_connected(ServerId first_id, ServerId second_id) const {
+  const auto reports_down = [&](ServerId server_id, ServerId peer_id) {
+    const auto& links = get_server(server_id).broken_links;
+    const auto link = links.find(peer_id);
+    return link != links.end() && !link->second.is_relayed &&
+           now_ - link->second.start_time >= kLinkSetupTime;
+  };
+  return !reports_down(first_id, second_id) && !reports_down(second_id, first_id);
 }
 
 bool ClusterView::check_isolation(ServerView& server) const {

@@ -31,6 +31,8 @@ struct TabletView {
   pb::Membership newest_membership;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
+  /// A leader has reported the two counts.
+  bool has_statistics = false;
 
   /// Returns null if the server has reported no replica.
   const ReplicaView* find_replica(ServerId server_id) const;
@@ -39,6 +41,17 @@ struct TabletView {
 struct PeerObservation {
   MonotonicTime time;
   bool is_up = false;
+};
+
+/// A link to a live peer over which no frames flow directly.
+struct BrokenLink {
+  MonotonicTime start_time;
+  bool is_relayed = false;
+};
+
+struct GatewayView {
+  MonotonicTime report_time;
+  google::protobuf::RepeatedPtrField<pb::OpenScans> open_scans;
 };
 
 struct ServerView {
@@ -50,6 +63,12 @@ struct ServerView {
   uint64_t witnessed_wal_position = 0;
   /// What each of its peers has last reported of it.
   std::map<ServerId, PeerObservation> peer_observations;
+  /// As of its own last heartbeat.
+  std::map<ServerId, BrokenLink> broken_links;
+  /// It reaches this master only through another one.
+  bool is_relayed = false;
+  uint32_t relayed_connection_count = 0;
+  google::protobuf::RepeatedPtrField<pb::OpenScans> open_scans;
   /// Set while its disk is full or most of its peers cannot reach it.
   std::optional<MonotonicTime> stall_start_time;
   /// The views of its replicas are complete.
@@ -61,6 +80,9 @@ struct ServerView {
 
 class ClusterView {
  public:
+  /// A link counts as broken only after this long, because a new one takes a moment to come up.
+  static constexpr Duration kLinkSetupTime = std::chrono::seconds(1);
+
   ClusterView(const MasterOptions& options, MonotonicTime now)
       : options_(options), now_(now), start_time_(now), arrival_time_(now), heartbeat_time_(now) {}
 
@@ -70,6 +92,8 @@ class ClusterView {
 
   /// Requires that the request's incarnation is the registered one.
   void apply_heartbeat(const pb::HeartbeatRequest& request);
+  void apply_gateway_report(const std::string& address,
+                            const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans);
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_silent(ServerId server_id);
   /// Forgets a membership that may have been reported by servers that are lost.
@@ -82,6 +106,13 @@ class ClusterView {
   const TabletView& get_tablet(TabletId tablet_id) const;
   const std::map<TabletId, TabletView>& get_tablets() const { return tablets_; }
 
+  /// By address. Includes those that went silent in the last minutes.
+  std::map<std::string, GatewayView> get_gateways() const;
+
+  /// Returns the live peers to which a live server has had no direct link for `min_duration`.
+  std::vector<ServerId> list_unreachable_peers(ServerId server_id, Duration min_duration) const;
+  /// False if either server reports that no frames flow, not even through a relay.
+  bool are_connected(ServerId first_id, ServerId second_id) const;
   /// True if the server has sent a full report and a recent heartbeat.
   bool is_server_live(ServerId server_id) const;
   /// The time since the server's last heartbeat. It starts again after a time in which no server
@@ -116,6 +147,7 @@ class ClusterView {
   Timestamp timestamp_;
   std::map<ServerId, ServerView> servers_;
   std::map<TabletId, TabletView> tablets_;
+  std::map<std::string, GatewayView> gateways_;
 };
 
 }  // namespace nyala

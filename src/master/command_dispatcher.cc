@@ -42,16 +42,17 @@ class RequestBuilder {
 
 }  // namespace
 
-CommandDispatcher::CommandDispatcher(Environment& environment)
+CommandDispatcher::CommandDispatcher(Environment& environment, RelayFinder find_relays)
     : loop_(environment.get_loop()),
       rpc_client_(environment),
       command_counter_(get_counter(environment.get_metrics(), "nyala_master_commands_total",
-                                   "Commands sent to tablet servers, including repetitions")) {}
+                                   "Commands sent to tablet servers, including repetitions")) {
+  rpc_client_.enable_relays(std::move(find_relays));
+}
 
 void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp timestamp,
                                           std::span<const PlannedCommand> commands) {
   const MonotonicTime now = loop_.get_monotonic_time();
-  const auto previous_deliveries = std::exchange(deliveries_, {});
   std::map<ServerId, RequestBuilder> requests;
   for (const PlannedCommand& planned : commands) {
     // The catalog version tells one schema change from the next.
@@ -59,11 +60,8 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp time
     const uint64_t key =
         hash_bytes(planned.command.SerializeAsString(), planned.server_id.value + version);
     Delivery& delivery = deliveries_[key];
-    if (const auto previous = previous_deliveries.find(key);
-        previous != previous_deliveries.end()) {
-      delivery = previous->second;
-      if (now < delivery.retry_time) continue;
-    }
+    delivery.is_needed = true;
+    if (now < delivery.retry_time) continue;
     delivery.retry_delay = std::clamp(2 * delivery.retry_delay, kInitialRetryDelay, kMaxRetryDelay);
     delivery.retry_time = now + delivery.retry_delay;
     requests[planned.server_id].add_command(planned);
@@ -75,6 +73,11 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp time
     rpc_client_.send_message(address, kExecuteCommandsMethod,
                              request.encode_request(server_id, catalog.get_version(), timestamp));
   }
+}
+
+void CommandDispatcher::forget_finished_commands() {
+  absl::erase_if(deliveries_,
+                 [](auto& entry) { return !std::exchange(entry.second.is_needed, false); });
 }
 
 }  // namespace nyala

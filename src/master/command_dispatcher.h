@@ -13,17 +13,19 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class CommandDispatcher {
  public:
-  explicit CommandDispatcher(Environment& environment);
+  CommandDispatcher(Environment& environment, RelayFinder find_relays);
 
-  /// `commands` are all that are still needed. Sends the new ones at once, and repeats the others
-  /// with a growing delay.
+  /// Sends the new commands at once, and repeats the others with a growing delay.
   void dispatch_commands(const Catalog& catalog, Timestamp timestamp,
                          std::span<const PlannedCommand> commands);
+  /// Forgets the commands that were not dispatched since the last call, and so are new next time.
+  void forget_finished_commands();
 
  private:
   struct Delivery {
     MonotonicTime retry_time;
     Duration retry_delay{};
+    bool is_needed = false;
   };
 
   EventLoop& loop_;

@@ -16,6 +16,8 @@ constexpr Duration kIdlePassInterval = 1s;
 constexpr Duration kBusyPassInterval = 100ms;
 /// A pass costs 1 to 2 microseconds per tablet, so passes use at most a fifth of the event loop.
 constexpr Duration kPassSpacingPerTablet = 10us;
+/// A statement waits for the passes over its tables, so these may use half of the event loop.
+constexpr Duration kTablePassSpacingPerTablet = 2us;
 /// Bounds how much newer than the last persisted position an undetected old disk can be.
 constexpr Duration kPositionUpdateInterval = 900ms;
 constexpr size_t kMaxWaiterCount = 10000;
@@ -34,18 +36,20 @@ pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
 }
 
 void publish_health(MetricRegistry& registry, const pb::TabletHealth& health, size_t live_count,
-                    bool is_leader) {
+                    size_t broken_link_count, bool is_leader) {
   const auto set_gauge = [&](std::string_view name, const std::string& help, size_t value) {
     get_gauge(registry, fmt::format("nyala_master_{}", name), help).Set(static_cast<double>(value));
   };
   set_gauge("is_leader", "1 on the leading master; the other master gauges are 0 elsewhere",
             is_leader);
   set_gauge("live_servers", "Tablet servers that send heartbeats", live_count);
+  set_gauge("broken_links", "Pairs of live tablet servers that cannot reach each other directly",
+            broken_link_count);
   set_gauge("tablets", "Tablets of all tables", health.tablet_count());
   set_gauge("leaderless_tablets", "Tablets without a leader", health.leaderless_count());
-  set_gauge("under_replicated_tablets", "Tablets with too few running replicas",
+  set_gauge("under_replicated_tablets", "Tablets with too few connected replicas",
             health.under_replicated_count());
-  set_gauge("unavailable_tablets", "Tablets without a running majority",
+  set_gauge("unavailable_tablets", "Tablets without a connected majority",
             health.unavailable_count());
   set_gauge("moving_tablets", "Tablets that are gaining or losing a replica",
             health.moving_count());
@@ -59,18 +63,20 @@ Coordinator::Coordinator(Environment& environment, const MasterOptions& options,
       loop_(environment.get_loop()),
       options_(options),
       replica_(replica),
-      dispatcher_(environment) {
-  publish_health(environment.get_metrics(), {}, 0, false);
+      dispatcher_(environment, std::bind_front(&Coordinator::list_peer_addresses, this)) {
+  publish_health(environment.get_metrics(), {}, 0, 0, false);
 }
 
 void Coordinator::set_leadership(bool is_leader) {
   spdlog::info("{} leading the masters", is_leader ? "started" : "stopped");
-  publish_health(environment_.get_metrics(), {}, 0, is_leader);
+  publish_health(environment_.get_metrics(), {}, 0, 0, is_leader);
   if (is_leader) {
     term_.emplace(ClusterView(options_, loop_.get_monotonic_time()));
+    term_->examined_version = get_catalog().get_version();
     return schedule_pass();
   }
   term_.reset();
+  if (table_pass_timer_) loop_.cancel_timer(std::exchange(table_pass_timer_, {}));
   if (pass_timer_) loop_.cancel_timer(std::exchange(pass_timer_, {}));
   while (!waiters_.empty()) {
     finish_waiter(waiters_.begin()->first,
@@ -83,7 +89,65 @@ ClusterView& Coordinator::get_view() {
   return term_->view;
 }
 
-void Coordinator::schedule_pass() { start_pass_timer({}); }
+std::vector<Address> Coordinator::list_peer_addresses(const Address& address) const {
+  std::vector<Address> addresses;
+  if (!term_) return addresses;
+  const auto& servers = get_catalog().get_servers();
+  for (const auto& [server_id, server] : servers) {
+    if (server.address() != address) continue;
+    for (const auto& [peer_id, observation] : term_->view.get_server(server_id).peer_observations) {
+      const auto peer = servers.find(peer_id);
+      if (observation.is_up && peer != servers.end()) addresses.push_back(peer->second.address());
+    }
+  }
+  return addresses;
+}
+
+void Coordinator::schedule_pass() {
+  schedule_table_pass();
+  start_pass_timer({});
+}
+
+void Coordinator::schedule_table_pass() {
+  const auto& ddl_log = get_catalog().get_ddl_log();
+  for (; term_->examined_version < ddl_log.size(); ++term_->examined_version) {
+    for (const auto& change : ddl_log[term_->examined_version].changes()) {
+      term_->changing_table_ids.insert({change.table().table_id()});
+    }
+  }
+  if (table_pass_timer_ || term_->changing_table_ids.empty()) return;
+  const Duration delay = term_->next_table_pass_time - loop_.get_monotonic_time();
+  table_pass_timer_ = loop_.start_timer(std::max(delay, Duration{}), [this] { run_table_pass(); });
+}
+
+size_t Coordinator::remove_ready_tables() {
+  const Catalog& catalog = get_catalog();
+  size_t tablet_count = 0;
+  std::erase_if(term_->changing_table_ids, [&](TableId table_id) {
+    const auto entry = catalog.get_tables().find(table_id);
+    if (entry == catalog.get_tables().end()) return !catalog.has_unfenced_tablets(table_id);
+    const pb::TableRecord& table = entry->second;
+    if (is_table_ready(catalog, term_->view, table)) return true;
+    tablet_count +=
+        size_t{table.definition().partition_schema().bucket_count()} * table.ranges_size();
+    return false;
+  });
+  return tablet_count;
+}
+
+void Coordinator::run_table_pass() {
+  table_pass_timer_ = {};
+  ClusterView& view = get_view();
+  if (is_update_pending_) return;
+  const auto tablet_count = static_cast<int64_t>(remove_ready_tables());
+  term_->next_table_pass_time = view.get_time() + kTablePassSpacingPerTablet * tablet_count;
+  ReconciliationPlan plan = reconcile_tables(get_catalog(), view, options_, term_->reconciler_state,
+                                             term_->changing_table_ids);
+  dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
+  const bool changes_tablets = has_changes(plan.update);
+  commit_update(std::move(plan.update), changes_tablets);
+  check_waiters();
+}
 
 void Coordinator::start_pass_timer(Duration delay) {
   const MonotonicTime now = loop_.get_monotonic_time();
@@ -106,6 +170,7 @@ void Coordinator::run_pass() {
   ReconciliationPlan plan =
       reconcile_cluster(get_catalog(), view, options_, term_->reconciler_state);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
+  dispatcher_.forget_finished_commands();
   update_health();
   const bool is_busy = !plan.commands.empty() || !is_view_complete(get_catalog(), view);
   start_pass_timer(plan.needs_next_pass ? Duration{}
@@ -113,17 +178,20 @@ void Coordinator::run_pass() {
                                         : kIdlePassInterval);
   const bool changes_tablets = has_changes(plan.update);
   add_wal_positions(plan.update);
-  if (has_changes(plan.update)) {
-    pb::CatalogEntry entry;
-    *entry.mutable_update_cluster() = std::move(plan.update);
-    is_update_pending_ = changes_tablets;
-    replica_.propose_entry(entry, [this, changes_tablets](const Result<void>& result) {
-      if (!changes_tablets) return;
-      is_update_pending_ = false;
-      if (term_ && result) schedule_pass();
-    });
-  }
+  commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
+}
+
+void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets) {
+  if (!has_changes(update)) return;
+  pb::CatalogEntry entry;
+  *entry.mutable_update_cluster() = std::move(update);
+  is_update_pending_ = changes_tablets;
+  replica_.propose_entry(entry, [this, changes_tablets](const Result<void>& result) {
+    if (!changes_tablets) return;
+    is_update_pending_ = false;
+    if (term_ && result) schedule_pass();
+  });
 }
 
 void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
@@ -150,7 +218,8 @@ void Coordinator::update_health() {
   const size_t live_count =
       std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
                             [&](ServerId server_id) { return view.is_server_live(server_id); });
-  publish_health(environment_.get_metrics(), health, live_count, true);
+  publish_health(environment_.get_metrics(), health, live_count,
+                 list_broken_links(get_catalog(), view).size(), true);
 }
 
 void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,

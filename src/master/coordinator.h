@@ -18,7 +18,8 @@ class Coordinator {
 
   /// Starts a term with an empty view, or ends one and fails the waiting requests with kNotLeader.
   void set_leadership(bool is_leader);
-  /// Runs a pass soon. Call it after the catalog or a report has changed.
+  /// Runs a pass soon, and first a short one for the tables whose changes are not yet in effect.
+  /// Call it after the catalog or a report has changed.
   void schedule_pass();
 
   const MasterOptions& get_options() const { return options_; }
@@ -47,10 +48,21 @@ class Coordinator {
     ReconcilerState reconciler_state;
     bool is_fully_replicated = false;
     MonotonicTime next_position_update_time;
+    /// The tables that the DDL log through `examined_version` has changed, until they are ready.
+    std::set<TableId> changing_table_ids;
+    uint64_t examined_version = 0;
+    MonotonicTime next_table_pass_time;
   };
 
+  /// Returns the tablet servers that report a working link to the one at `address`.
+  std::vector<Address> list_peer_addresses(const Address& address) const;
   void start_pass_timer(Duration delay);
   void run_pass();
+  void schedule_table_pass();
+  void run_table_pass();
+  /// Removes the tables whose changes are in effect, and returns the tablet count of the others.
+  size_t remove_ready_tables();
+  void commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets);
   void add_wal_positions(pb::CatalogEntry::UpdateCluster& update);
   void update_health();
   void finish_waiter(uint64_t waiter_id, Result<void> result);
@@ -62,6 +74,7 @@ class Coordinator {
   CommandDispatcher dispatcher_;
   std::optional<TermState> term_;
   TimerId pass_timer_;
+  TimerId table_pass_timer_;
   MonotonicTime pass_deadline_;
   MonotonicTime last_pass_time_;
   /// A pass would repeat the decisions of an update that is not yet applied.

@@ -20,6 +20,20 @@ pb::ChangeMembership make_leader_change(ServerId server_id) {
   return change;
 }
 
+/// Returns the voter to move so that the others need no relay, or null if they need none.
+const ServerLoad* find_relayed_voter(const ServerList& voters) {
+  const auto get_order = [&](const ServerLoad* voter) {
+    return std::tuple(count_broken_links(*voter, voters), voter->total.replica_count);
+  };
+  const auto voter = std::ranges::max_element(voters, {}, get_order);
+  return voter != voters.end() && count_broken_links(**voter, voters) > 0 ? *voter : nullptr;
+}
+
+ServerList exclude_relayed_voter(const ServerList& voters) {
+  const ServerLoad* voter = find_relayed_voter(voters);
+  return voter == nullptr ? voters : exclude_server(voters, *voter);
+}
+
 const pb::Member* find_learner(const pb::Membership& membership) {
   const auto learner = std::ranges::find_if(membership.members(), &pb::Member::is_learner);
   return learner == membership.members().end() ? nullptr : &*learner;
@@ -84,7 +98,8 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
   const TabletId tablet_id{tablet.tablet_id()};
   const ServerList voters = load_.list_voters(tablet.membership());
   const size_t healthy_count = count_healthy_replicas(tablet, voters);
-  const bool needs_repair = list_staying_voters(tablet).size() < replication_factor;
+  const ServerList staying = list_staying_voters(tablet);
+  const bool needs_repair = exclude_relayed_voter(staying).size() < replication_factor;
   const bool has_surplus = voters.size() > replication_factor;
   // Another member than the source may have been removed, or have failed since.
   if (const auto move = moves_.replicas.find(tablet_id);
@@ -100,7 +115,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
     change->set_expected_index(tablet.membership().index());
   } else if (!find_learner(tablet.membership()) && !moves_.replicas.contains(tablet_id)) {
     if (needs_repair) {
-      repairs_.push_back({healthy_count, &tablet});
+      repairs_.push_back({healthy_count, &tablet, staying.size() >= replication_factor});
     } else if (healthy_count == voters.size()) {
       stable_tablets_[tablet_id] = &tablet;
     }
@@ -154,7 +169,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::Ta
   const ServerLoad& removed = *std::ranges::max(voters, {}, [&](const ServerLoad* server) {
     return std::tuple(server->has_failed, server->is_leaving(),
                       !view_.is_replica_healthy(tablet_view, server->server_id),
-                      server->server_id == source_id,
+                      server->server_id == source_id, count_broken_links(*server, voters),
                       count_domain_conflicts(*server, exclude_server(voters, *server)),
                       server->total.replica_count);
   });
@@ -219,13 +234,29 @@ void MembershipPlanner::plan_repairs() {
   std::ranges::stable_sort(repairs_, {}, &Repair::healthy_count);
   for (const Repair& repair : repairs_) {
     const ServerLoad* target =
-        choose_repair_target(load_, list_staying_voters(*repair.tablet),
-                             repair.tablet->membership(), options_.max_copies_per_server);
+        repair.is_for_link
+            ? choose_link_repair_target(*repair.tablet)
+            : choose_repair_target(load_, list_staying_voters(*repair.tablet),
+                                   repair.tablet->membership(), options_.max_copies_per_server);
     if (target == nullptr) continue;
     const TabletId tablet_id{repair.tablet->tablet_id()};
     const ReplicaMove move{.target_id = target->server_id};
     if (adopt_replica_move(tablet_id, move)) moves_.replicas[tablet_id] = move;
   }
+}
+
+const ServerLoad* MembershipPlanner::choose_link_repair_target(const pb::TabletRecord& tablet) {
+  const ServerList voters = list_staying_voters(tablet);
+  const ServerLoad* source = find_relayed_voter(voters);
+  if (source == nullptr) return nullptr;
+  const ServerList staying = exclude_server(voters, *source);
+  const ServerLoad* target =
+      choose_repair_target(load_, staying, tablet.membership(), options_.max_copies_per_server);
+  // The relay keeps the tablet fully replicated, so no move is better than a worse rack.
+  const bool is_improvement =
+      target != nullptr && count_broken_links(*target, staying) == 0 &&
+      count_domain_conflicts(*target, staying) <= count_domain_conflicts(*source, staying);
+  return is_improvement ? target : nullptr;
 }
 
 bool MembershipPlanner::should_balance() {

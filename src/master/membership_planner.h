@@ -30,6 +30,8 @@ class MembershipPlanner {
   struct Repair {
     size_t healthy_count;
     const pb::TabletRecord* tablet;
+    /// The tablet has enough voters, but two of them cannot reach each other directly.
+    bool is_for_link;
   };
 
   const pb::TabletRecord* find_tablet(TabletId tablet_id) const;
@@ -45,6 +47,7 @@ class MembershipPlanner {
   ServerList list_staying_voters(const pb::TabletRecord& tablet);
   size_t count_healthy_replicas(const pb::TabletRecord& tablet, const ServerList& servers) const;
   void plan_repairs();
+  const ServerLoad* choose_link_repair_target(const pb::TabletRecord& tablet);
   bool should_balance();
 
   const Catalog& catalog_;

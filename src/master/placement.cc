@@ -94,7 +94,8 @@ class Ring {
     return std::ranges::min(positions, {}, [&](size_t position) {
       const ServerLoad& server = *servers_[position];
       return std::tuple(std::ranges::contains(selected, &server),
-                        count_domain_conflicts(server, selected), get_cost(server, position));
+                        count_domain_conflicts(server, selected),
+                        count_broken_links(server, selected), get_cost(server, position));
     });
   }
 
@@ -152,7 +153,8 @@ ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
   const auto is_busy = load.make_copy_limit_test(max_copies_per_server);
   // Repair waits for a busy server rather than share a rack, but not to preserve a copyset.
   ServerLoad* target = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
-    return std::tuple(count_domain_conflicts(*server, staying), is_busy(server),
+    return std::tuple(count_domain_conflicts(*server, staying),
+                      count_broken_links(*server, staying), is_busy(server),
                       server->total.replica_count > overload_count,
                       count_new_peers(*server, staying), server->total.replica_count);
   });

@@ -15,28 +15,66 @@ constexpr Duration kReportTimeout = std::chrono::seconds(2);
 class ReconciliationPass {
  public:
   ReconciliationPass(const Catalog& catalog, ClusterView& view, const MasterOptions& options,
-                     ReconcilerState& state)
+                     ReconcilerState& state, ClusterLoad::Scope scope)
       : catalog_(catalog),
         view_(view),
         options_(options),
         state_(state),
         is_view_complete_(is_view_complete(catalog, view)),
-        load_(catalog, view, options),
-        planner_(catalog, view, options, load_, state.moves) {}
+        load_(catalog, view, options, scope) {}
 
-  ReconciliationPlan run_pass() && {
+  ReconciliationPlan run_full_pass() && {
+    MembershipPlanner& planner = planner_.emplace(catalog_, view_, options_, load_, state_.moves);
     for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
       if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
     }
     drop_orphan_replicas();
     continue_recoveries();
-    plan_.needs_next_pass = is_view_complete_ && planner_.plan_moves();
+    plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
+    return finish_pass();
+  }
+
+  ReconciliationPlan run_table_pass(const std::set<TableId>& table_ids) && {
+    std::vector<const pb::TableRecord*> tables;
+    for (const TableId table_id : table_ids) {
+      const auto table = catalog_.get_tables().find(table_id);
+      if (table != catalog_.get_tables().end()) tables.push_back(&table->second);
+    }
+    for (const pb::TableRecord* table : tables) add_table_load(*table);
+    for (ServerLoad& server : load_.get_servers()) {
+      server.total = state_.server_totals[server.server_id];
+    }
+    for (const pb::TableRecord* table : tables) reconcile_table(*table);
+    if (std::ranges::any_of(table_ids,
+                            [&](TableId id) { return catalog_.has_unfenced_tablets(id); })) {
+      for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+        if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+      }
+    }
+    return finish_pass();
+  }
+
+ private:
+  /// Placement needs the counts of the table's existing tablets.
+  void add_table_load(const pb::TableRecord& table) {
+    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table)) return;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        load_.add_tablet(tablet_id, {table.definition().table_id()},
+                         catalog_.get_tablets().at(tablet_id).membership());
+      }
+    }
+  }
+
+  ReconciliationPlan finish_pass() {
+    for (const ServerLoad& server : load_.get_servers()) {
+      state_.server_totals[server.server_id] = server.total;
+    }
     plan_.update.set_timestamp(view_.get_timestamp().value);
     return std::move(plan_);
   }
 
- private:
   pb::TabletCommand& add_command(ServerId server_id, TabletId tablet_id,
                                  const pb::TableDefinition* table = nullptr) {
     PlannedCommand& planned = plan_.commands.emplace_back(server_id, pb::TabletCommand(), table);
@@ -123,8 +161,8 @@ class ReconciliationPass {
     if (leader->schema_version < schema_version) {
       add_command(leader->server_id, tablet_id, &table).mutable_alter_schema();
     }
-    if (!is_view_complete_) return;
-    if (auto change = planner_.plan_change(tablet, *leader, table.replication_factor())) {
+    if (!is_view_complete_ || !planner_) return;
+    if (auto change = planner_->plan_change(tablet, *leader, table.replication_factor())) {
       *add_command(leader->server_id, tablet_id).mutable_change_membership() = *std::move(change);
     }
   }
@@ -228,7 +266,8 @@ class ReconciliationPass {
   ReconcilerState& state_;
   const bool is_view_complete_;
   ClusterLoad load_;
-  MembershipPlanner planner_;
+  /// Only in a full pass.
+  std::optional<MembershipPlanner> planner_;
   ReconciliationPlan plan_;
 };
 
@@ -236,7 +275,15 @@ class ReconciliationPass {
 
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state) {
-  return ReconciliationPass(catalog, view, options, state).run_pass();
+  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServersAndTablets)
+      .run_full_pass();
+}
+
+ReconciliationPlan reconcile_tables(const Catalog& catalog, ClusterView& view,
+                                    const MasterOptions& options, ReconcilerState& state,
+                                    const std::set<TableId>& table_ids) {
+  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServers)
+      .run_table_pass(table_ids);
 }
 
 bool is_view_complete(const Catalog& catalog, const ClusterView& view) {

@@ -1,6 +1,7 @@
 // Compares the catalog with the servers' reports, and decides what brings them together. Sans-IO.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "master/balancer.h"
@@ -29,11 +30,19 @@ struct ReconcilerState {
   PlannedMoves moves;
   /// The operator's recoveries: a command for the surviving replica of each tablet.
   std::map<TabletId, PlannedCommand> recoveries;
+  /// Each server's counts as of the last full pass, with the placements since.
+  std::map<ServerId, ReplicaCounts> server_totals;
 };
 
 /// Runs one pass over every tablet, in time linear in their number.
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state);
+
+/// Places, creates, alters and drops the tablets of `table_ids`, in time linear in their number.
+/// Changes no membership, and omits the commands for other tables.
+ReconciliationPlan reconcile_tables(const Catalog& catalog, ClusterView& view,
+                                    const MasterOptions& options, ReconcilerState& state,
+                                    const std::set<TableId>& table_ids);
 
 /// True once every server that may be running has had the time to report to this master.
 bool is_view_complete(const Catalog& catalog, const ClusterView& view);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "master/cluster_report.h"
+#include "master/cluster_status.h"
 #include "master/master_group.h"
 #include "master/tablet_recovery.h"
 #include "server/membership_conversion.h"
@@ -167,12 +168,18 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
   *response.mutable_health() = assess_cluster_health(catalog, view);
+  describe_links(catalog, view, core_.get_options().get_advertised_address(),
+                 core_.get_host().get_peers(), response);
+  describe_gateways(view, coordinator_.get_options(), response);
+  describe_open_scans(catalog, view, coordinator_.get_options(), response);
+  describe_problems(catalog, response);
   reply(response);
 }
 
 void ServerService::list_masters(const pb::ListMastersRequest&,
                                  Reply<pb::ListMastersResponse> reply) {
   pb::ListMastersResponse response;
+  response.set_http_address(core_.get_options().http_address);
   if (const auto status = core_.get_host().get_replica_status(kCatalogTabletId)) {
     for (const Member& master : status->configuration.members) {
       response.add_addresses(master.address);

@@ -105,7 +105,8 @@ void TableService::resolve_transaction(const pb::ResolveTransactionRequest& requ
 
 Result<void> TableService::fill_defaults(pb::CreateTable& request) {
   const MasterOptions& options = coordinator_.get_options();
-  ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options);
+  ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options,
+                   ClusterLoad::Scope::kServers);
   if (request.replication_factor() >
       std::max<size_t>(options.replication_factor, load.get_servers().size())) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -49,6 +49,7 @@ struct MasterClient::Call {
 MasterClient::MasterClient(Environment& environment, std::vector<Address> master_addresses)
     : environment_(environment), rpc_client_(environment), addresses_(std::move(master_addresses)) {
   NYALA_CHECK(!addresses_.empty());
+  rpc_client_.enable_relays([this](const Address&) { return addresses_; });
 }
 
 MasterClient::~MasterClient() {

@@ -99,6 +99,8 @@ class MasterClient {
   /// Appends the addresses that are not yet known, as after the replacement of a master.
   void add_addresses(const std::vector<Address>& addresses);
   const std::vector<Address>& get_addresses() const { return addresses_; }
+  /// True if the presumed leader is reached through another master.
+  bool is_relayed() const { return rpc_client_.is_relayed(addresses_[leader_index_]); }
 
  private:
   struct Call;

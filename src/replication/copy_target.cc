@@ -31,8 +31,10 @@ bool is_file_name_valid(std::string_view name) {
 
 }  // namespace
 
-CopyTarget::CopyTarget(HostContext& context)
-    : context_(context), rpc_client_(context.environment) {}
+CopyTarget::CopyTarget(HostContext& context) : context_(context), rpc_client_(context.environment) {
+  rpc_client_.enable_relays(
+      [this](const Address&) { return context_.transport->list_relay_addresses(); });
+}
 
 CopyTarget::~CopyTarget() = default;
 

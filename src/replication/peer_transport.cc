@@ -64,6 +64,15 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
                                  "Times that a Raft peer went down.")) {
   rpc_client_.set_disconnect_callback(std::bind_front(&PeerTransport::handle_disconnect, this));
+  rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
+}
+
+std::vector<Address> PeerTransport::list_relay_addresses() const {
+  std::vector<Address> addresses;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.is_heard && !peer.is_relayed) addresses.push_back(peer.address);
+  }
+  return addresses;
 }
 
 void PeerTransport::start_transport(RpcServer& rpc_server) {
@@ -134,7 +143,7 @@ void PeerTransport::send_frame(Peer& peer) {
   if (is_ping) peer.frame += options_.address;
   const FrameHeader header{.format_version = kFrameFormatVersion,
                            .flags = static_cast<uint8_t>(
-                               peer.is_heard * kHearsTarget | peer.shares_group * kWantsPings |
+                               peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
                                health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
                                health_.is_congested * kCongested | is_ping * kPing),
                            .write_pressure_percent = health_.write_pressure_percent,
@@ -246,7 +255,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
   spdlog::debug("peer is {}: server_id={} address={}", is_up ? "up" : "down", peer.server_id,
                 peer.address);
   // A former peer is expected to be silent. It would answer a frame, and so be up again.
-  const bool is_expected_silence = !peer.is_heard && !peer.shares_group && !peer.wants_pings;
+  const bool is_expected_silence = !peer.is_heard && !peer.is_monitored() && !peer.wants_pings;
   if (!is_expected_silence) open_frame(peer);
   if (is_up) {
     ++peer.outgoing_session;
@@ -296,7 +305,8 @@ void PeerTransport::handle_tick() {
       // A peer that moved while this server could not hear it is found through a configuration.
       peer.has_told_address = peer.has_told_address && peer.is_heard;
     }
-    const bool needs_pings = peer.shares_group || (peer.is_heard && peer.wants_pings);
+    peer.is_relayed = rpc_client_.is_relayed(peer.address);
+    const bool needs_pings = peer.is_monitored() || (peer.is_heard && peer.wants_pings);
     if ((++peer.ticks_since_send >= kTicksPerPing || is_late) && needs_pings) open_frame(peer);
   }
   std::erase_if(peers_, [&](const auto& entry) {
@@ -363,7 +373,7 @@ std::vector<PeerStatus> PeerTransport::get_peers() const {
   std::vector<PeerStatus> statuses;
   for (const auto& [server_id, peer] : peers_) {
     statuses.push_back({server_id, peer.address, peer.is_up, peer.shares_group, peer.wal_position,
-                        is_observed(peer)});
+                        is_observed(peer), peer.is_relayed});
   }
   return statuses;
 }

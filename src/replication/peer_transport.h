@@ -80,17 +80,23 @@ class PeerTransport {
   /// Returns the empty string for an unknown server.
   Address get_peer_address(ServerId server_id) const;
   std::vector<PeerStatus> get_peers() const;
+  /// Returns the peers that may relay a connection to another one.
+  std::vector<Address> list_relay_addresses() const;
 
  private:
   struct FrameHeader;
 
   struct Peer {
+    /// A broken link stays monitored after its repair, so that the masters keep avoiding it.
+    bool is_monitored() const { return shares_group || is_relayed; }
+
     ServerId server_id;
     Address address;
     /// The peer has told its address, which then outranks those in configurations.
     bool has_told_address = false;
     bool shares_group = false;
     bool is_up = false;
+    bool is_relayed = false;
     /// A frame has arrived within the failure timeout, and no connection has been reset since.
     bool is_heard = false;
     size_t silent_tick_count = 0;

@@ -148,6 +148,8 @@ struct PeerStatus {
   /// The peer reported `wal_position` within the last two seconds, or has refused every connection
   /// since then.
   bool is_position_current = false;
+  /// The direct link is broken, and a third server relays the frames.
+  bool is_relayed = false;
 };
 
 struct ReplicaHostOptions {

@@ -105,6 +105,8 @@ void Heartbeater::send_heartbeat() {
   request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
   request.set_refuses_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
+  request.set_is_relayed(master_client_.is_relayed());
+  request.set_relayed_connection_count(core_.get_rpc_server().count_relayed_connections());
   add_peers(request);
   master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
                            std::bind_front(&Heartbeater::handle_response, this));
@@ -138,10 +140,11 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
 
 void Heartbeater::add_peers(pb::HeartbeatRequest& request) const {
   for (const PeerStatus& peer : core_.get_host().get_peers()) {
-    if (!peer.shares_group) continue;
+    if (!peer.shares_group && !peer.is_relayed) continue;
     pb::PeerReport& report = *request.add_peers();
     report.set_server_id(peer.server_id.value);
     report.set_is_up(peer.is_alive);
+    report.set_is_relayed(peer.is_relayed);
     report.set_wal_position(
         std::max(peer.wal_position.value, core_.get_witness().get_wal_position(peer.server_id)));
   }

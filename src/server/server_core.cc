@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
 
 namespace nyala {
@@ -21,6 +22,9 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
     }
     RETURN_IF_ERROR(core->replace_identity(opened.error().message));
   }
+  core->rpc_server_.serve_as_relay([&server = *core](const Address& target) {
+    return std::ranges::contains(server.list_peer_addresses(), target);
+  });
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
   spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",
                options.listen_address, format_hex_id(core->get_server_id().value),

@@ -146,6 +146,7 @@ WitnessPoll::WitnessPoll(Environment& environment, const pb::CheckClaimRequest& 
       addresses_(std::move(addresses)),
       on_progress_(std::move(on_progress)),
       retry_timers_(addresses_.size()) {
+  rpc_client_.enable_relays([this](const Address&) { return addresses_; });
   grace_timer_ = loop_.start_timer(kGracePeriod, [this] {
     grace_timer_ = {};
     report_progress();

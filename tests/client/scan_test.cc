@@ -335,7 +335,8 @@ TEST_F(ClientScanTest, fails_a_stream_that_learns_of_a_dropped_range_after_its_f
   increment_rows(0, 200);
   // The remaining tablet keeps the old schema version, and so serves the client's old routes.
   const std::string& master_host = cluster_->get_masters()[0].get_host_name();
-  get_simulation().set_link_blocked(master_host, find_leader(0).get_host_name(), true);
+  get_simulation().set_link_blocked(find_leader(0).get_host_name(), master_host, true);
+  get_simulation().run_for(2 * cluster_options_.master.liveness_timeout);
   pb::TableChange change;
   *change.mutable_drop_range() = convert_to_message(make_range(100, 200));
   change_table(change);

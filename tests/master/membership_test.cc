@@ -92,15 +92,6 @@ TEST_F(MembershipTest, replaces_the_replicas_of_a_server_that_reaches_only_the_m
   EXPECT_TRUE(wait_until_balanced(4));
 }
 
-TEST_F(MembershipTest, one_broken_link_moves_no_replica) {
-  start_with_rows(1, 5, 20);
-  cluster_->get_simulation().set_link_blocked(get_tserver(0).get_host_name(),
-                                              get_tserver(1).get_host_name(), true);
-  run_for(2 * options_.master.repair_grace_period);
-  EXPECT_EQ(get_count_range(&pb::ServerStatus::replica_count).min, 12);
-  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
-}
-
 TEST_F(MembershipTest, a_server_that_cannot_flush_blocks_no_write_and_is_emptied) {
   options_.tserver.maintenance.max_unflushed_age = 1s;
   start_with_rows(1, 4, 20);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 
 namespace nyala::simulation {
 namespace {
@@ -102,6 +103,19 @@ void FaultInjector::stop_faults() {
         kSetServerModeMethod, make_mode_request(node, pb::SERVER_MODE_ACTIVE), 1min);
     if (!response) {
       workload_.report_violation(fmt::format("cannot reset a server's mode: {}", response.error()));
+    }
+  }
+}
+
+void FaultInjector::break_lasting_link(const std::vector<std::string>& client_host_names) {
+  if (!workload_.scenario.lasting_link) return;
+  const LastingLink& link = *workload_.scenario.lasting_link;
+  for (const std::string& source :
+       link.source.empty() ? std::span(client_host_names) : std::span(&link.source, 1)) {
+    for (const auto& direction : {std::pair(source, link.target), std::pair(link.target, source)}) {
+      ++link_block_counts_[direction];
+      simulation_.set_link_blocked(direction.first, direction.second, true);
+      if (link.is_one_way) break;
     }
   }
 }

@@ -28,6 +28,9 @@ class FaultInjector {
   /// persisted a later state: a more recent image is outside the documented limit.
   void save_disk_images();
   void start_faults();
+  /// Breaks the scenario's link for the rest of the run. A link of clients is broken for each of
+  /// `client_host_names`, so this may be called again with further names.
+  void break_lasting_link(const std::vector<std::string>& client_host_names);
   /// Ends every fault except wrong clocks. The supervisor keeps running.
   void stop_faults();
 

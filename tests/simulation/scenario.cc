@@ -80,6 +80,24 @@ void draw_faults(Random& random, Scenario& scenario) {
   scenario.fault_phase_duration = draw_element<Duration>(random, {4s, 8s, 8s, 16s});
 }
 
+/// A sole master is no majority for a host that cannot reach it, so its links stay.
+LastingLink draw_lasting_link(Random& random, const Scenario& scenario) {
+  const auto draw_host = [&] {
+    return scenario.master_count > 1 && random.draw_bool(0.4)
+               ? fmt::format("master{}", random.draw_below(scenario.master_count))
+               : fmt::format("tserver{}", random.draw_below(scenario.tablet_server_count));
+  };
+  LastingLink link{.target = draw_host(), .is_one_way = random.draw_bool(0.3)};
+  if (random.draw_bool(0.3)) return link;
+  while (link.source.empty() || link.source == link.target) link.source = draw_host();
+  return link;
+}
+
+std::string describe_link(const LastingLink& link) {
+  return fmt::format("{}{}{}", link.source.empty() ? "clients" : link.source,
+                     link.is_one_way ? "->" : "<->", link.target);
+}
+
 void stretch_time(Random& random, Scenario& scenario) {
   scenario.time_scale = 40;
   scenario.write_interval *= scenario.time_scale;
@@ -126,6 +144,9 @@ Scenario draw_scenario(uint64_t seed) {
   draw_workload(random, scenario);
   draw_faults(random, scenario);
   if (random.draw_bool(0.04)) stretch_time(random, scenario);
+  if (Random link_random(hash_bytes("lasting link", seed)); link_random.draw_bool(0.3)) {
+    scenario.lasting_link = draw_lasting_link(link_random, scenario);
+  }
   return scenario;
 }
 
@@ -137,7 +158,7 @@ std::string describe_scenario(const Scenario& scenario) {
       "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
       "schema_changes={} truncation={} network_delay={} disk_delay={} segment_bytes={} "
       "flush_threshold_bytes={} "
-      "injects_faults={} fault_phase={} faults=[{}]",
+      "injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
       duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
@@ -145,7 +166,8 @@ std::string describe_scenario(const Scenario& scenario) {
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
       scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,
-      duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "));
+      duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "),
+      scenario.lasting_link.transform(describe_link).value_or("none"));
 }
 
 }  // namespace nyala::simulation

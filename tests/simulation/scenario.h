@@ -1,6 +1,7 @@
 // The configuration of one simulation, all of which is derived from its seed.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,15 @@ std::string_view format_as(FaultKind kind);
 
 enum class KeyLayout : uint8_t { kId, kZoneThenId, kIdThenZone };
 
+/// A link that breaks when the faults start and stays broken, so that the cluster must converge and
+/// serve the final reads and writes without it.
+struct LastingLink {
+  /// Host names. An empty source stands for every client.
+  std::string source;
+  std::string target;
+  bool is_one_way = false;
+};
+
 struct Scenario {
   bool has_fault(FaultKind kind) const;
 
@@ -74,6 +84,7 @@ struct Scenario {
 
   /// Each seed enables a subset, so that rare combinations are not drowned by the other faults.
   std::vector<FaultKind> faults;
+  std::optional<LastingLink> lasting_link;
   Duration fault_interval{};
   Duration fault_phase_duration{};
   /// Multiplies the intervals above and the duration of faults. A few seeds use it to outlast the

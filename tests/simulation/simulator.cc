@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "client/cluster_check.h"
 #include "simulation/fault_injector.h"
@@ -104,6 +105,8 @@ class Simulator {
     injector_.emplace(workload_, cluster_, clients_, process_->client.get_master_client());
     simulation_.run_for(300ms);
     injector_->save_disk_images();
+    injector_->break_lasting_link(clients_ | std::views::transform(&ClientHost::get_host_name) |
+                                  std::ranges::to<std::vector>());
     injector_->start_faults();
     if (simulation_.run_until([&] { return workload_.violation.has_value(); },
                               scenario_.fault_phase_duration)) {
@@ -194,6 +197,7 @@ class Simulator {
 
   /// Reads every row from followers, increments it, and reads it from the leaders.
   Result<void> verify_service() {
+    injector_->break_lasting_link({"admin"});
     ASSIGN_OR_RETURN(process_->table,
                      run_operation<TableHandle>("the final open_table", [&](auto on_result) {
                        process_->client.open_table(process_->table->id, on_result);

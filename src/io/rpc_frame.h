@@ -1,0 +1,51 @@
+// The frames of an RPC connection: a FrameHeader and a body. Internal to src/io.
+#pragma once
+
+#include "io/network.h"
+
+namespace nyala {
+
+enum class FrameKind : uint8_t {
+  kRequest = 1,
+  kResponse,
+  /// The body is the error's code and its message.
+  kError,
+  kCancel,
+  /// The server answers with kPong at once, whatever services it has.
+  kPing,
+  kPong,
+  /// The body is an address. The server forwards all later frames there, or closes the connection.
+  kRelayTo,
+  /// A relay's first frame. The body is the PeerRole of its caller, in one byte.
+  kRelayedRole,
+};
+
+struct [[gnu::packed]] FrameHeader {
+  FrameKind kind;
+  uint16_t method = 0;
+  uint64_t call_id = 0;  ///< 0 for a one-way message.
+};
+static_assert(sizeof(FrameHeader) == 11);
+
+inline void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
+  connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
+}
+
+/// Removes the header from `frame`. A truncated frame gives a header of no valid kind.
+inline FrameHeader split_header(SharedBytes& frame) {
+  ByteReader reader(frame.get_view());
+  const auto header = reader.read_fixed<FrameHeader>();
+  frame = frame.make_slice(reader.get_remaining());
+  return header;
+}
+
+/// Connects to `target`, through the server at `relay` unless that is empty.
+inline std::unique_ptr<Connection> open_routed_connection(Network& network, const Address& target,
+                                                          const Address& relay,
+                                                          ConnectionCallbacks callbacks) {
+  auto connection = network.open_connection(relay.empty() ? target : relay, std::move(callbacks));
+  if (!relay.empty()) send_rpc_frame(*connection, {FrameKind::kRelayTo}, target);
+  return connection;
+}
+
+}  // namespace nyala
