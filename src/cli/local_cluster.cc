@@ -71,8 +71,9 @@ Result<std::vector<StartingServer>> spawn_servers(const ClusterLayout& layout,
 Result<void> wait_for_servers(const ClusterLayout& layout, std::span<StartingServer> servers) {
   Result<void> result;
   const auto is_ready = [](const StartingServer& server) {
-    return server.process->is_paused() ||
-           fetch_page(server.node.get_http_address(), "/health", kHealthTimeout).status == 200;
+    if (server.process->is_paused()) return true;
+    const HttpResponse page = fetch_page(server.node.get_http_address(), "/health", kHealthTimeout);
+    return page.status == 200 || page.body.starts_with(kDegradedPrefix);
   };
   size_t ready_count = 0;
   const bool is_done = poll_until(kStartTimeout, [&] {

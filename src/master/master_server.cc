@@ -64,6 +64,7 @@ class MasterServer final : public Server {
   }
 
   bool is_ready() const override { return is_voter_; }
+  Result<void> check_health() const override { return core_->get_host().check_health(); }
 
   void prepare_shutdown(Task on_done) override {
     if (disk_check_) return on_done();

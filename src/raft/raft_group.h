@@ -147,6 +147,8 @@ class RaftGroup {
   void evict_through(LogIndex index) { log_.evict_through(std::min(index, durable_index_)); }
   /// Marks the state machine as lost. The log is kept, but no longer grows.
   void abandon_data();
+  /// Reverts abandon_data. The leader learns of it from the answer to its next copy offer.
+  void restore_data() { has_data_ = true; }
   /// Replaces the log with an empty one, for a copied checkpoint or a tombstone.
   void replace_log(RaftLog log, bool has_data);
   /// True if the entries after `id` are all that this replica needs to catch up.

@@ -166,7 +166,8 @@ void CopyDownload::finish_transfer(Duration delay) {
 }
 
 void CopyDownload::fail_transfer(Error error) {
-  if (!error_) error_ = std::move(error);
+  // After a failed local write or sync, the files must not be kept as those of an interrupted copy.
+  if (!error_ || error_->code == ErrorCode::kUnavailable) error_ = std::move(error);
   finish_transfer({});
 }
 

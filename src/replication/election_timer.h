@@ -13,6 +13,8 @@ class ElectionTimer {
   /// `on_timeout` campaigns, unless that is not possible yet.
   ElectionTimer(HostContext& context, TabletId tablet_id, const RaftGroup& group,
                 std::function<void()> on_timeout);
+  ElectionTimer(const ElectionTimer&) = delete;
+  ~ElectionTimer() { cancel_timer(); }
 
   void schedule_election(ElectionTrigger trigger);
   /// Gives the preferred leader time to start, after a creation or a restart.

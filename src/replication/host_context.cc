@@ -1,8 +1,8 @@
 #include "replication/host_context.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "io/resource_errors.h"
 
 namespace nyala {
 namespace {
@@ -45,7 +45,10 @@ HostContext::HostContext(Environment& environment, StateMachineFactory& factory,
       copy_throttle(this->options.min_copy_bytes_per_second,
                     this->options.max_copy_bytes_per_second),
       elections_won(get_counter(environment.get_metrics(), "nyala_raft_elections_won_total",
-                                "Times that a replica on this server became leader.")) {}
+                                "Times that a replica on this server became leader.")),
+      replica_failures(
+          get_counter(environment.get_metrics(), "nyala_replica_failures_total",
+                      "Times that a replica stopped or did not open because of an error.")) {}
 
 void HostContext::attach_handler(PeerTransport::Handler& handler,
                                  std::function<void()> before_send) {
@@ -146,10 +149,7 @@ std::string HostContext::get_replica_directory(TabletId tablet_id, DirectoryId d
 }
 
 void HostContext::remove_directory(std::string path) {
-  environment.get_executor().submit_task(kReplicaFilePriority, [this, path = std::move(path)] {
-    const Result<void> removed = environment.get_file_system().remove_path(path);
-    if (!removed) spdlog::warn("cannot remove an unused replica directory: {}", removed.error());
-  });
+  remove_path_in_background(environment, kReplicaFilePriority, std::move(path));
 }
 
 }  // namespace nyala

@@ -23,6 +23,10 @@ class BatchedWorker {
 
  protected:
   ~BatchedWorker() = default;
+  /// True while the HostContext holds a pointer to this worker.
+  bool is_queued() const {
+    return is_scheduled_ || awaits_sync_ || awaits_send_capacity_ || awaits_hedge_;
+  }
 
  private:
   friend class HostContext;
@@ -32,7 +36,7 @@ class BatchedWorker {
   bool awaits_hedge_ = false;
 };
 
-/// Thread ownership: the event loop. Workers must live as long as the context.
+/// Thread ownership: the event loop. A worker must not be destroyed before it while it is queued.
 class HostContext {
  public:
   /// Recovers the WAL into `replicas`. The errors are those of ReplicaHost::open_host.
@@ -58,6 +62,7 @@ class HostContext {
   void schedule_hedge(BatchedWorker& worker);
   /// Runs `task` once the record at `position` is durable, but not inside this call.
   void run_when_durable(WalPosition position, Task task);
+  size_t count_tasks_awaiting_sync() const { return tasks_awaiting_sync_.size(); }
   /// Passes `error` to `on_done`, unless that is null, after the current task.
   void defer_error(Error error, CompletionCallback on_done);
   /// Runs `work` on the executor, and then `on_done` with its result on the event loop.
@@ -89,6 +94,7 @@ class HostContext {
   RetiredTablets retired_tablets;
   CopyThrottle copy_throttle;
   prometheus::Counter& elections_won;
+  prometheus::Counter& replica_failures;
 
   uint64_t tick_count = 0;
   /// The host is shutting down, and its replicas no longer campaign.

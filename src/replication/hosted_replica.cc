@@ -19,6 +19,10 @@ constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
 /// A follower applies when this much has accumulated, and at these intervals.
 constexpr size_t kApplyBatchBytes = 32 << 10;
 constexpr uint64_t kTicksPerApply = 3;
+/// On a full disk, this much of the WAL is kept for votes, deletions and appends of up to
+/// kMaxReservedAppendBytes, such as a new leader's first entry.
+constexpr uint64_t kReservedWalBytes = 32 << 10;
+constexpr size_t kMaxReservedAppendBytes = 1 << 10;
 
 RaftOptions choose_raft_options(HostContext& context) {
   if (!context.environment.should_inject_fault("replication.small_appends")) {
@@ -35,27 +39,22 @@ HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
     : context_(context),
       copy_target_(copy_target),
       tablet_id_(recovered.record.tablet_id),
-      stored_state_(recovered.record.state),
       directory_id_(recovered.record.directory_id),
       record_position_(recovered.record_position),
       store_(context, tablet_id_, recovered.record.base.index,
              std::move(recovered.entry_positions)),
       group_(*this, context.options.server_id, recovered.record.hard_state,
-             std::move(recovered.log), stored_state_ == StoredState::kPresent,
+             std::move(recovered.log), recovered.record.state == StoredState::kPresent,
              choose_raft_options(context)),
-      election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }) {
+      election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }),
+      phase_(recovered.record.state) {
   group_.set_may_campaign(false);
   // A copy may have been in progress before a restart.
   if (group_.has_data()) retain_log({});
 }
 
-ReplicaState HostedReplica::get_state() const {
-  if (stored_state_ == StoredState::kDropped) return ReplicaState::kDropped;
-  if (is_running()) return ReplicaState::kRunning;
-  if (is_copying_) return ReplicaState::kCopying;
-  if (stored_state_ == StoredState::kTombstone) return ReplicaState::kTombstone;
-  const bool is_opening = is_creating_ || (stored_state_ == StoredState::kPresent && !has_failed_);
-  return is_opening ? ReplicaState::kOpening : ReplicaState::kFailed;
+bool HostedReplica::is_referenced() const {
+  return !operations_.is_empty() || is_copying_ || callback_token_.use_count() > 1 || is_queued();
 }
 
 LeaderHint HostedReplica::get_leader_hint() const {
@@ -69,14 +68,15 @@ LeaderHint HostedReplica::get_leader_hint() const {
 }
 
 ReplicaStatus HostedReplica::get_status() const {
-  ReplicaStatus status{.tablet_id = tablet_id_,
-                       .state = get_state(),
-                       .term = get_term(),
-                       .is_leader = is_leader(),
-                       .leader_id = group_.get_leader_id(),
-                       .last_index = group_.get_log().get_last_index(),
-                       .commit_index = group_.get_commit_index(),
-                       .applied_index = applier_ ? applier_->get_applied_index() : LogIndex{}};
+  ReplicaStatus status{
+      .tablet_id = tablet_id_,
+      .state = get_state(),
+      .term = get_term(),
+      .is_leader = is_leader(),
+      .leader_id = group_.get_leader_id(),
+      .last_index = group_.get_log().get_last_index(),
+      .commit_index = group_.get_commit_index(),
+      .applied_index = get_applier() ? get_applier()->get_applied_index() : LogIndex{}};
   if (group_.has_data()) {
     status.configuration = group_.get_log().get_configuration_at(status.commit_index);
     status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
@@ -101,7 +101,7 @@ Result<void> HostedReplica::check_proposal_capacity() const {
                       "the disk of server={} or of the followers of tablet_id={} is full",
                       context_.options.address, tablet_id_);
   }
-  return applier_->check_proposal_capacity();
+  return get_applier()->check_proposal_capacity();
 }
 
 Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done,
@@ -114,7 +114,7 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
   }
   if (proposal_class == ProposalClass::kNormal) RETURN_IF_ERROR(check_proposal_capacity());
   const LogPosition position = group_.append_command(std::move(payload));
-  applier_->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
+  get_applier()->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
   context_.schedule_worker(*this);
   return position;
 }
@@ -124,7 +124,7 @@ void HostedReplica::change_configuration(const ConfigurationChange& change,
   const Result<LogIndex> index =
       check_leadership().and_then([&] { return group_.change_configuration(change); });
   context_.schedule_worker(*this);
-  if (index) return applier_->add_proposal(*index, 0, std::move(on_done));
+  if (index) return get_applier()->add_proposal(*index, 0, std::move(on_done));
   context_.defer_error(index.error(), std::move(on_done));
 }
 
@@ -139,7 +139,8 @@ void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback
             .error(),
         std::move(on_done));
   }
-  applier_->add_proposal(group_.force_sole_voter(context_.options.address), 0, std::move(on_done));
+  get_applier()->add_proposal(group_.force_sole_voter(context_.options.address), 0,
+                              std::move(on_done));
   context_.schedule_worker(*this);
 }
 
@@ -150,11 +151,28 @@ Result<void> HostedReplica::transfer_leadership(ServerId target) {
 }
 
 void HostedReplica::report_applied(LogIndex index) {
-  if (applier_) applier_->report_applied(index);
+  if (get_applier()) get_applier()->report_applied(index);
+}
+
+bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
+  if (!context_.wal->is_disk_full() || append.term != get_term()) return true;
+  size_t size_bytes = 0;
+  for (const LogEntry& entry : append.entries) size_bytes += get_charged_bytes(entry);
+  // A later append would be rejected, and the leader would send the dropped one again at once.
+  const bool follows_gap = dropped_append_ && dropped_append_->term == append.term;
+  if (!follows_gap &&
+      (size_bytes <= kMaxReservedAppendBytes ||
+       size_bytes + kReservedWalBytes <= context_.wal->get_allocated_free_bytes())) {
+    return true;
+  }
+  dropped_append_ = {
+      sender, append.term, {append.entries.back().term, append.entries.back().index}};
+  return false;
 }
 
 void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) {
-  if (stored_state_ == StoredState::kDropped) return;
+  if (phase_.is_in<phase::Dropped>()) return;
+  if (!message.entries.empty() && !admit_append(sender, message)) return;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
   switch (message.kind) {
@@ -166,7 +184,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
     case MessageKind::kCloseRequest:
     case MessageKind::kCloseGrant:
     case MessageKind::kCloseRefusal:
-      if (read_waiters_) read_waiters_->handle_message(sender, message);
+      if (get_read_waiters()) get_read_waiters()->handle_message(sender, message);
       return;
     default:
       return;
@@ -197,17 +215,18 @@ void HostedReplica::update_durable_index() {
 // Nothing waits for a follower's apply, so it applies several entries together: the first one
 // takes the cache misses of the tablet's state for all of them.
 bool HostedReplica::is_apply_due() const {
-  return is_leader() || is_apply_tick_ || !group_.get_leader_id() || !applier_->is_idle() ||
-         read_waiters_->has_waiters() || group_.get_log().get_cached_bytes() >= kApplyBatchBytes;
+  return is_leader() || is_apply_tick_ || !group_.get_leader_id() || !get_applier()->is_idle() ||
+         get_read_waiters()->has_waiters() ||
+         group_.get_log().get_cached_bytes() >= kApplyBatchBytes;
 }
 
 void HostedReplica::process_work() {
   if (group_.get_durable_index() < group_.get_log().get_last_index()) update_durable_index();
-  if (is_running() && is_apply_due()) applier_->process_entries();
+  if (is_running() && is_apply_due()) get_applier()->process_entries();
   is_apply_tick_ = false;
   group_.flush_messages();
   if (is_leader() && group_.awaits_chosen_followers()) context_.schedule_hedge(*this);
-  if (is_running()) read_waiters_->process_waiters();
+  if (is_running()) get_read_waiters()->process_waiters();
   election_timer_.cancel_if_led();
   evict_entries();
   report_status_change();
@@ -222,7 +241,7 @@ void HostedReplica::handle_hedge_timeout() {
 void HostedReplica::evict_entries() {
   const ReplicaHostOptions& options = context_.options;
   const RaftLog& log = group_.get_log();
-  LogIndex index = applier_ ? applier_->get_delivered_index() : log.get_last_index();
+  LogIndex index = get_applier() ? get_applier()->get_delivered_index() : log.get_last_index();
   if (context_.cached_bytes > options.log_cache_bytes + options.max_unapplied_bytes) {
     index = log.get_last_index();
   } else if (is_leader() && context_.cached_bytes <= options.log_cache_bytes) {
@@ -270,13 +289,23 @@ void HostedReplica::report_status_change() {
 }
 
 void HostedReplica::handle_tick() {
-  if (read_waiters_ && read_waiters_->has_waiters()) read_waiters_->handle_tick();
+  if (auto* failed = phase_.find_phase<phase::Failed>()) reopen_if_due(*failed);
+  if (dropped_append_ && !context_.wal->is_disk_full()) {
+    // The rejection of this probe has the leader send the entries again.
+    const DroppedAppend dropped = *std::exchange(dropped_append_, std::nullopt);
+    if (dropped.term == get_term() && dropped.sender == group_.get_leader_id()) {
+      handle_message(dropped.sender,
+                     {.kind = MessageKind::kAppend, .term = dropped.term, .id = dropped.last_id});
+    }
+  }
+  if (get_read_waiters() && get_read_waiters()->has_waiters()) get_read_waiters()->handle_tick();
   if (is_leader()) {
     handle_leader_tick();
   } else {
     quorumless_tick_count_ = transfer_tick_count_ = 0;
     is_apply_tick_ = (context_.tick_count + tablet_id_.value) % kTicksPerApply == 0 &&
-                     is_running() && applier_->get_delivered_index() < group_.get_commit_index();
+                     is_running() &&
+                     get_applier()->get_delivered_index() < group_.get_commit_index();
     if (is_apply_tick_) context_.schedule_worker(*this);
   }
 }
@@ -317,9 +346,9 @@ void HostedReplica::choose_quorum() {
 
 bool HostedReplica::has_apply_backlog() const {
   if (!is_running()) return false;
-  return applier_->is_replaying() ||
-         (applier_->get_applied_index() < applier_->get_delivered_index() &&
-          add_duration(applier_->get_applied_timestamp(), context_.options.failure_timeout) <
+  return get_applier()->is_replaying() ||
+         (get_applier()->get_applied_index() < get_applier()->get_delivered_index() &&
+          add_duration(get_applier()->get_applied_timestamp(), context_.options.failure_timeout) <
               context_.clock->get_last_timestamp());
 }
 
@@ -362,7 +391,7 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
     if (!is_record_durable()) awaited_position = std::max(awaited_position, record_position_);
   }
   if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
-  context_.run_when_durable(*awaited_position, [this, target, message] {
+  context_.run_when_durable(*awaited_position, [this, token = callback_token_, target, message] {
     // After kCopyNeeded, this would tell the leader that the replica has data again.
     if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
     context_.transport->send_message(target, tablet_id_, message);
@@ -373,8 +402,8 @@ void HostedReplica::persist_state() {
   is_membership_settled_ = false;
   const RaftLog& log = group_.get_log();
   record_position_ = context_.wal->append_record(encode_replica_record(
-      {tablet_id_, stored_state_, directory_id_, group_.get_hard_state(), log.get_base(),
-       log.get_last_index(), log.get_configuration_at(log.get_base().index)}));
+      {tablet_id_, phase_.get_stored_state(), directory_id_, group_.get_hard_state(),
+       log.get_base(), log.get_last_index(), log.get_configuration_at(log.get_base().index)}));
   context_.schedule_flush();
 }
 
@@ -385,7 +414,8 @@ void HostedReplica::persist_entry(const LogEntry& entry) {
 
 void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
   store_.fetch_entries(first_index, group_.get_log().get_first_cached_index() - 1,
-                       [this, target, term = get_term()](Result<std::vector<LogEntry>> entries) {
+                       [this, token = callback_token_, target,
+                        term = get_term()](Result<std::vector<LogEntry>> entries) {
                          if (!is_leader() || get_term() != term) return;
                          if (!entries) return report_failure(entries.error());
                          group_.send_fetched_entries(target, *entries);
@@ -427,7 +457,7 @@ void HostedReplica::schedule_election(ElectionTrigger trigger) {
 
 void HostedReplica::handle_leadership_loss() {
   retain_log(get_anchored_index());
-  if (applier_) applier_->abandon_proposals(group_.get_commit_index());
+  if (get_applier()) get_applier()->abandon_proposals(group_.get_commit_index());
 }
 
 }  // namespace nyala

@@ -7,11 +7,11 @@
 #include "replication/copy_source.h"
 #include "replication/copy_target.h"
 #include "replication/election_timer.h"
-#include "replication/read_waiters.h"
+#include "replication/replica_phase.h"
 
 namespace nyala {
 
-/// Lives as long as its host, since even a deleted replica has durable state.
+/// Even a deleted replica has durable state, so it lives until it is dropped and its ID retired.
 /// Thread ownership: the event loop.
 class HostedReplica final : public Replica, public BatchedWorker, private RaftDriver {
  public:
@@ -19,7 +19,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   HostedReplica(HostContext& context, CopyTarget& copy_target, RecoveredReplica recovered);
 
   TabletId get_tablet_id() const override { return tablet_id_; }
-  StateMachine& get_state_machine() override { return *state_machine_; }
+  StateMachine& get_state_machine() override { return *phase_.find_runtime()->state_machine; }
   Term get_term() const override { return group_.get_term(); }
   LogIndex get_commit_index() const override { return group_.get_commit_index(); }
   bool is_leader() const override { return group_.is_leader(); }
@@ -35,8 +35,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// Requires is_running().
   void force_sole_voter(LogIndex expected_index, CompletionCallback on_done);
 
-  ReplicaState get_state() const;
-  bool is_running() const { return applier_ && !has_failed_; }
+  ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
+  bool is_running() const { return phase_.is_in<phase::Running>(); }
+  std::optional<Error> get_failure() const { return phase_.get_failure(); }
+  /// True while an operation, a callback or the HostContext refers to this object.
+  bool is_referenced() const;
   /// True while it reads entries back from the WAL, or applies entries that are a second old.
   bool has_apply_backlog() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
@@ -46,7 +49,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// Increases each time a state machine is started.
   uint64_t get_start_count() const { return start_count_; }
   /// Null unless a state machine runs.
-  ReadWaiters* get_read_waiters() { return read_waiters_ ? &*read_waiters_ : nullptr; }
+  ReadWaiters* get_read_waiters() const {
+    ReplicaRuntime* runtime = phase_.find_runtime();
+    return runtime != nullptr && runtime->read_waiters ? &*runtime->read_waiters : nullptr;
+  }
 
   // Events, in hosted_replica.cc.
   void handle_message(ServerId sender, const RaftMessage& message);
@@ -97,6 +103,13 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
     bool operator==(const StatusSummary&) const = default;
   };
 
+  /// The last append that the WAL had no space for.
+  struct DroppedAppend {
+    ServerId sender;
+    Term term;
+    EntryId last_id;
+  };
+
   void send_message(ServerId target, const RaftMessage& message) override;
   void persist_state() override;
   void persist_entry(const LogEntry& entry) override;
@@ -107,7 +120,18 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void schedule_election(ElectionTrigger trigger) override;
   void handle_leadership_loss() override;
 
+  /// Null unless a state machine runs.
+  LogApplier* get_applier() const {
+    ReplicaRuntime* runtime = phase_.find_runtime();
+    return runtime != nullptr && runtime->applier ? &*runtime->applier : nullptr;
+  }
+  /// Requires is_running().
+  LogIndex get_flushed_index() const {
+    return phase_.find_runtime()->state_machine->get_flushed_index();
+  }
   bool is_record_durable() const;
+  /// Returns false if `append` is dropped because the WAL has no space for its entries.
+  bool admit_append(ServerId sender, const RaftMessage& append);
   /// True if this leader has a majority only with followers whose disks are full.
   bool needs_full_voters() const;
   Result<void> check_leadership() const;
@@ -135,7 +159,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void finish_operation();
   void open_state_machine(Task on_done);
   Result<void> start_state_machine(Result<std::unique_ptr<StateMachine>> opened);
+  /// `on_stopped` must leave phase::Stopping.
   void stop_state_machine(Task on_stopped);
+  /// Enters phase::Failed, and decides between reopening and a copy.
+  void enter_failure(Error failure);
+  void reopen_if_due(phase::Failed& failed);
   /// Switches durably to new data, or none, and then removes the old directory.
   void replace_data(StoredState state, CopiedReplica data, Task on_durable);
   void delete_data(StoredState state, CompletionCallback on_done);
@@ -145,17 +173,16 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   HostContext& context_;
   CopyTarget& copy_target_;
   const TabletId tablet_id_;
-  StoredState stored_state_;
   DirectoryId directory_id_;
   /// Of the latest ReplicaRecord.
   std::optional<WalPosition> record_position_;
   LogStore store_;
   RaftGroup group_;
   ElectionTimer election_timer_;
-  std::unique_ptr<StateMachine> state_machine_;
-  /// Set between StateMachine::start_replica and stop_replica.
-  std::optional<LogApplier> applier_;
-  std::optional<ReadWaiters> read_waiters_;
+  ReplicaPhase phase_;
+  /// Each callback that can outlive a drop holds a copy.
+  const std::shared_ptr<bool> callback_token_ = std::make_shared<bool>();
+  std::optional<DroppedAppend> dropped_append_;
 
   uint64_t start_count_ = 0;
   /// A follower's periodic apply is scheduled.
@@ -169,9 +196,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;
 
-  /// A failure is not stored, so that a restart tries the same files again.
-  bool has_failed_ = false;
-  bool is_creating_ = false;
+  /// Of the current files, since they last ran for some minutes.
+  size_t failure_count_ = 0;
   bool is_copying_ = false;
   size_t copy_count_ = 0;
   SlidingVector<Task> operations_;
@@ -184,8 +210,6 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   LogIndex retained_index_;
   uint64_t retention_end_tick_ = 0;
-  /// Each pending checkpoint holds a copy, and keeps the log's base where it is.
-  std::shared_ptr<bool> checkpoint_token_;
 };
 
 }  // namespace nyala

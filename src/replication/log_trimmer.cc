@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "io/resource_errors.h"
+
 namespace nyala {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 /// bounds replay after a restart, and makes a lightly loaded server recycle its segments.
 constexpr uint64_t kRetainedFractionDivisor = 16;
 constexpr Duration kMaxSegmentAge = std::chrono::seconds(60);
+/// The same holds above this number of segments, each of which keeps two descriptors.
+constexpr size_t kMaxRetainedSegmentCount = 32;
 /// Flushes that only age demands are spread, so that one of every replica takes this long. All
 /// replicas pin the same segments, and would otherwise flush at once. See
 /// journal/failover-stalls.md.
@@ -53,7 +57,7 @@ bool LogTrimmer::is_trimming_due() const {
   const uint64_t target_bytes = context_.options.wal_target_bytes;
   const bool is_old =
       context_.loop.get_monotonic_time() - segments.front().end_time > kMaxSegmentAge;
-  return context_.wal->is_disk_full() ||
+  return context_.wal->is_disk_full() || (is_old && segments.size() > kMaxRetainedSegmentCount) ||
          get_segment_bytes() > (is_old ? target_bytes / kRetainedFractionDivisor : target_bytes);
 }
 
@@ -121,7 +125,7 @@ bool LogTrimmer::trim_oldest_segment() {
     if (spilled) {
       release_oldest_segment();
       trim_log();
-    } else if (spilled.error().code != ErrorCode::kDiskFull) {
+    } else if (!is_resource_error(spilled.error())) {
       // Recovery finds the same damage, and has the whole server rebuilt.
       context_.environment.abort_process(add_context(spilled.error(), "spill WAL entries").error());
     }

@@ -25,6 +25,7 @@ Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
 ReadCoordinator::PendingRead ReadCoordinator::prepare_read(
     std::span<const TabletId> tablet_ids) const {
   PendingRead read;
+  read.start_tick = context_.tick_count;
   read.replicas.reserve(tablet_ids.size());
   read.start_counts.reserve(tablet_ids.size());
   for (const TabletId tablet_id : tablet_ids) {

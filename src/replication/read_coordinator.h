@@ -21,6 +21,11 @@ class ReadCoordinator {
                          Duration timeout, ReadCallback on_done);
   Result<void> observe_client_timestamp(Timestamp timestamp);
 
+  /// True while a read that started at or before `tick` may refer to its replicas.
+  bool has_reads_through(uint64_t tick) const {
+    return !pending_reads_.empty() && pending_reads_.front().start_tick <= tick;
+  }
+
  private:
   struct PendingRead {
     ReadRequest request;
@@ -28,6 +33,7 @@ class ReadCoordinator {
     /// HostedReplica::get_start_count of each replica, when the read began.
     std::vector<uint64_t> start_counts;
     TimerId timer;
+    uint64_t start_tick = 0;
   };
 
   /// Looks the replicas up, and refuses the tablets that have none.

@@ -20,7 +20,11 @@ constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
 /// Leaderships return to a server only after it has been healthy for this long, a few per tick.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
+/// A host whose WAL waits for space counts as hung once this many messages wait for the WAL.
+constexpr size_t kMaxTasksAwaitingSpace = 10'000;
 constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
+
+bool has_failed(const HostedReplica* replica) { return replica->get_failure().has_value(); }
 
 class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler {
  public:
@@ -34,7 +38,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         read_coordinator_(*context_, std::bind_front(&ReplicaHostImpl::find_running_replica, this)),
         copy_rate_(get_gauge(context_->environment.get_metrics(),
                              "nyala_copy_limit_bytes_per_second",
-                             "The current limit on replica copy traffic.")) {
+                             "The current limit on replica copy traffic.")),
+        failed_replicas_(get_gauge(context_->environment.get_metrics(), "nyala_failed_replicas",
+                                   "Replicas that wait to be reopened or copied after an error.")) {
     context_->attach_handler(*this, [this] { prepare_frames(); });
     is_recovering_ = !recovered_replicas.empty();
     for (RecoveredReplica& recovered : recovered_replicas) add_replica(std::move(recovered));
@@ -173,6 +179,18 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
+  Result<void> check_health() const override {
+    if (const std::optional<Error> error = context_->wal->get_blocking_error()) {
+      return make_error(ErrorCode::kUnavailable, "the WAL cannot be written: {}",
+                        get_error_name(error->code));
+    }
+    if (is_disk_hung()) return make_error(ErrorCode::kUnavailable, "the disk hangs");
+    const auto failed = std::ranges::find_if(live_replicas_, has_failed);
+    if (failed == live_replicas_.end()) return {};
+    return make_error(ErrorCode::kUnavailable, "{} of {} replicas have failed, the first with {}",
+                      std::ranges::count_if(live_replicas_, has_failed), live_replicas_.size(),
+                      get_error_name((*failed)->get_failure()->code));
+  }
   void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
   bool is_disk_full() const override { return context_->is_disk_full(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
@@ -274,10 +292,27 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void schedule_flush() override { context_->schedule_flush(); }
 
-  void update_group_members() {
-    std::erase_if(live_replicas_, [](const HostedReplica* replica) {
-      return replica->get_state() == ReplicaState::kDropped;
+  /// Destroys the dropped replicas that need no record and that nothing refers to.
+  void release_dropped_replicas() {
+    std::erase_if(live_replicas_, [&](HostedReplica* replica) {
+      if (replica->get_state() != ReplicaState::kDropped) return false;
+      dropped_replicas_.emplace_back(replica, context_->tick_count);
+      return true;
     });
+    std::erase_if(dropped_replicas_, [&](const auto& dropped) {
+      const auto [replica, drop_tick] = dropped;
+      const TabletId tablet_id = replica->get_tablet_id();
+      if (!is_tablet_retired(tablet_id) || replica->is_referenced() ||
+          read_coordinator_.has_reads_through(drop_tick)) {
+        return false;
+      }
+      replica_index_.erase(tablet_id);
+      replicas_.erase(tablet_id);
+      return true;
+    });
+  }
+
+  void update_group_members() {
     std::vector<const Member*> members;
     for (HostedReplica* replica : live_replicas_) {
       for (const Member& member : replica->get_group().get_configuration().members) {
@@ -289,7 +324,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   ServerHealth get_health() const {
     const WriteAheadLog& wal = *context_->wal;
-    const Duration stall_time = context_->get_tick_period() * wal.get_stalled_tick_count();
+    const Duration stall_time = context_->get_tick_period() *
+                                std::min(wal.get_stalled_tick_count(), unresponsive_tick_count_);
     const bool is_exempt = is_recovering_ && context_->tick_count < kMaxPressureExemptionTicks;
     return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
             .is_disk_full = context_->is_disk_full(),
@@ -307,8 +343,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->loop.start_timer(context_->get_tick_period(), [this] { handle_tick(); });
     ++context_->tick_count;
     context_->wal->handle_tick();
+    count_unresponsive_ticks();
     if (!context_->transport->is_started()) return;
     context_->transport->handle_tick();
+    release_dropped_replicas();
+    failed_replicas_.Set(static_cast<double>(std::ranges::count_if(live_replicas_, has_failed)));
     count_followed_groups();
     for (HostedReplica* replica : live_replicas_) replica->handle_tick();
     update_stability();
@@ -323,6 +362,16 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
     copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
     context_->schedule_flush();
+  }
+
+  /// A WAL that only waits for space does not make the host hung, as long as the ceiling file lets
+  /// it confirm reads.
+  void count_unresponsive_ticks() {
+    ServerClock& clock = *context_->clock;
+    const bool confirms_reads = context_->wal->is_awaiting_space() &&
+                                context_->count_tasks_awaiting_sync() < kMaxTasksAwaitingSpace &&
+                                !clock.find_pending_ceiling(clock.get_last_timestamp());
+    unresponsive_tick_count_ = confirms_reads ? 0 : unresponsive_tick_count_ + 1;
   }
 
   void count_followed_groups() {
@@ -363,18 +412,22 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   CopyTarget copy_target_;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
-  /// Without the dropped ones, which accumulate and have no periodic work.
+  /// Without the dropped ones, which have no periodic work, from the next tick on.
   std::vector<HostedReplica*> live_replicas_;
+  /// With the tick at which each left live_replicas_.
+  std::vector<std::pair<HostedReplica*, uint64_t>> dropped_replicas_;
   LogTrimmer log_trimmer_;
   ReadCoordinator read_coordinator_;
   std::set<std::string> unused_directory_names_;
   WalPosition first_record_position_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
+  size_t unresponsive_tick_count_ = 0;
   /// From a restart until the backlog is applied. Meanwhile the host asks for no leadership, and
   /// its write pressure is no reason for its peers to slow their writers.
   bool is_recovering_ = false;
   prometheus::Gauge& copy_rate_;
+  prometheus::Gauge& failed_replicas_;
 };
 
 }  // namespace

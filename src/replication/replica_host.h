@@ -34,7 +34,7 @@ enum class ReplicaState : uint8_t {
   kOpening = 1,  ///< Being created, or its state machine is being opened.
   kRunning,
   kCopying,
-  kFailed,     ///< Has no data, and waits for a leader to start a copy.
+  kFailed,     ///< Waits for a leader to start a copy, or to open its files again.
   kTombstone,  ///< Removed from its group. Keeps its term, vote and last log position.
   kDropped,    ///< Its group no longer exists.
 };
@@ -99,8 +99,9 @@ class Replica {
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
-  /// Reports that the local data is damaged. The replica stops after the current task, and is
-  /// rebuilt by copy. Its files are kept until the copy is complete.
+  /// Reports that the state machine cannot continue. The replica stops after the current task.
+  /// After a resource error its files are opened again. After any other it is rebuilt by copy, or
+  /// opened again if no copy is offered. Its files are kept until a copy is complete.
   virtual void report_failure(const Error& reason) = 0;
 
   /// Succeeds when the change has committed. Errors that mean "not applied": kNotLeader, kConflict,
@@ -200,7 +201,7 @@ class ReplicaHost {
   /// neither sends, receives nor writes, and only get_wal_position, get_peers and
   /// get_replica_statuses may be used. `rpc_server` and `factory` must outlive it.
   /// Errors: kCorruption if and only if synced WAL data is damaged or missing, which makes the disk
-  /// an old disk; kUnsupported for a newer format; kIoError.
+  /// an old disk; kUnsupported for a newer format; resource errors.
   static Result<std::unique_ptr<ReplicaHost>> open_host(Environment& environment,
                                                         RpcServer& rpc_server,
                                                         StateMachineFactory& factory,
@@ -274,6 +275,9 @@ class ReplicaHost {
 
   /// True while one WAL write has taken longer than disk_hang_timeout.
   virtual bool is_disk_hung() const = 0;
+  /// Returns kUnavailable while the WAL cannot be written or a replica has failed. The message has
+  /// no path and no data, so anyone may see it.
+  virtual Result<void> check_health() const = 0;
   /// Reports whether the state machines lack the space to flush.
   virtual void set_storage_full(bool is_full) = 0;
   /// True while the WAL or the state machines lack space. The host then refuses proposals, gives up

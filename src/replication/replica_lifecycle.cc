@@ -7,12 +7,20 @@
 
 #include <algorithm>
 
+#include "io/resource_errors.h"
 #include "replication/hosted_replica.h"
 
 namespace nyala {
 namespace {
 
 constexpr size_t kMaxQueuedOperationCount = 64;
+/// The delay before files are opened again starts at one tick and doubles this often.
+constexpr size_t kMaxReopenBackoffExponent = 6;
+/// After this many failures, which take 8 s at least, an I/O error counts as damage.
+constexpr size_t kMaxIoFailureCount = 7;
+constexpr uint64_t kFailureCountResetTicks = 600 * kTicksPerFailureTimeout;
+/// Damaged files are opened again if the group has had no leader, and so no copy, for this long.
+constexpr uint64_t kCopySourceTimeoutTicks = 5 * kTicksPerFailureTimeout;
 
 }  // namespace
 
@@ -45,7 +53,7 @@ void HostedReplica::enqueue_request(std::move_only_function<void(CompletionCallb
 }
 
 void HostedReplica::open_replica() {
-  if (stored_state_ != StoredState::kPresent) return;
+  if (!phase_.is_in<phase::Opening>()) return;
   enqueue_operation([this] { open_state_machine([this] { finish_operation(); }); });
 }
 
@@ -57,10 +65,7 @@ void HostedReplica::open_state_machine(Task on_done) {
       },
       [this, on_done = std::move(on_done)](Result<std::unique_ptr<StateMachine>> opened) mutable {
         if (const Result<void> started = start_state_machine(std::move(opened)); !started) {
-          spdlog::error("tablet_id={} cannot be opened and will be copied: {}", tablet_id_,
-                        started.error());
-          has_failed_ = true;
-          group_.abandon_data();
+          enter_failure(started.error());
         }
         on_done();
       });
@@ -77,53 +82,97 @@ Result<void> HostedReplica::start_state_machine(Result<std::unique_ptr<StateMach
                       flushed_index, base_index, group_.get_durable_index());
   }
   group_.restore_commit_index(flushed_index);
-  state_machine_ = *std::move(opened);
+  group_.restore_data();
+  ReplicaRuntime& runtime =
+      *phase_.enter_phase(phase::Running{std::make_unique<ReplicaRuntime>()}).runtime;
+  runtime.state_machine = *std::move(opened);
+  runtime.start_tick = context_.tick_count;
+  runtime.applier.emplace(context_, *this, *this, group_, store_, *runtime.state_machine);
+  runtime.read_waiters.emplace(context_, *this, *this, group_, *runtime.applier);
   ++start_count_;
-  checkpoint_token_ = std::make_shared<bool>();
-  applier_.emplace(context_, *this, *this, group_, store_, *state_machine_);
-  read_waiters_.emplace(context_, *this, *this, group_, *applier_);
   group_.set_may_campaign(!context_.is_resigning);
   if (!group_.get_leader_id()) election_timer_.schedule_first_election();
-  state_machine_->start_replica(*this);
+  runtime.state_machine->start_replica(*this);
   return {};
 }
 
 void HostedReplica::stop_state_machine(Task on_stopped) {
-  if (!applier_) return on_stopped();
+  if (auto* running = phase_.find_phase<phase::Running>()) {
+    phase_.enter_phase(phase::Stopping{std::move(running->runtime)});
+  }
+  ReplicaRuntime* runtime = phase_.find_runtime();
+  if (runtime == nullptr) return on_stopped();
   group_.set_may_campaign(false);
-  group_.abandon_data();
-  read_waiters_->refuse_requests();
-  applier_->abandon_proposals({});
-  read_waiters_.reset();
-  applier_.reset();
-  checkpoint_token_.reset();
+  if (is_leader() || !has_leader()) group_.step_down();
+  runtime->read_waiters->refuse_requests();
+  runtime->applier->abandon_proposals({});
+  runtime->read_waiters.reset();
+  runtime->applier.reset();
   context_.schedule_worker(*this);
   // The deferred tasks run after the proposals' callbacks, and outside the state machine's calls.
-  context_.loop.defer_task([this, on_stopped = std::move(on_stopped)]() mutable {
-    state_machine_->stop_replica([this, on_stopped = std::move(on_stopped)]() mutable {
-      context_.loop.defer_task([this, on_stopped = std::move(on_stopped)]() mutable {
-        state_machine_.reset();
-        on_stopped();
-      });
+  context_.loop.defer_task([this, runtime, on_stopped = std::move(on_stopped)]() mutable {
+    runtime->state_machine->stop_replica([this, on_stopped = std::move(on_stopped)]() mutable {
+      context_.loop.defer_task(std::move(on_stopped));
     });
   });
 }
 
 void HostedReplica::report_failure(const Error& reason) {
-  if (!is_running()) return;
-  spdlog::error("tablet_id={} has failed and will be copied: {}", tablet_id_, reason);
-  has_failed_ = true;
+  auto* running = phase_.find_phase<phase::Running>();
+  if (running == nullptr) return;
+  if (context_.tick_count - running->runtime->start_tick > kFailureCountResetTicks) {
+    failure_count_ = 0;
+  }
+  phase_.enter_phase(phase::Stopping{std::move(running->runtime), reason});
   enqueue_operation([this] {
     // An operation that was queued earlier may have replaced the data.
-    if (!has_failed_) return finish_operation();
-    stop_state_machine([this] { finish_operation(); });
+    if (!phase_.is_in<phase::Stopping>()) return finish_operation();
+    stop_state_machine([this] {
+      enter_failure(*phase_.get_failure());
+      finish_operation();
+    });
   });
 }
 
+void HostedReplica::enter_failure(Error failure) {
+  const uint64_t delay_ticks = uint64_t{1} << std::min(failure_count_++, kMaxReopenBackoffExponent);
+  const bool is_damaged = !is_resource_error(failure) || (failure.code == ErrorCode::kIoError &&
+                                                          failure_count_ >= kMaxIoFailureCount);
+  spdlog::error("tablet_id={} has failed and will be {}: failure_count={}: {}", tablet_id_,
+                is_damaged ? "copied" : "reopened", failure_count_, failure);
+  context_.replica_failures.Increment();
+  // Otherwise the log keeps growing, so the replica still counts toward a majority.
+  if (is_damaged) group_.abandon_data();
+  phase_.enter_phase(phase::Failed{
+      std::move(failure),
+      context_.tick_count + delay_ticks + (is_damaged ? kCopySourceTimeoutTicks : 0)});
+}
+
+void HostedReplica::reopen_if_due(phase::Failed& failed) {
+  if (!group_.has_data() && (has_leader() || is_copying_)) {
+    failed.reopen_tick =
+        std::max(failed.reopen_tick, context_.tick_count + kCopySourceTimeoutTicks);
+  }
+  if (context_.tick_count < failed.reopen_tick || !operations_.is_empty()) return;
+  phase_.enter_phase(phase::Opening{std::move(failed.failure)});
+  open_replica();
+}
+
 void HostedReplica::replace_data(StoredState state, CopiedReplica data, Task on_durable) {
-  const DirectoryId old_directory_id = std::exchange(directory_id_, data.directory_id);
-  stored_state_ = state;
-  has_failed_ = false;
+  if (state == StoredState::kPresent) {
+    phase_.enter_phase(phase::Opening{});
+  } else if (state == StoredState::kTombstone) {
+    phase_.enter_phase(phase::Tombstone{});
+  } else {
+    phase_.enter_phase(phase::Dropped{});
+  }
+  failure_count_ = 0;
+  DirectoryId old_directory_id = std::exchange(directory_id_, data.directory_id);
+  if (state == StoredState::kDropped && old_directory_id && context_.is_disk_full()) {
+    // The record may need this space. If a crash loses it, the masters repeat the drop.
+    context_.remove_directory(
+        context_.get_replica_directory(tablet_id_, std::exchange(old_directory_id, {})));
+  }
   // The ceiling must cover the timestamps in a checkpoint before the checkpoint counts.
   context_.clock->extend_ceiling();
   store_.reset_store(data.id.index);
@@ -136,19 +185,21 @@ void HostedReplica::replace_data(StoredState state, CopiedReplica data, Task on_
         if (old_directory_id) {
           context_.remove_directory(context_.get_replica_directory(tablet_id_, old_directory_id));
         }
-        if (stored_state_ != StoredState::kPresent) return on_durable();
+        if (!phase_.is_in<phase::Opening>()) return on_durable();
         open_state_machine(std::move(on_durable));
       });
 }
 
 void HostedReplica::create_replica(Configuration configuration, std::string metadata,
                                    CompletionCallback on_done) {
-  is_creating_ = stored_state_ == StoredState::kVacant;
+  // The masters would take a report of the vacant replica for a failure.
+  if (phase_.is_in<phase::Vacant>() && operations_.is_empty())
+    phase_.enter_phase(phase::Creating{});
   enqueue_request(
       [this, configuration = std::move(configuration),
        metadata = std::move(metadata)](CompletionCallback on_done) mutable {
-        is_creating_ = stored_state_ == StoredState::kVacant;
-        if (!is_creating_) return on_done({});
+        if (phase_.is_in<phase::Vacant>()) phase_.enter_phase(phase::Creating{});
+        if (!phase_.is_in<phase::Creating>()) return on_done({});
         CopiedReplica data{context_.draw_directory_id(), {}, std::move(configuration)};
         const std::string directory = context_.get_replica_directory(tablet_id_, data.directory_id);
         context_.run_blocking(
@@ -159,8 +210,8 @@ void HostedReplica::create_replica(Configuration configuration, std::string meta
             },
             [this, directory, data = std::move(data),
              on_done = std::move(on_done)](Result<void> created) mutable {
-              is_creating_ = false;
               if (!created) {
+                phase_.enter_phase(phase::Vacant{});
                 context_.remove_directory(directory);
                 return on_done(std::move(created));
               }
@@ -173,7 +224,8 @@ void HostedReplica::create_replica(Configuration configuration, std::string meta
 
 void HostedReplica::delete_data(StoredState state, CompletionCallback on_done) {
   ++deletion_count_;
-  if (stored_state_ == state || stored_state_ == StoredState::kDropped) return on_done({});
+  if (phase_.get_stored_state() == state || phase_.is_in<phase::Dropped>()) return on_done({});
+  if (group_.has_data()) group_.abandon_data();
   stop_state_machine([this, state, on_done = std::move(on_done)]() mutable {
     replace_data(state, {}, [on_done = std::move(on_done)]() mutable { on_done({}); });
   });
@@ -210,7 +262,7 @@ void HostedReplica::handle_copy_offer(ServerId leader_id, const RaftMessage& off
   }
   const Result<Configuration> configuration = decode_configuration(offer.configuration);
   if (!configuration ||
-      (stored_state_ == StoredState::kTombstone && configuration->index < membership_index_)) {
+      (phase_.is_in<phase::Tombstone>() && configuration->index < membership_index_)) {
     return;
   }
   membership_index_ = std::max(membership_index_, configuration->index);
@@ -252,6 +304,7 @@ void HostedReplica::install_copy(CopiedReplica copied, uint64_t deletion_count) 
       return finish_copy();
     }
     spdlog::info("tablet_id={} was copied at index={}", tablet_id_, copied.id.index);
+    if (group_.has_data()) group_.abandon_data();
     stop_state_machine([this, copied = std::move(copied), finish_copy]() mutable {
       replace_data(StoredState::kPresent, std::move(copied), finish_copy);
     });

@@ -343,14 +343,14 @@ TEST(Membership, a_retired_tombstone_leaves_the_wal_and_is_never_revived) {
   const TabletIdRange range{kTabletId, kTabletId + 1};
   host.host->retire_tablets({&range, 1});
   cluster.write_values(kOtherTabletId, 1000);
-  EXPECT_EQ(cluster.get_state(2), ReplicaState::kDropped);
+  EXPECT_FALSE(host.host->get_replica_status(kTabletId)) << "the replica is still in memory";
   cluster.restart_host(2);
   EXPECT_FALSE(host.host->get_replica_status(kTabletId));
 
   ASSERT_TRUE(cluster.change_configuration(kTabletId, kAddLearner, host));
   cluster.create_group(kTabletId, {2});
   cluster.write_values(kTabletId, 200);
-  EXPECT_EQ(cluster.get_state(2), ReplicaState::kDropped);
+  EXPECT_EQ(host.host->get_replica_statuses().size(), 1);
   EXPECT_EQ(cluster.list_files(2, "/data/replicas").size(), 1);
 }
 

@@ -35,9 +35,9 @@ LogIndex HostedReplica::get_anchored_index() const {
 }
 
 void HostedReplica::discard_entries_before(WalPosition position, bool honors_anchors) {
-  if (!is_running() || checkpoint_token_.use_count() > 1) return;
-  LogIndex index = std::min({store_.find_last_index_before(position),
-                             state_machine_->get_flushed_index(), applier_->get_delivered_index()});
+  if (!is_running() || phase_.find_runtime()->checkpoint_token.use_count() > 1) return;
+  LogIndex index = std::min({store_.find_last_index_before(position), get_flushed_index(),
+                             get_applier()->get_delivered_index()});
   if (honors_anchors) index = std::min(index, get_anchored_index());
   if (index <= group_.get_log().get_base().index) return;
   store_.discard_through(index);
@@ -51,21 +51,21 @@ LogIndex HostedReplica::find_committed_index_before(WalPosition position) const 
 
 bool HostedReplica::needs_flush_before(WalPosition position) const {
   if (!is_running()) return get_state() == ReplicaState::kOpening;
-  return find_committed_index_before(position) > state_machine_->get_flushed_index();
+  return find_committed_index_before(position) > get_flushed_index();
 }
 
 void HostedReplica::request_flush_before(WalPosition position) {
   if (is_running() && needs_flush_before(position) &&
-      applier_->get_applied_index() >= find_committed_index_before(position) &&
+      get_applier()->get_applied_index() >= find_committed_index_before(position) &&
       context_.tick_count >= next_flush_request_tick_) {
     next_flush_request_tick_ = context_.tick_count + kTicksPerFailureTimeout;
-    state_machine_->request_flush();
+    get_state_machine().request_flush();
   }
 }
 
 void HostedReplica::rewrite_record_before(WalPosition position) {
   const bool is_needed =
-      stored_state_ != StoredState::kDropped || !context_.retired_tablets.contains_id(tablet_id_);
+      !phase_.is_in<phase::Dropped>() || !context_.retired_tablets.contains_id(tablet_id_);
   if (is_needed && record_position_ && *record_position_ < position) persist_state();
 }
 
@@ -73,19 +73,20 @@ void HostedReplica::create_checkpoint(CheckpointCallback on_done) {
   if (!is_running()) return open_checkpoint(std::move(on_done));
   // What is not flushed would be sent as log entries, which are larger than files, are not
   // throttled, and cost the target a WAL write and an apply. See journal/failover-stalls.md.
-  const LogIndex index = applier_->get_applied_index();
-  if (state_machine_->get_flushed_index() < index) state_machine_->request_flush();
+  const LogIndex index = get_applier()->get_applied_index();
+  if (get_flushed_index() < index) get_state_machine().request_flush();
   wait_for_flush(index, context_.loop.get_monotonic_time() + kCheckpointFlushTimeout,
                  std::move(on_done));
 }
 
 void HostedReplica::wait_for_flush(LogIndex index, MonotonicTime deadline,
                                    CheckpointCallback on_done) {
-  if (!is_running() || state_machine_->get_flushed_index() >= index ||
+  if (!is_running() || get_flushed_index() >= index ||
       context_.loop.get_monotonic_time() >= deadline) {
     return open_checkpoint(std::move(on_done));
   }
-  context_.loop.start_timer(kFlushPollInterval, [=, this, on_done = std::move(on_done)]() mutable {
+  context_.loop.start_timer(kFlushPollInterval, [=, this, token = callback_token_,
+                                                 on_done = std::move(on_done)]() mutable {
     wait_for_flush(index, deadline, std::move(on_done));
   });
 }
@@ -95,10 +96,13 @@ void HostedReplica::open_checkpoint(CheckpointCallback on_done) {
     return make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id_);
   };
   if (!is_running()) return on_done(make_stopped_error());
-  state_machine_->create_checkpoint(
-      [this, token = checkpoint_token_, make_stopped_error,
-       on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
-        if (std::exchange(token, nullptr) != checkpoint_token_ || !is_running()) {
+  get_state_machine().create_checkpoint(
+      [this, callback_token = callback_token_, token = phase_.find_runtime()->checkpoint_token,
+       make_stopped_error, on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
+        const bool is_same_runtime =
+            is_running() && token == phase_.find_runtime()->checkpoint_token;
+        token.reset();
+        if (!is_same_runtime) {
           return on_done(make_stopped_error());
         }
         if (!checkpoint) return on_done(std::unexpected(checkpoint.error()));

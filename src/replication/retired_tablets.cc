@@ -10,6 +10,7 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr Duration kSaveRetryDelay = std::chrono::seconds(10);
 
 std::vector<TabletIdRange> merge_ranges(std::vector<TabletIdRange> ranges) {
   std::ranges::sort(ranges, {}, &TabletIdRange::first);
@@ -54,7 +55,15 @@ void RetiredTablets::save_ranges(std::function<void()> on_change) {
   }
   auto finish_save = [this, ranges = ranges_, on_change](const Result<void>& saved) {
     is_saving_ = false;
-    if (!saved) return spdlog::warn("keeping the records of dropped replicas: {}", saved.error());
+    if (!saved) {
+      spdlog::warn("keeping the records of dropped replicas: {}", saved.error());
+      is_saving_ = true;
+      environment_.get_loop().start_timer(kSaveRetryDelay, [this, on_change] {
+        is_saving_ = false;
+        save_ranges(on_change);
+      });
+      return;
+    }
     durable_ranges_ = ranges;
     on_change();
     save_ranges(on_change);

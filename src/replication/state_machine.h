@@ -61,9 +61,10 @@ class StateMachine {
   /// with false when it has stopped leading after that.
   virtual void handle_leadership_change(bool is_leader) {}
 
-  /// The last call before the replica is deleted or rebuilt. Run `on_stopped` on the event loop,
-  /// possibly inside this call, once no task writes to the directory. The host later destroys the
-  /// object and removes the directory. At process teardown it is destroyed without this call.
+  /// The last call before the replica is deleted, rebuilt or reopened. Run `on_stopped` on the
+  /// event loop, possibly inside this call, once no task writes to the directory. The host later
+  /// destroys the object, and may remove or open the directory. At process teardown it is destroyed
+  /// without this call.
   virtual void stop_replica(Task on_stopped) = 0;
 };
 
@@ -81,7 +82,7 @@ class StateMachineFactory {
   /// else open_state needs to report `index` as the flushed index.
   virtual Result<void> install_checkpoint(TabletId tablet_id, const std::string& directory,
                                           LogIndex index, std::string_view metadata) = 0;
-  /// After an error the replica is rebuilt by copy.
+  /// An error counts as in Replica::report_failure.
   virtual Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                            const std::string& directory) = 0;
 };

@@ -37,6 +37,7 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
   bool is_ready() const override { return command_executor_.has_value(); }
+  Result<void> check_health() const override { return core_->get_host().check_health(); }
   ServerId get_server_id() const override { return core_->get_server_id(); }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
 

@@ -62,6 +62,13 @@ bool has_password(const httplib::Request& request, std::string_view expected) {
          CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
 }
 
+HttpResponse make_health_page(const Server& server) {
+  if (!server.is_ready()) return {.status = 503, .body = "starting\n"};
+  const Result<void> health = server.check_health();
+  if (health) return {.body = "ready\n"};
+  return {.status = 503, .body = fmt::format("{}{}\n", kDegradedPrefix, health.error().message)};
+}
+
 class HttpEndpointImpl final : public HttpEndpoint {
  public:
   HttpEndpointImpl(std::unique_ptr<httplib::Server> http_server, std::string password,
@@ -97,10 +104,8 @@ class HttpEndpointImpl final : public HttpEndpoint {
  private:
   HttpResponse make_page(const httplib::Request& request) {
     if (request.path == "/health") {
-      return run_on_loop([&server = server_](HttpCallback on_response) {
-        on_response(server.is_ready() ? HttpResponse{.body = "ready\n"}
-                                      : HttpResponse{.status = 503, .body = "starting\n"});
-      });
+      return run_on_loop(
+          [&server = server_](HttpCallback on_response) { on_response(make_health_page(server)); });
     }
     if (!password_.empty() && !has_password(request, password_)) {
       return {.status = 401, .body = "A password is required.\n"};

@@ -9,6 +9,9 @@
 
 namespace nyala {
 
+/// Starts the /health page of a server that has started, but has a failed replica or disk.
+inline constexpr std::string_view kDegradedPrefix = "degraded: ";
+
 struct HttpEndpointOptions {
   Address address;
   /// If not empty, every page but /health requires basic authentication with the file's first line

@@ -43,6 +43,8 @@ class Server {
 
   /// True once the data directory has been verified and the server takes part in the cluster.
   virtual bool is_ready() const = 0;
+  /// Requires is_ready(). Returns the error of ReplicaHost::check_health.
+  virtual Result<void> check_health() const { return {}; }
   /// Hands over every leadership, and then runs `on_done`. Takes a few seconds at most.
   virtual void prepare_shutdown(Task on_done) = 0;
   /// Answers a GET request for any path but /health and /metrics.

@@ -22,6 +22,10 @@ Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   if (file.handle_ == nullptr) {
     lock.unlock();
     Result<std::shared_ptr<File>> opened = file_system_.open_file(file.path, OpenMode::kRead);
+    if (!opened && opened.error().code == ErrorCode::kResourceExhausted) {
+      close_idle_files();
+      opened = file_system_.open_file(file.path, OpenMode::kRead);
+    }
     if (!opened && opened.error().code == ErrorCode::kNotFound) {
       return make_error(ErrorCode::kCorruption, "open_file: file is missing: path={}", file.path);
     }
@@ -37,6 +41,15 @@ Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   }
   open_files_.splice(open_files_.begin(), open_files_, file.cache_position_);
   return file.handle_;
+}
+
+void OpenFileCache::close_idle_files() {
+  std::vector<std::shared_ptr<File>> handles;  // Closed after the mutex is released.
+  const std::scoped_lock lock(mutex_);
+  for (size_t count = (open_files_.size() + 1) / 2; count > 0; --count) {
+    handles.push_back(std::move(open_files_.back()->handle_));
+    open_files_.pop_back();
+  }
 }
 
 void OpenFileCache::close_file(const DataFile& file) {

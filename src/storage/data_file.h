@@ -26,6 +26,8 @@ class OpenFileCache {
   friend class DataFile;
 
   Result<std::shared_ptr<File>> open_file(const DataFile& file);
+  /// Closes the less recently used half, because the process has no descriptor left.
+  void close_idle_files();
   void close_file(const DataFile& file);
 
   FileSystem& file_system_;

@@ -185,9 +185,12 @@ void Flush::remove_obsolete_files() {
     }
   }
   FileSystem& file_system = state_->context.environment.get_file_system();
-  // After a failure, or a crash before the removal is durable, open_store removes the file.
-  for (const auto& [number, file] : removed_files)
-    std::ignore = file_system.remove_path(file->path);
+  // After a crash before the removal is durable, open_store removes the file.
+  for (const auto& [number, file] : removed_files) {
+    if (file_system.remove_path(file->path)) continue;
+    const StoreLock lock(state_->mutex);
+    state_->unreferenced_files.emplace(number, file);
+  }
 }
 
 }  // namespace

@@ -27,10 +27,11 @@ bool collect_next_extents(const StoreState& state, ScrubPosition& position,
 
 Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPosition& position) {
   std::vector<Extent> extents;
+  ScrubPosition next_position = position;
   bool has_more_blocks = true;
   for (size_t size_bytes = 0; size_bytes < target_bytes && has_more_blocks;) {
     const size_t first_index = extents.size();
-    has_more_blocks = collect_next_extents(state, position, extents);
+    has_more_blocks = collect_next_extents(state, next_position, extents);
     for (const Extent& extent : std::span(extents).subspan(first_index)) size_bytes += extent.size;
   }
   std::erase_if(extents, [](const Extent& extent) { return !extent; });
@@ -38,7 +39,7 @@ Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPos
     return std::pair(extent.file->number, extent.offset);
   });
   for (const Extent& extent : extents) RETURN_IF_ERROR(extent.read_contents());
-  if (!has_more_blocks) position = {};
+  position = has_more_blocks ? next_position : ScrubPosition{};
   return !has_more_blocks;
 }
 

@@ -148,8 +148,8 @@ class FlushJob {
   virtual ~FlushJob() = default;
 
   /// Blocks, concurrently with the writer and with scans. Writes and syncs one file. On
-  /// success the state at begin_flush is durable. After kDiskFull the store is unchanged and the
-  /// flush may be repeated; after another error the replica must be rebuilt.
+  /// success the state at begin_flush is durable. After a resource error the store is unchanged and
+  /// the flush may be repeated; after another error the replica must be rebuilt.
   virtual Result<void> run_flush() = 0;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/resource_errors.h"
+
 namespace nyala {
 namespace {
 
@@ -13,10 +15,8 @@ constexpr Duration kFlushRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCompactionRetryDelay = std::chrono::seconds(10);
 /// The rate limit saves up at most this much unused time, which covers the time between polls.
 constexpr Duration kMaxRateLimitCredit = std::chrono::seconds(1);
-
-bool is_disk_full_error(const Result<void>& result) {
-  return !result && result.error().code == ErrorCode::kDiskFull;
-}
+/// A tablet may have an unreadable page, which only a copy repairs.
+constexpr size_t kMaxIoErrorCount = 8;
 
 }  // namespace
 
@@ -32,8 +32,6 @@ MaintenanceScheduler::MaintenanceScheduler(Environment& environment, const Stora
                                           options.max_bytes_per_second != 0 ? 1 : 4)),
       max_compaction_count_(
           std::clamp<size_t>(environment.get_executor().get_thread_count() / 8, 1, 2)) {}
-
-bool MaintenanceScheduler::is_disk_full() const { return flush_retry_time_.has_value(); }
 
 double MaintenanceScheduler::draw_jitter_factor() {
   return 0.5 + environment_.get_random().draw_fraction();
@@ -117,7 +115,7 @@ double MaintenanceScheduler::get_admission_pressure() const {
 }
 
 void MaintenanceScheduler::handle_write_pressure() {
-  if (is_pressure_check_pending_ || running_flush_count_ == max_flush_count_ || is_disk_full()) {
+  if (is_pressure_check_pending_ || running_flush_count_ == max_flush_count_ || flush_retry_time_) {
     return;
   }
   is_pressure_check_pending_ = true;
@@ -151,7 +149,7 @@ void MaintenanceScheduler::start_operations() {
   }
   // Compaction chooses first, or a tablet that is always due for a flush would never be compacted.
   const double write_pressure = registry_.get_write_pressure();
-  const bool may_compact = !is_disk_full() && now >= compaction_retry_time_;
+  const bool may_compact = !flush_retry_time_ && now >= compaction_retry_time_;
   while (may_compact && running_compaction_count_ < max_compaction_count_) {
     const std::optional<size_t> index = choose_compaction(candidates);
     if (!index) break;
@@ -164,7 +162,19 @@ void MaintenanceScheduler::start_operations() {
     start_flush(*tablets[choice->candidate_index], choice->is_urgent);
     candidates[choice->candidate_index] = {};
   }
-  if (running_flush_count_ == 0) flush_retry_time_.reset();
+  if (running_flush_count_ == 0) {
+    flush_retry_time_.reset();
+    is_disk_full_ = false;
+  }
+}
+
+void MaintenanceScheduler::count_io_errors(TabletId tablet_id, const Result<void>& result,
+                                           size_t& error_count) {
+  if (result) error_count = 0;
+  if (result || result.error().code != ErrorCode::kIoError || ++error_count < kMaxIoErrorCount)
+    return;
+  error_count = 0;
+  if (Tablet* tablet = registry_.find_tablet(tablet_id)) tablet->report_failure(result.error());
 }
 
 void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
@@ -175,9 +185,11 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
   tablet.start_flush(
       priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
         --running_flush_count_;
+        count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
         if (flushed) {
           metrics_.flushes.Increment();
           flush_retry_time_.reset();
+          is_disk_full_ = false;
           last_release_ = release;
           last_release_.time = environment_.get_loop().get_monotonic_time();
           TabletSchedule& schedule = get_schedule(tablet_id);
@@ -185,8 +197,9 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
           schedule.first_unflushed_time.reset();
           schedule.next_cleanup_time =
               environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
-        } else if (is_disk_full_error(flushed)) {
-          if (!is_disk_full()) spdlog::warn("refusing writes: {}", flushed.error());
+        } else if (is_resource_error(flushed.error())) {
+          if (!flush_retry_time_) spdlog::warn("a flush will be repeated: {}", flushed.error());
+          is_disk_full_ = flushed.error().code == ErrorCode::kDiskFull;
           flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
         }
         start_operations();
@@ -195,10 +208,11 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
 
 void MaintenanceScheduler::start_compaction(Tablet& tablet) {
   ++running_compaction_count_;
-  tablet.start_compaction([this](Result<void> compacted) {
+  tablet.start_compaction([this, tablet_id = tablet.get_tablet_id()](Result<void> compacted) {
     --running_compaction_count_;
     if (compacted) metrics_.compactions.Increment();
-    if (is_disk_full_error(compacted)) {
+    count_io_errors(tablet_id, compacted, get_schedule(tablet_id).compaction_io_error_count);
+    if (!compacted && is_resource_error(compacted.error())) {
       compaction_retry_time_ = environment_.get_loop().get_monotonic_time() + kCompactionRetryDelay;
     }
     start_operations();

@@ -27,7 +27,7 @@ class MaintenanceScheduler {
   /// Starts flushes at the end of this event loop iteration, if a slot is free.
   void handle_write_pressure();
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
-  bool is_disk_full() const;
+  bool is_disk_full() const { return is_disk_full_; }
   /// Returns the write pressure of the buffers, or that of the backlog at the last poll.
   double get_admission_pressure() const;
 
@@ -37,6 +37,9 @@ class MaintenanceScheduler {
     std::optional<MonotonicTime> first_unflushed_time;
     MonotonicTime next_cleanup_time;
     bool is_advancing_time = false;
+    /// Of its flushes and of its compactions, since the last that succeeded.
+    size_t flush_io_error_count = 0;
+    size_t compaction_io_error_count = 0;
     /// The commit index at the last polls, oldest first.
     std::array<LogIndex, 4> commit_indexes;
   };
@@ -59,6 +62,8 @@ class MaintenanceScheduler {
   void start_operations();
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);
+  /// Fails the replica if `result` is one of too many consecutive I/O errors.
+  void count_io_errors(TabletId tablet_id, const Result<void>& result, size_t& error_count);
   void add_to_backlog(const Tablet& tablet, const StoreStatus& status, Backlog& backlog);
   void advance_idle_time(Tablet& tablet, const StoreStatus& status, Timestamp now);
 
@@ -74,7 +79,8 @@ class MaintenanceScheduler {
   size_t running_flush_count_ = 0;
   size_t running_compaction_count_ = 0;
   bool is_pressure_check_pending_ = false;
-  /// After kDiskFull, the operation is not tried again before this time.
+  bool is_disk_full_ = false;
+  /// After a resource error, the operation is not tried again before this time.
   std::optional<MonotonicTime> flush_retry_time_;
   MonotonicTime compaction_retry_time_;
   BacklogMonitor backlog_monitor_;

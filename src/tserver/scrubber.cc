@@ -1,11 +1,16 @@
 #include "tserver/scrubber.h"
 
+#include "io/resource_errors.h"
+
 namespace nyala {
 namespace {
 
 /// Together 4 MiB/s, which covers 350 GB a day.
 constexpr size_t kStepBytes = 1 << 20;
 constexpr Duration kStepInterval = std::chrono::milliseconds(250);
+/// A range that stays unreadable for a minute counts as damaged.
+constexpr Duration kRetryDelay = std::chrono::seconds(10);
+constexpr size_t kMaxIoErrorCount = 6;
 
 }  // namespace
 
@@ -40,10 +45,15 @@ void Scrubber::run_step() {
 
 void Scrubber::finish_step(TabletId tablet_id, const TabletStore& store,
                            const Result<bool>& is_finished) {
+  if (!is_finished && is_resource_error(is_finished.error())) {
+    io_error_count_ += is_finished.error().code == ErrorCode::kIoError ? 1 : 0;
+    if (io_error_count_ <= kMaxIoErrorCount) return schedule_step(kRetryDelay);
+  }
+  io_error_count_ = 0;
   // The files of a replica that has stopped meanwhile may have been removed.
   if (Tablet* tablet = registry_.find_tablet(tablet_id);
       !is_finished && tablet != nullptr && tablet->get_store().get() == &store) {
-    tablet->report_failure(is_finished.error());
+    tablet->report_failure({ErrorCode::kCorruption, is_finished.error().message});
   }
   next_tablet_id_ = is_finished.value_or(true) ? tablet_id + 1 : tablet_id;
   schedule_step(kStepInterval);

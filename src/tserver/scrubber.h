@@ -24,6 +24,8 @@ class Scrubber {
   const Duration interval_;
   /// This pass has finished the tablets with lower IDs.
   TabletId next_tablet_id_;
+  /// The attempts at the current step that have ended with kIoError.
+  size_t io_error_count_ = 0;
 };
 
 }  // namespace nyala

@@ -70,6 +70,7 @@ class TabletServer final : public Server, public TabletService {
   }
 
   bool is_ready() const override { return member_->is_ready(); }
+  Result<void> check_health() const override { return member_->check_health(); }
   void prepare_shutdown(Task on_done) override { member_->prepare_shutdown(std::move(on_done)); }
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
@@ -193,7 +194,7 @@ class TabletServer final : public Server, public TabletService {
     metrics_.history_bytes.Set(static_cast<double>(total.history_bytes));
     metrics_.files.Set(static_cast<double>(total.file_count));
     metrics_.max_rowsets.Set(static_cast<double>(total.rowset_count));
-    metrics_.is_disk_full.Set(scheduler_.is_disk_full() ? 1 : 0);
+    metrics_.is_disk_full.Set(host_->is_disk_full() ? 1 : 0);
   }
 
   Environment& environment_;

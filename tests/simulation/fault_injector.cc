@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "io/resource_errors.h"
+
 namespace nyala::simulation {
 namespace {
 
@@ -65,7 +67,7 @@ void FaultInjector::restart_node(SimulatedNode& node) {
   spdlog::info("{} cannot start: {}", node.get_host_name(), result.error());
   const ErrorCode code = result.error().code;
   ++workload_.statistics[fmt::format("error.start.{}", get_error_name(code))];
-  if (code == ErrorCode::kDiskFull && is_injecting_) return;
+  if (is_resource_error(result.error()) && is_injecting_) return;
   if (workload_.scenario.has_fault(FaultKind::kCorruption) &&
       (code == ErrorCode::kCorruption || code == ErrorCode::kUnsupported) &&
       std::ranges::contains(fault_targets_, &node, &Target::node)) {
@@ -176,6 +178,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kFullDisk:
     case FaultKind::kHungDisk:
       return inject_disk_fault(kind);
+    case FaultKind::kFileErrors:
+      return inject_file_errors();
     case FaultKind::kWipedDisk:
     case FaultKind::kRestoredDisk:
     case FaultKind::kCorruption:
@@ -245,11 +249,26 @@ void FaultInjector::inject_disk_fault(FaultKind kind) {
     machine.cut_power_after(1 + random_.draw_below(draw_element<uint64_t>(random_, {8, 60})));
     schedule_undo(1h, [&machine] { machine.cut_power_after(0); });
   } else if (kind == FaultKind::kFullDisk) {
+    machine.set_copy_on_write(random_.draw_bool(0.3));
     machine.set_disk_full(true);
     schedule_undo(draw_fault_duration(), [&machine] { machine.set_disk_full(false); });
   } else {
     machine.set_disk_hung(true);
     schedule_undo(draw_fault_duration(), [&machine] { machine.set_disk_hung(false); });
+  }
+}
+
+// All servers may have the errors at once, as when they share a limit or a workload.
+void FaultInjector::inject_file_errors() {
+  const ErrorCode code = draw_element(
+      random_, {ErrorCode::kIoError, ErrorCode::kResourceExhausted, ErrorCode::kDiskFull});
+  const double probability = draw_element(random_, {0.01, 0.1, 0.5, 1.0});
+  const Duration duration = draw_fault_duration();
+  spdlog::info("file errors: code={} probability={}", get_error_name(code), probability);
+  for (SimulatedNode* node : random_.draw_bool(0.3) ? nodes_ : std::vector{&draw_node()}) {
+    SimulatedMachine& machine = node->get_machine();
+    machine.set_file_errors(code, probability);
+    schedule_undo(duration, [&machine, code] { machine.set_file_errors(code, 0); });
   }
 }
 

@@ -48,6 +48,7 @@ class FaultInjector {
   void isolate_from_peers();
   void depose_leader();
   void inject_disk_fault(FaultKind kind);
+  void inject_file_errors();
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);
   void change_server_mode();

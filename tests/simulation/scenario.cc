@@ -131,6 +131,7 @@ std::string_view format_as(FaultKind kind) {
       "corruption",
       "full_disk",
       "hung_disk",
+      "file_errors",
       "server_mode"};
   return kNames[std::to_underlying(kind)];
 }

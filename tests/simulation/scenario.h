@@ -34,6 +34,7 @@ enum class FaultKind : uint8_t {
   kCorruption,
   kFullDisk,
   kHungDisk,
+  kFileErrors,
   kServerMode,
 };
 

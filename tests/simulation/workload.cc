@@ -29,7 +29,8 @@ void Workload::check_error(std::string_view operation, const Error& error) {
       case ErrorCode::kInvalidArgument:  // The snapshot is far ahead of a server's clock.
         return scenario.has_fault(FaultKind::kClockJump);
       case ErrorCode::kDiskFull:
-        return scenario.has_fault(FaultKind::kFullDisk);
+        return scenario.has_fault(FaultKind::kFullDisk) ||
+               scenario.has_fault(FaultKind::kFileErrors);
       case ErrorCode::kConflict:
         return scenario.has_fault(FaultKind::kClientCrash);
       default:

@@ -1,0 +1,101 @@
+"""Servers under a hard limit on file descriptors."""
+
+import contextlib
+import resource
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from cluster.checked_load import create_counters, run_checked_load, wait_until_healthy
+from cluster_control import BUILD_DIRECTORY, wait_until
+
+DESCRIPTOR_LIMIT = 128
+
+
+def restart_with_descriptor_limit(cluster, *names):
+    cluster.stop_nodes(*names)
+    command = [BUILD_DIRECTORY / "bin" / "nyala", "cluster", "start", "--dir", cluster.directory]
+    script = f'ulimit -n {DESCRIPTOR_LIMIT} && exec "$@"'
+    subprocess.run(["sh", "-c", script, "sh", *command, "--node", *names], check=True)
+
+
+def get_process_ids(cluster):
+    return {node["name"]: node["pid"] for node in cluster.get_status()["nodes"]}
+
+
+def open_idle_sessions_until_refusal(cluster, stack):
+    """Each session keeps a connection to every tablet server. Returns the number of sessions."""
+    dsn = cluster.get_dsn()
+    for session_count in range(DESCRIPTOR_LIMIT):
+        connection = stack.enter_context(contextlib.closing(psycopg.connect(dsn, autocommit=True)))
+        connection.execute("SET statement_timeout = '5s'")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        try:
+            connection.execute("SELECT count(*) FROM counters")
+        except psycopg.OperationalError:
+            return session_count
+    return DESCRIPTOR_LIMIT
+
+
+def write_large_rows(connection, first_id):
+    """Writes enough for new WAL segments."""
+    connection.execute(
+        "INSERT INTO documents SELECT id, (SELECT string_agg(md5(id || '.' || part), '')"
+        " FROM generate_series(1, 300) part) FROM generate_series(%s::int, %s::int) id",
+        [first_id, first_id + 499],
+    )
+
+
+def test_clients_are_refused_before_storage_and_peers_lack_descriptors(create_cluster):
+    cluster = create_cluster(masters=1, tservers=3)
+    create_counters(cluster)
+    names = cluster.list_node_names("tserver")
+    restart_with_descriptor_limit(cluster, *names)
+    with cluster.open_connection() as writer, contextlib.ExitStack() as stack:
+        writer.execute("CREATE TABLE documents (id int PRIMARY KEY, body text) WITH (tablets = 6)")
+        write_large_rows(writer, 0)
+        process_ids = get_process_ids(cluster)
+
+        assert 0 < open_idle_sessions_until_refusal(cluster, stack) < DESCRIPTOR_LIMIT
+        for name in names:
+            host, port = cluster.get_node(name)["address"].rsplit(":", 1)
+            for _ in range(DESCRIPTOR_LIMIT):
+                stack.enter_context(socket.create_connection((host, int(port))))
+        for first_id in range(500, 3000, 500):
+            write_large_rows(writer, first_id)
+        assert get_process_ids(cluster) == process_ids
+
+        # A restarted peer gets its connections although clients do not.
+        restart_with_descriptor_limit(cluster, names[0])
+        wait_until_healthy(cluster)
+        assert writer.execute("SELECT count(*) FROM documents").fetchone() == (3000,)
+    with run_checked_load(cluster):
+        wait_until_healthy(cluster)
+
+
+def test_servers_recover_in_place_from_a_time_without_any_descriptor(create_cluster):
+    cluster = create_cluster(masters=1, tservers=3)
+    servers = [node for node in cluster.get_status()["nodes"] if node["role"] != "gateway"]
+    process_ids = get_process_ids(cluster)
+    with cluster.open_connection() as writer:
+        writer.execute("CREATE TABLE documents (id int PRIMARY KEY, body text) WITH (tablets = 6)")
+        writer.execute("INSERT INTO documents SELECT generate_series(-100, -1), ''")
+        limits = resource.prlimit(servers[0]["pid"], resource.RLIMIT_NOFILE)
+        for server in servers:
+            resource.prlimit(server["pid"], resource.RLIMIT_NOFILE, (1, limits[1]))
+
+        def has_segment_error(server):
+            with open(server["log_path"]) as log:
+                return "cannot prepare a WAL segment" in log.read()
+
+        with ThreadPoolExecutor(1) as pool:
+            write = pool.submit(write_large_rows, writer, 0)
+            wait_until(lambda: any(map(has_segment_error, servers)))
+            for server in servers:
+                resource.prlimit(server["pid"], resource.RLIMIT_NOFILE, limits)
+            write.result()
+        assert writer.execute("SELECT count(*) FROM documents").fetchone() == (600,)
+    assert get_process_ids(cluster) == process_ids
+    wait_until_healthy(cluster)
+    cluster.run_command("check")
