@@ -22,6 +22,7 @@ class RowOutcome(IntEnum):
     OVERFLOW = 9
     NOT_APPLIED = 10
     UNKNOWN = 11
+    ROW_TOO_LARGE = 12
 
 
 class _OperationKind(IntEnum):
@@ -31,7 +32,12 @@ class _OperationKind(IntEnum):
     DELETE = 4
 
 
-_REJECTED_OUTCOMES = (RowOutcome.DUPLICATE_KEY, RowOutcome.NULL_VIOLATION, RowOutcome.OVERFLOW)
+_REJECTED_OUTCOMES = (
+    RowOutcome.DUPLICATE_KEY,
+    RowOutcome.NULL_VIOLATION,
+    RowOutcome.OVERFLOW,
+    RowOutcome.ROW_TOO_LARGE,
+)
 
 
 @dataclass(frozen=True)

@@ -14,8 +14,15 @@ constexpr int kSetsOnInsertShift = 4;
 constexpr int kColumnShift = 5;
 constexpr uint64_t kEnumMask = 3;
 
+// The flags above the kind, in the first byte of a run. Version 0.2.0 wrote neither.
+constexpr uint8_t kLimitsRowSizeFlag = 0x10;
+constexpr uint8_t kHasProgramFlag = 0x20;
+
 void write_spec(ByteWriter& writer, const WriteSpec& spec) {
-  writer.write_fixed(spec.kind);
+  const bool has_program = !spec.program.empty();
+  writer.write_fixed<uint8_t>(std::to_underlying(spec.kind) |
+                              (spec.allows_oversized_row ? 0 : kLimitsRowSizeFlag) |
+                              (has_program ? kHasProgramFlag : 0));
   writer.write_varint(spec.unchanged_since.value);
   writer.write_varint(spec.assignments.size());
   for (const Assignment& assignment : spec.assignments) {
@@ -24,10 +31,16 @@ void write_spec(ByteWriter& writer, const WriteSpec& spec) {
                         uint64_t{std::to_underlying(assignment.guard)} << kGuardShift |
                         std::to_underlying(assignment.update_action));
   }
+  if (!has_program) return;
+  writer.write_string(spec.program);
+  writer.write_varint(spec.parameter_types.size());
+  for (const Type type : spec.parameter_types) write_type(writer, type);
 }
 
 void read_spec(ByteReader& reader, WriteSpec& spec) {
-  spec.kind = reader.read_fixed<OperationKind>();
+  const auto header = reader.read_fixed<uint8_t>();
+  spec.kind = static_cast<OperationKind>(header & ~(kLimitsRowSizeFlag | kHasProgramFlag));
+  spec.allows_oversized_row = (header & kLimitsRowSizeFlag) == 0;
   spec.unchanged_since = {reader.read_varint()};
   const size_t assignment_count = reader.read_count();
   if (assignment_count > kMaxAssignmentCount) return reader.mark_failed();
@@ -39,6 +52,14 @@ void read_spec(ByteReader& reader, WriteSpec& spec) {
                   .sets_on_insert = (packed >> kSetsOnInsertShift & 1) != 0,
                   .guard = static_cast<VersionGuard>(packed >> kGuardShift & kEnumMask)};
   }
+  spec.program.clear();
+  spec.parameter_types.clear();
+  if ((header & kHasProgramFlag) == 0) return;
+  spec.program = reader.read_string();
+  const size_t parameter_count = reader.read_count();
+  if (spec.program.empty() || parameter_count > kMaxColumnCount) return reader.mark_failed();
+  spec.parameter_types.resize(parameter_count);
+  for (Type& type : spec.parameter_types) type = read_type(reader);
 }
 
 char* encode_cell(char* output, const Column& column, size_t row) {
@@ -61,7 +82,8 @@ char* encode_cell(char* output, const Column& column, size_t row) {
 std::string_view format_as(RowOutcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"invalid", "inserted", "updated", "deleted", "skipped", "duplicate_key", "not_found",
-       "conflict", "null_violation", "overflow", "not_applied", "unknown"});
+       "conflict", "null_violation", "overflow", "not_applied", "unknown", "row_too_large",
+       "check_violation", "division_by_zero", "datetime_overflow"});
   const size_t index = std::to_underlying(outcome);
   return kNames[index < kNames.size() ? index : 0];
 }
@@ -79,7 +101,7 @@ OperationEncoder::OperationEncoder(const WriteBatch& batch) {
   ByteWriter spec_writer(encoded_spec_);
   write_spec(spec_writer, batch.spec);
 
-  const auto value_columns = std::span(batch.rows.columns).last(batch.spec.assignments.size());
+  const auto value_columns = std::span(batch.rows.columns).last(batch.spec.get_value_count());
   const size_t key_column_count = batch.rows.columns.size() - value_columns.size();
   std::vector<const Column*> bytes_columns;
   for (const Column& column : value_columns) {
@@ -127,7 +149,7 @@ void OperationReader::reset_input(std::string_view encoded) {
 bool OperationReader::advance_run() {
   if (reader_.is_at_end()) return false;
   read_spec(reader_, spec_);
-  values_.resize(spec_.assignments.size());
+  values_.resize(spec_.get_value_count());
   remaining_row_count_ = reader_.read_count();
   return !reader_.has_failed();
 }

@@ -1,7 +1,8 @@
 // Write operations: their description, their outcomes and their encoding in requests and the log.
 //
 // Encoded operations are a sequence of runs. A run is a WriteSpec, a row count and the rows; a row
-// is its encoded key and one value per assignment. Runs concatenate, and apply in order.
+// is its encoded key and one value per assignment and parameter. Runs concatenate, and apply in
+// order.
 #pragma once
 
 #include <cstdint>
@@ -33,8 +34,15 @@ enum class UpdateAction : uint8_t {
 };
 
 /// A comparison of the assignment's value (left) with the stored value (right) that an existing
-/// row must satisfy. As in SQL, it fails if either is NULL.
-enum class VersionGuard : uint8_t { kNone, kGreater, kGreaterOrEqual };
+/// row must satisfy.
+enum class VersionGuard : uint8_t {
+  kNone,
+  kGreater,  ///< As in SQL, this and the next fail if either value is NULL. Failure is kSkipped.
+  kGreaterOrEqual,
+  /// The values must be identical: NULL equals NULL, every NaN is equal, and -0 differs from 0.
+  /// Failure is kConflict. These guards are checked before the others.
+  kUnchanged,
+};
 
 /// The use of one value per row. A non-key column may have several assignments, of which at most
 /// one sets it on insert and at most one changes it on update.
@@ -55,6 +63,15 @@ struct WriteSpec {
   std::vector<Assignment> assignments;
   /// If set, an existing row that was last written after this timestamp gives kConflict.
   Timestamp unchanged_since;
+  /// Empty, or the result of encode_row_program. It runs on an existing row that passes the guards.
+  std::string program;
+  /// The types of further values per row, which only the program uses. At most kMaxColumnCount.
+  std::vector<Type> parameter_types;
+  /// Lets the stored row grow past kMaxRowBytes, to restore a row that version 0.2.0 let grow.
+  bool allows_oversized_row = false;
+
+  /// Returns the number of values per row, without the key.
+  size_t get_value_count() const { return assignments.size() + parameter_types.size(); }
 
   friend bool operator==(const WriteSpec&, const WriteSpec&) = default;
 };
@@ -62,7 +79,7 @@ struct WriteSpec {
 /// Rows that share one WriteSpec.
 struct WriteBatch {
   WriteSpec spec;
-  /// The key columns in key order, then one column per assignment.
+  /// The key columns in key order, then one column per assignment and per parameter.
   ColumnBatch rows;
 };
 
@@ -76,9 +93,14 @@ enum class RowOutcome : uint8_t {
   kNotFound,
   kConflict,
   kNullViolation,  ///< A NOT NULL column would be NULL.
-  kOverflow,       ///< An increment left the column's range.
+  kOverflow,       ///< An increment or a number in the program left its type's range.
   kNotApplied,     ///< Set by the client: the write failed and certainly had no effect.
   kUnknown,        ///< Set by the client: the write failed after an ambiguous attempt.
+  kRowTooLarge,    ///< The row or a computed value would exceed its limit.
+  // Only a program gives the next three.
+  kCheckViolation,
+  kDivisionByZero,
+  kDatetimeOverflow,
 };
 
 constexpr bool is_applied(RowOutcome outcome) { return outcome <= RowOutcome::kDeleted; }
@@ -130,7 +152,9 @@ class OperationReader {
   const WriteSpec& get_spec() const { return spec_; }
   size_t get_remaining_row_count() const { return remaining_row_count_; }
   std::string_view get_key() const { return key_; }
-  /// One value per assignment, overwritten by the next row.
+  /// The encoded size of the current row.
+  size_t get_row_size() const { return reader_.get_remaining().data() - key_.data(); }
+  /// One value per assignment and parameter, overwritten by the next row.
   std::span<const ValueView> get_values() const { return values_; }
 
  private:

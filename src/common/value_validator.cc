@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "common/limits.h"
+#include "common/utf8.h"
 
 namespace nyala {
 namespace {
@@ -15,13 +16,9 @@ constexpr size_t kUuidBytes = 16;
 bool is_valid_text(std::string_view text) {
   // Short ASCII text is the common case, and this loop costs less than two library calls.
   constexpr size_t kShortTextBytes = 32;
-  const auto is_ascii = [](char byte) { return static_cast<signed char>(byte) > 0; };
-  if (text.size() <= kShortTextBytes && std::ranges::all_of(text, is_ascii)) return true;
+  const auto is_valid_ascii_byte = [](char byte) { return static_cast<signed char>(byte) > 0; };
+  if (text.size() <= kShortTextBytes && std::ranges::all_of(text, is_valid_ascii_byte)) return true;
   return !text.contains('\0') && utf8_range::IsStructurallyValid(text);
-}
-
-size_t count_characters(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
 }
 
 }  // namespace

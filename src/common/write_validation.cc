@@ -6,18 +6,26 @@
 #include "common/key_encoding.h"
 #include "common/limits.h"
 #include "common/row_operation.h"
+#include "common/row_program.h"
+#include "common/row_size_limit.h"
 #include "common/value_validator.h"
 
 namespace nyala {
 namespace {
 
-using ColumnList = absl::InlinedVector<const ColumnSchema*, 64>;
+/// A column of the table, or a parameter.
+struct ValueColumn {
+  std::string_view name;
+  Type type;
+};
+
+using ColumnList = absl::InlinedVector<ValueColumn, 64>;
 
 bool is_incrementable(Type type) {
   return type.kind >= TypeKind::kInt16 && type.kind <= TypeKind::kDecimal;
 }
 
-/// Returns the key columns, then the column of each assignment.
+/// Returns the key columns, then one for each assignment and parameter.
 Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) {
   if (spec.kind < OperationKind::kInsert || spec.kind > OperationKind::kDelete ||
       spec.assignments.size() > kMaxAssignmentCount) {
@@ -26,7 +34,8 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
   }
   ColumnList columns;
   for (const ColumnId id : schema.key_columns) {
-    columns.push_back(schema.find_column(id));
+    const ColumnSchema& column = *schema.find_column(id);
+    columns.push_back({column.name, column.type});
   }
   absl::InlinedVector<uint8_t, 64> uses(schema.columns.size());
   for (const Assignment& assignment : spec.assignments) {
@@ -40,7 +49,7 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
     };
     if (schema.is_key_column(column->id)) return refuse("is a key column and cannot be assigned");
     if (assignment.update_action > UpdateAction::kIncrement ||
-        assignment.guard > VersionGuard::kGreaterOrEqual) {
+        assignment.guard > VersionGuard::kUnchanged) {
       return refuse("has an invalid update action or guard");
     }
     if (assignment.update_action == UpdateAction::kIncrement && !is_incrementable(column->type)) {
@@ -51,12 +60,15 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
     uint8_t& earlier_uses = uses[column - schema.columns.data()];
     if ((earlier_uses & use) != 0) return refuse("is assigned twice");
     earlier_uses |= use;
-    columns.push_back(column);
+    columns.push_back({column->name, column->type});
   }
+  if (spec.program.empty() && spec.parameter_types.empty()) return columns;
+  RETURN_IF_ERROR(validate_row_program(schema, spec));
+  for (const Type type : spec.parameter_types) columns.push_back({"(parameter)", type});
   return columns;
 }
 
-Result<void> validate_cell(const ColumnSchema& column, const ValueView& value, size_t row) {
+Result<void> validate_cell(const ValueColumn& column, const ValueView& value, size_t row) {
   auto valid = validate_value(column.type, value);
   if (valid) return {};
   return add_context(valid.error(), fmt::format("row {}, column \"{}\"", row, column.name));
@@ -69,7 +81,7 @@ Result<void> validate_sizes(size_t key_bytes, size_t row_bytes, size_t row) {
                     row, key_bytes, row_bytes, kMaxKeyBytes, kMaxRowBytes);
 }
 
-Result<void> validate_column(const ColumnSchema& schema, const Column& column, size_t row_count,
+Result<void> validate_column(const ValueColumn& schema, const Column& column, size_t row_count,
                              bool is_key) {
   const Type type = column.get_type();
   if (column.get_row_count() != row_count || type.scale != schema.type.scale ||
@@ -101,7 +113,8 @@ Result<void> validate_row_sizes(const ColumnBatch& rows, size_t key_column_count
     for (size_t index = key_column_count; may_have_large_row && index < rows.columns.size();
          ++index) {
       const Column& column = rows.columns[index];
-      if (!column.get_byte_data().empty()) row_bytes += column.get_bytes(row).size();
+      if (!column.get_byte_data().empty())
+        row_bytes += get_counted_bytes(column.get_bytes(row).size());
     }
     RETURN_IF_ERROR(validate_sizes(key.size(), row_bytes, row));
   }
@@ -117,12 +130,12 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
   std::string scratch;
   bool is_canonical = true;
   for (size_t index = 0; index < key_column_count && is_canonical; ++index) {
-    const PhysicalType type = get_physical_type(columns[index]->type);
+    const PhysicalType type = get_physical_type(columns[index].type);
     const std::string_view encoded = split_key_column(key, type);
     is_canonical = !encoded.empty();
     if (!is_canonical) break;
     const ValueView value = decode_key_column(encoded, type, scratch);
-    if (!validators[index].is_valid_value(value)) return validate_cell(*columns[index], value, row);
+    if (!validators[index].is_valid_value(value)) return validate_cell(columns[index], value, row);
     if (type == PhysicalType::kDouble) {
       std::string canonical;
       append_key_column(canonical, value);
@@ -134,8 +147,8 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
   }
   size_t row_bytes = 0;
   for (size_t index = key_column_count; const ValueView& value : values) {
-    if (!validators[index].is_valid_value(value)) return validate_cell(*columns[index], value, row);
-    if (const auto* bytes = std::get_if<std::string_view>(&value)) row_bytes += bytes->size();
+    if (!validators[index].is_valid_value(value)) return validate_cell(columns[index], value, row);
+    row_bytes += get_counted_bytes(value);
     ++index;
   }
   return validate_sizes(reader.get_key().size(), row_bytes, row);
@@ -146,14 +159,13 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
 Result<void> validate_write_batch(const Schema& schema, const WriteBatch& batch) {
   ASSIGN_OR_RETURN(const ColumnList columns, resolve_columns(schema, batch.spec));
   if (batch.rows.columns.size() != columns.size()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "write has {} columns; expected {} key columns and {} assignments",
-                      batch.rows.columns.size(), schema.key_columns.size(),
-                      batch.spec.assignments.size());
+    return make_error(
+        ErrorCode::kInvalidArgument, "write has {} columns; expected {} key columns and {} values",
+        batch.rows.columns.size(), schema.key_columns.size(), batch.spec.get_value_count());
   }
   for (size_t index = 0; index < columns.size(); ++index) {
-    RETURN_IF_ERROR(validate_column(*columns[index], batch.rows.columns[index],
-                                    batch.rows.row_count, index < schema.key_columns.size()));
+    RETURN_IF_ERROR(validate_column(columns[index], batch.rows.columns[index], batch.rows.row_count,
+                                    index < schema.key_columns.size()));
   }
   return validate_row_sizes(batch.rows, schema.key_columns.size());
 }
@@ -169,7 +181,7 @@ Result<size_t> validate_operations(
   while (reader.advance_run()) {
     ASSIGN_OR_RETURN(const ColumnList columns, resolve_columns(schema, reader.get_spec()));
     validators.clear();
-    for (const ColumnSchema* column : columns) validators.emplace_back(column->type);
+    for (const ValueColumn& column : columns) validators.emplace_back(column.type);
     while (reader.advance_row()) {
       RETURN_IF_ERROR(validate_row(reader, columns, validators, row_count++));
       if (validate_key) RETURN_IF_ERROR(validate_key(reader.get_key()));

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "exec/type_categories.h"
+#include "common/type_categories.h"
 
 namespace nyala {
 namespace {

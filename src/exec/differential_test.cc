@@ -10,12 +10,12 @@
 #include <ranges>
 #include <utility>
 
+#include "common/type_categories.h"
 #include "exec/comparison_kinds.h"
 #include "exec/plan_validation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
 #include "exec/testing/scan_driver.h"
-#include "exec/type_categories.h"
 
 namespace nyala::testing {
 namespace {
@@ -64,7 +64,7 @@ std::string format_plan(const ScanPlan& plan) {
 bool is_float_sum(const ScanPlan& plan, size_t output_index) {
   if (output_index < plan.projections.size()) return false;
   const Aggregate& aggregate = plan.aggregates[output_index - plan.projections.size()];
-  return aggregate.kind == AggregateKind::kSum && exec::is_float(aggregate.argument->type);
+  return aggregate.kind == AggregateKind::kSum && is_float(aggregate.argument->type);
 }
 
 /// Omits floating point sums. A group may show either of two equal zeros.

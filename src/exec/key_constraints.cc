@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "common/type_categories.h"
 #include "exec/comparison_kinds.h"
 #include "exec/like_pattern.h"
-#include "exec/type_categories.h"
 
 namespace nyala::exec {
 namespace {

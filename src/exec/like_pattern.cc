@@ -4,7 +4,7 @@
 #include <ranges>
 #include <span>
 
-#include "exec/utf8.h"
+#include "common/utf8.h"
 
 namespace nyala::exec {
 namespace {

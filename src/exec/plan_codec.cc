@@ -2,24 +2,12 @@
 
 #include "common/bytes.h"
 #include "common/limits.h"
+#include "common/list_reader.h"
 
 namespace nyala {
 namespace {
 
 constexpr uint8_t kPlanFormatVersion = 2;
-
-void write_expression(ByteWriter& writer, const Expression& expression) {
-  writer.write_fixed(expression.kind);
-  write_type(writer, expression.type);
-  if (expression.kind == ExpressionKind::kColumn) {
-    writer.write_varint(expression.column.value);
-    return;
-  }
-  writer.write_varint(expression.values.size());
-  for (const Value& value : expression.values) write_value(writer, view_value(value));
-  writer.write_varint(expression.arguments.size());
-  for (const Expression& argument : expression.arguments) write_expression(writer, argument);
-}
 
 void write_optional_expression(ByteWriter& writer, const std::optional<Expression>& expression) {
   writer.write_fixed<uint8_t>(expression.has_value());
@@ -38,37 +26,9 @@ uint32_t read_uint32(ByteReader& reader) {
   return static_cast<uint32_t>(value);
 }
 
-/// Reads a count and that many elements. A large count allocates only as elements arrive.
-template <class ReadElement>
-auto read_list(ByteReader& reader, ReadElement read_element) {
-  constexpr size_t kMaxReservedCount = 64;
-  std::vector<decltype(read_element())> elements;
-  const size_t count = reader.read_count();
-  elements.reserve(std::min(count, kMaxReservedCount));
-  while (elements.size() < count && !reader.has_failed()) elements.push_back(read_element());
-  return elements;
-}
-
-Expression read_expression(ByteReader& reader, size_t depth) {
-  Expression expression;
-  if (depth > kMaxExpressionDepth) {
-    reader.mark_failed();
-    return expression;
-  }
-  expression.kind = reader.read_fixed<ExpressionKind>();
-  expression.type = read_type(reader);
-  if (expression.kind == ExpressionKind::kColumn) {
-    expression.column = ColumnId{read_uint32(reader)};
-    return expression;
-  }
-  expression.values = read_list(reader, [&] { return read_value(reader); });
-  expression.arguments = read_list(reader, [&] { return read_expression(reader, depth + 1); });
-  return expression;
-}
-
 std::optional<Expression> read_optional_expression(ByteReader& reader) {
   if (!read_flag(reader)) return std::nullopt;
-  return read_expression(reader, 1);
+  return read_expression(reader);
 }
 
 }  // namespace
@@ -120,7 +80,7 @@ Result<ScanPlan> decode_scan_plan(std::string_view encoded) {
     plan.keys = read_list(reader, [&] { return std::string(reader.read_string()); });
   }
   plan.filter = read_optional_expression(reader);
-  plan.projections = read_list(reader, [&] { return read_expression(reader, 1); });
+  plan.projections = read_list(reader, [&] { return read_expression(reader); });
   plan.aggregates = read_list(reader, [&] {
     return Aggregate{reader.read_fixed<AggregateKind>(), read_optional_expression(reader),
                      read_optional_expression(reader)};

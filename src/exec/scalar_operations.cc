@@ -5,9 +5,9 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/type_categories.h"
 #include "exec/decimal_division.h"
 #include "exec/time_bins.h"
-#include "exec/type_categories.h"
 
 namespace nyala::exec {
 namespace {

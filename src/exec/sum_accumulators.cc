@@ -1,10 +1,10 @@
 // The accumulators of kCount and kSum.
 #include <cmath>
 
+#include "common/type_categories.h"
 #include "exec/accumulator.h"
 #include "exec/operand_operations.h"
 #include "exec/partial_format.h"
-#include "exec/type_categories.h"
 
 namespace nyala::exec {
 namespace {

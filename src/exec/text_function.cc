@@ -4,8 +4,8 @@
 #include <charconv>
 #include <numeric>
 
+#include "common/utf8.h"
 #include "exec/kernels.h"
-#include "exec/utf8.h"
 
 namespace nyala::exec {
 namespace {

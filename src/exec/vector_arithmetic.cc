@@ -2,10 +2,10 @@
 
 #include <optional>
 
+#include "common/type_categories.h"
 #include "exec/operand_operations.h"
 #include "exec/scalar_operations.h"
 #include "exec/time_bins.h"
-#include "exec/type_categories.h"
 
 namespace nyala::exec {
 namespace {

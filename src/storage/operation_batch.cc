@@ -17,11 +17,13 @@ OperationBatch& OperationBatch::get_thread_batch() {
   return batch;
 }
 
-const WritePlan& OperationBatch::get_plan(const ColumnLayout& layout) {
+const WritePlan& OperationBatch::get_plan(const ColumnLayout& layout, bool checks_row_size) {
   for (const WritePlan& plan : plans_) {
-    if (plan.layout_id == layout.get_id() && plan.spec == reader_.get_spec()) return plan;
+    if (plan.layout_id == layout.get_id() && plan.checks_row_size == checks_row_size &&
+        plan.spec == reader_.get_spec())
+      return plan;
   }
-  return plans_.emplace_back(layout, reader_.get_spec());
+  return plans_.emplace_back(layout, reader_.get_spec(), checks_row_size);
 }
 
 bool OperationBatch::read_batch(const ColumnLayout& layout) {
@@ -31,8 +33,10 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
   const WritePlan* plan = nullptr;
   while (rows_.size() < kMaxRowCount) {
     if (reader_.advance_row()) {
-      if (plan == nullptr) plan = &get_plan(layout);
-      rows_.push_back({plan, HashedKey(reader_.get_key())});
+      if (plan == nullptr) plan = &get_plan(layout, false);
+      const bool checks_row_size = plan->size_bound.may_exceed_limit(reader_);
+      rows_.push_back(
+          {checks_row_size ? &get_plan(layout, true) : plan, HashedKey(reader_.get_key())});
       values_.append_range(reader_.get_values());
     } else if (reader_.advance_run()) {
       plan = nullptr;
@@ -43,7 +47,7 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
   const ValueView* values = values_.data();
   for (RowOperation& row : rows_) {
     row.values = values;
-    values += row.plan->spec.assignments.size();
+    values += row.plan->spec.get_value_count();
   }
   return !rows_.empty();
 }

@@ -31,7 +31,7 @@ class OperationBatch {
   UndoRecordBuilder& get_undo_builder() { return undo_builder_; }
 
  private:
-  const WritePlan& get_plan(const ColumnLayout& layout);
+  const WritePlan& get_plan(const ColumnLayout& layout, bool checks_row_size);
   std::span<const KeySegment> get_segments(size_t index) const {
     return {segments_.data() + segment_offsets_[index],
             segments_.data() + segment_offsets_[index + 1]};

@@ -48,6 +48,7 @@ class Evaluator final : public OperationEvaluator {
   void declare_operations(std::string_view operations) override;
   Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                    std::vector<RowOutcome>& outcomes) override;
+  const std::optional<Error>& get_first_error() const override { return first_error_; }
 
  private:
   Result<void> evaluate_batches(OperationBatch& batch, LoadMode mode,
@@ -60,6 +61,7 @@ class Evaluator final : public OperationEvaluator {
 
   const std::shared_ptr<StoreState> state_;
   const ValueView last_write_;
+  std::optional<Error> first_error_;
   RepeatedKeyFilter filter_;
   absl::flat_hash_map<std::string, ChangedRow> changed_rows_;
   /// By index in the layout: the cells of the current row's ChangedRow. Empty if it has none.
@@ -98,9 +100,13 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
     StoreLock lock(state_->mutex);
     RETURN_IF_ERROR(batch.locate_rows(*state_, lock, mode));
     for (const RowOperation& operation : batch.get_rows()) {
+      RowEvaluator* program = operation.plan->program.get();
+      // The plan is shared with the earlier writes of this thread.
+      if (program != nullptr) program->take_error();
       ASSIGN_OR_RETURN(const RowOutcome outcome,
                        evaluate_row(lock, operation, batch.get_decision(), mode));
       outcomes.push_back(outcome);
+      if (program != nullptr && !first_error_) first_error_ = program->take_error();
       if (is_applied(outcome) && filter_.may_repeat(operation.key.hash)) {
         record_change(operation, outcome, batch);
       }

@@ -24,8 +24,42 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
     values[layout.get_index(*key_columns[index])] = &key_values_[index];
   }
   const auto is_missing = [=](uint32_t index) { return is_null(*values[index]); };
-  return std::ranges::any_of(plan.required_columns, is_missing) ? RowOutcome::kNullViolation
-                                                                : RowOutcome::kInserted;
+  if (std::ranges::any_of(plan.required_columns, is_missing)) return RowOutcome::kNullViolation;
+  // Validation has limited the operation's values, but not the defaults.
+  size_t row_bytes = 0;
+  for (const ColumnInfo* column : plan.sized_columns) {
+    row_bytes += get_counted_bytes(*values[layout.get_index(*column)]);
+  }
+  return row_bytes > kMaxRowBytes ? RowOutcome::kRowTooLarge : RowOutcome::kInserted;
+}
+
+RowOutcome RowDecision::run_program(const RowOperation& operation, CellReader read_cell) {
+  const WritePlan& plan = *operation.plan;
+  const auto read_stored = [&](size_t index) { return read_cell(*plan.program_columns[index]); };
+  return plan.program->compute_row({operation.values, read_stored}, computed_values_.data());
+}
+
+RowOutcome RowDecision::check_updated_row(const RowOperation& operation, CellReader read_cell) {
+  const WritePlan& plan = *operation.plan;
+  if (plan.program != nullptr) {
+    const auto read_stored = [&](size_t index) { return read_cell(*plan.program_columns[index]); };
+    const RowOutcome outcome = plan.program->check_row({operation.values, read_stored});
+    if (outcome != RowOutcome::kUpdated) return outcome;
+  }
+  size_t old_bytes = 0;
+  size_t new_bytes = 0;
+  for (const ColumnInfo* column : plan.sized_columns) {
+    const size_t stored_bytes = get_counted_bytes(read_cell(*column));
+    const size_t index =
+        std::ranges::find(plan.updates, column, &WritePlan::Action::column) - plan.updates.begin();
+    old_bytes += stored_bytes;
+    new_bytes += index < plan.updates.size()
+                     ? get_counted_bytes(get_updated_value(operation, index))
+                     : stored_bytes;
+  }
+  // A row that is already too large may change if it does not grow.
+  return new_bytes > std::max(kMaxRowBytes, old_bytes) ? RowOutcome::kRowTooLarge
+                                                       : RowOutcome::kUpdated;
 }
 
 }  // namespace nyala::storage

@@ -13,7 +13,7 @@ namespace nyala::storage {
 struct RowOperation {
   const WritePlan* plan = nullptr;
   HashedKey key;
-  /// One per assignment.
+  /// One per assignment and parameter.
   const ValueView* values = nullptr;
   /// The row with the key, deleted or not. An insert sets it.
   RowLocation location;
@@ -36,13 +36,19 @@ class RowDecision {
   /// After kUpdated: the value of the plan's update number `index`.
   const ValueView& get_updated_value(const RowOperation& operation, size_t index) const {
     const WritePlan::Action& update = operation.plan->updates[index];
-    return update.update_action == UpdateAction::kIncrement ? sums_[index]
-                                                            : operation.values[update.value_index];
+    return update.is_computed ? computed_values_[index] : operation.values[update.value_index];
   }
 
  private:
-  /// By update: the result of an increment.
-  std::vector<ValueView> sums_;
+  using CellReader = absl::FunctionRef<ValueView(const ColumnInfo&)>;
+
+  /// Returns kUpdated, and has then computed the program's assignments, if the row is to change.
+  RowOutcome run_program(const RowOperation& operation, CellReader read_cell);
+  /// Applies the program's checks and the size limit to the updated row.
+  RowOutcome check_updated_row(const RowOperation& operation, CellReader read_cell);
+
+  /// By update.
+  std::vector<ValueView> computed_values_;
   std::vector<const ValueView*> inserted_values_;
   std::array<ValueView, kMaxKeyColumnCount> key_values_;
   std::array<std::string, kMaxKeyColumnCount> key_bytes_;
@@ -60,12 +66,16 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
   for (const WritePlan::Action& guard : plan.guards) {
     if (!is_guard_satisfied(guard.guard, operation.values[guard.value_index],
                             read_cell(*guard.column))) {
-      return RowOutcome::kSkipped;
+      return guard.guard == VersionGuard::kUnchanged ? RowOutcome::kConflict : RowOutcome::kSkipped;
     }
+  }
+  if (computed_values_.size() < plan.updates.size()) computed_values_.resize(plan.updates.size());
+  if (plan.program != nullptr) {
+    const RowOutcome outcome = run_program(operation, read_cell);
+    if (outcome != RowOutcome::kUpdated) return outcome;
   }
   if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
   if (plan.updates.empty()) return RowOutcome::kSkipped;
-  if (sums_.size() < plan.updates.size()) sums_.resize(plan.updates.size());
   for (size_t index = 0; index < plan.updates.size(); ++index) {
     const WritePlan::Action& update = plan.updates[index];
     const ColumnInfo& column = *update.column;
@@ -73,13 +83,14 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
       const std::optional<ValueView> sum =
           add_values(column.type, read_cell(column), operation.values[update.value_index]);
       if (!sum) return RowOutcome::kOverflow;
-      sums_[index] = *sum;
+      computed_values_[index] = *sum;
     }
     if (is_null(get_updated_value(operation, index)) && !column.is_nullable) {
       return RowOutcome::kNullViolation;
     }
   }
-  return RowOutcome::kUpdated;
+  if (plan.program == nullptr && !plan.checks_row_size) return RowOutcome::kUpdated;
+  return check_updated_row(operation, read_cell);
 }
 
 }  // namespace nyala::storage

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -185,6 +186,8 @@ class OperationEvaluator {
   /// error.
   virtual Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                            std::vector<RowOutcome>& outcomes) = 0;
+  /// Describes the first outcome that a failed expression or check of a program has caused.
+  virtual const std::optional<Error>& get_first_error() const = 0;
 };
 
 /// Thread ownership:

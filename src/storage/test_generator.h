@@ -10,7 +10,9 @@
 #include "common/check.h"
 #include "common/key_encoding.h"
 #include "common/random.h"
-#include "common/row_operation.h"
+#include "common/row_program.h"
+#include "common/type_categories.h"
+#include "exec/expression_builder.h"
 
 namespace nyala::storage::testing {
 
@@ -135,6 +137,7 @@ class WorkloadGenerator {
     for (const Assignment& assignment : batch.spec.assignments) {
       batch.rows.columns.emplace_back(schema.find_column(assignment.column)->type);
     }
+    for (const Type type : batch.spec.parameter_types) batch.rows.columns.emplace_back(type);
     batch.rows.row_count = 1 + random_.draw_below(random_.draw_bool(0.2) ? 80 : 8);
     for (size_t row = 0; row < batch.rows.row_count; ++row) {
       auto output = batch.rows.columns.begin();
@@ -143,6 +146,9 @@ class WorkloadGenerator {
       }
       for (const Assignment& assignment : batch.spec.assignments) {
         output++->append_value(view_value(draw_cell(*schema.find_column(assignment.column))));
+      }
+      for (const Type type : batch.spec.parameter_types) {
+        output++->append_value(view_value(draw_cell({.type = type})));
       }
     }
     check_ok(validate_write_batch(schema, batch));
@@ -195,11 +201,65 @@ class WorkloadGenerator {
       }
       assignment.sets_on_insert = !is_delete && random_.draw_bool(0.9);
       if (is_delete || (may_change_row && random_.draw_bool(0.05))) {
-        assignment.guard = static_cast<VersionGuard>(1 + random_.draw_below(2));
+        assignment.guard = static_cast<VersionGuard>(1 + random_.draw_below(3));
       }
       spec.assignments.push_back(assignment);
     }
+    if (may_change_row && random_.draw_bool(0.3)) add_program(spec);
     return spec;
+  }
+
+  /// Returns a stored column, a value or a new parameter of `type`.
+  Expression draw_reference(WriteSpec& spec, Type type) {
+    std::vector<Expression> references;
+    for (const ColumnSchema& column : schema.columns) {
+      if (column.type == type) references.push_back(make_stored_reference(column.id, type));
+    }
+    for (size_t index = 0; index < spec.assignments.size(); ++index) {
+      if (schema.find_column(spec.assignments[index].column)->type != type) continue;
+      references.push_back(make_value_reference(index, type));
+    }
+    if (random_.draw_bool(0.8)) return references[random_.draw_below(references.size())];
+    spec.parameter_types.push_back(type);
+    return make_value_reference(spec.get_value_count() - 1, type);
+  }
+
+  Expression draw_condition(WriteSpec& spec) {
+    using enum ExpressionKind;
+    const Type type = schema.columns[random_.draw_below(schema.columns.size())].type;
+    const Expression left = draw_reference(spec, type);
+    Expression comparison = make_predicate(random_.draw_bool(0.7) ? kLessOrEqual : kNotEqual,
+                                           {left, draw_reference(spec, type)});
+    if (random_.draw_bool(0.5)) return comparison;
+    return make_predicate(kOr, {make_predicate(kIsNull, {left}), std::move(comparison)});
+  }
+
+  Expression draw_computed_value(WriteSpec& spec, Type type) {
+    using enum ExpressionKind;
+    std::vector operands{draw_reference(spec, type), draw_reference(spec, type)};
+    if (random_.draw_bool(0.2)) return operands[0];
+    if (is_integer(type) && random_.draw_bool(0.5)) {
+      return make_operation(random_.draw_bool(0.5) ? kMultiply : kDivide, type,
+                            std::move(operands));
+    }
+    if (random_.draw_bool(0.5)) return make_operation(kCoalesce, type, std::move(operands));
+    operands.insert(operands.begin(), draw_condition(spec));
+    return make_operation(kCase, type, std::move(operands));
+  }
+
+  void add_program(WriteSpec& spec) {
+    RowProgram program;
+    while (random_.draw_bool(0.4)) program.conditions.push_back(draw_condition(spec));
+    const bool may_update = spec.kind != OperationKind::kDelete;
+    for (const ColumnSchema& column : schema.columns) {
+      if (!may_update || schema.is_key_column(column.id) || random_.draw_bool(0.5)) continue;
+      const auto assignment = std::ranges::find(spec.assignments, column.id, &Assignment::column);
+      if (assignment != spec.assignments.end()) assignment->update_action = UpdateAction::kKeep;
+      program.assignments.push_back({column.id, draw_computed_value(spec, column.type)});
+    }
+    if (may_update && random_.draw_bool(0.2))
+      program.checks.push_back({"check", draw_condition(spec)});
+    spec.program = encode_row_program(program);
   }
 
   uint64_t draw_key_number(OperationKind kind) {

@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "common/row_operation.h"
+#include "common/check.h"
+#include "exec/row_evaluator.h"
 #include "storage/tablet_store.h"
 
 namespace nyala::storage::testing {
@@ -97,9 +98,17 @@ class TableModel {
     if (spec.kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
     const Timestamp last_write{static_cast<uint64_t>(std::get<int64_t>(row[kLastWriteColumnId]))};
     if (spec.unchanged_since && last_write > spec.unchanged_since) return RowOutcome::kConflict;
-    for (size_t index = 0; index < values.size(); ++index) {
+    for (size_t index = 0; index < spec.assignments.size(); ++index) {
       const Assignment& assignment = spec.assignments[index];
-      if (assignment.guard == VersionGuard::kNone) continue;
+      if (assignment.guard == VersionGuard::kUnchanged &&
+          !is_identical(values[index], get_cell(row, *schema.find_column(assignment.column)))) {
+        return RowOutcome::kConflict;
+      }
+    }
+    for (size_t index = 0; index < spec.assignments.size(); ++index) {
+      const Assignment& assignment = spec.assignments[index];
+      if (assignment.guard == VersionGuard::kNone || assignment.guard == VersionGuard::kUnchanged)
+        continue;
       const Value& stored = get_cell(row, *schema.find_column(assignment.column));
       const int min_order = assignment.guard == VersionGuard::kGreater ? 1 : 0;
       if (is_null(values[index]) || is_null(stored) ||
@@ -107,9 +116,39 @@ class TableModel {
         return RowOutcome::kSkipped;
       }
     }
+    if (spec.program.empty()) return assign_values(spec, values, false, row);
+    RowEvaluator evaluator(check_ok(decode_row_program(spec.program)));
+    const DecodedProgram& program = evaluator.get_program();
+    const ModelRow stored = row;
+    const auto read_stored = [&](size_t index) {
+      return view_value(get_cell(stored, *schema.find_column(program.stored_columns[index])));
+    };
+    std::vector<ValueView> views;
+    for (const Value& value : values) views.push_back(view_value(value));
+    std::vector<ValueView> results(program.assignments.size());
+    RowOutcome outcome = evaluator.compute_row({views.data(), read_stored}, results.data());
+    if (outcome != RowOutcome::kUpdated) return outcome;
+    for (size_t index = 0; index < results.size(); ++index) {
+      row[program.assignments[index].column] = copy_value(results[index]);
+    }
+    if (has_null_violation(row)) return RowOutcome::kNullViolation;
+    outcome = assign_values(spec, values, !results.empty(), row);
+    return outcome == RowOutcome::kUpdated ? evaluator.check_row({views.data(), read_stored})
+                                           : outcome;
+  }
+
+  static bool is_identical(const Value& left, const Value& right) {
+    if (left.index() != right.index() || compare_values(left, right) != 0) return false;
+    const auto* real = std::get_if<double>(&left);
+    return real == nullptr || *real != 0 ||
+           std::signbit(*real) == std::signbit(std::get<double>(right));
+  }
+
+  RowOutcome assign_values(const WriteSpec& spec, std::span<const Value> values, bool is_updated,
+                           ModelRow& row) const {
     if (spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
-    RowOutcome outcome = RowOutcome::kSkipped;
-    for (size_t index = 0; index < values.size(); ++index) {
+    RowOutcome outcome = is_updated ? RowOutcome::kUpdated : RowOutcome::kSkipped;
+    for (size_t index = 0; index < spec.assignments.size(); ++index) {
       const Assignment& assignment = spec.assignments[index];
       if (assignment.update_action == UpdateAction::kKeep) continue;
       const ColumnSchema& column = *schema.find_column(assignment.column);

@@ -1,10 +1,13 @@
 // A WriteSpec resolved against a layout, and the arithmetic of its actions.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "common/row_operation.h"
+#include "common/row_size_limit.h"
+#include "exec/row_evaluator.h"
 #include "storage/column_layout.h"
 
 namespace nyala::storage {
@@ -16,6 +19,8 @@ struct WritePlan {
     uint32_t value_index = 0;
     UpdateAction update_action = UpdateAction::kKeep;
     VersionGuard guard = VersionGuard::kNone;
+    /// The new value is a sum or a result of the program.
+    bool is_computed = false;
   };
 
   struct InsertSource {
@@ -24,8 +29,9 @@ struct WritePlan {
     ValueView default_value;
   };
 
-  /// Requires that `spec` is valid under the schema of `layout`. The plan refers to `layout`.
-  WritePlan(const ColumnLayout& layout, WriteSpec spec);
+  /// Requires that `spec` is valid under the schema of `layout`. The plan refers to `layout`,
+  /// and only one thread may use it.
+  WritePlan(const ColumnLayout& layout, WriteSpec spec, bool checks_row_size);
 
   bool may_insert() const {
     return spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
@@ -33,8 +39,19 @@ struct WritePlan {
 
   uint64_t layout_id;
   WriteSpec spec;
+  /// For the rows for which size_bound.may_exceed_limit is true.
+  bool checks_row_size;
+  /// Null without a program.
+  std::unique_ptr<RowEvaluator> program;
+  RowSizeBound size_bound;
+  /// Those with kUnchanged come first.
   std::vector<Action> guards;
+  /// The program's assignments come first.
   std::vector<Action> updates;
+  /// For each of the program's stored_columns.
+  std::vector<const ColumnInfo*> program_columns;
+  /// With checks_row_size: the columns that count toward the limit.
+  std::vector<const ColumnInfo*> sized_columns;
   /// For each column of the layout, the value that an insert stores.
   std::vector<InsertSource> insert_sources;
   /// The indexes in insert_sources of the NOT NULL columns.
@@ -45,6 +62,10 @@ struct WritePlan {
   std::vector<const ColumnInfo*> input_columns;
   /// The slots of live_row_columns and of the key columns.
   std::vector<uint32_t> prefetched_slots;
+
+ private:
+  void add_program(const ColumnLayout& layout);
+  void add_assignments(const ColumnLayout& layout);
 };
 
 /// Returns true if `guard` holds between an assignment's value and the stored one.

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include "common/type_categories.h"
 #include "exec/expression_builder.h"
 #include "exec/plan_validation.h"
 #include "exec/testing/reference_evaluator.h"
 #include "exec/top_groups.h"
-#include "exec/type_categories.h"
 
 namespace nyala::testing {
 
@@ -60,7 +60,7 @@ Expression PlanGenerator::draw_predicate(int depth) {
     }
     return predicate;
   }
-  const Type type = predicate.kind == kLike ? draw_type_if(exec::is_text) : draw_type();
+  const Type type = predicate.kind == kLike ? draw_type_if(is_text) : draw_type();
   const Expression operand = draw_expression(type, depth - 1);
   predicate.arguments.push_back(operand);
   if (predicate.kind == kLike) {
@@ -73,8 +73,7 @@ Expression PlanGenerator::draw_predicate(int depth) {
       predicate.values.push_back(draw_similar_value(operand));
     }
   } else if (predicate.kind != kIsNull) {
-    const Type other_type =
-        draw_type_if([&](Type other) { return exec::is_compatible(type, other); });
+    const Type other_type = draw_type_if([&](Type other) { return is_compatible(type, other); });
     predicate.arguments.push_back(random_.draw_bool(0.6)
                                       ? make_constant(type, draw_similar_value(operand))
                                       : draw_expression(other_type, depth - 1));
@@ -86,8 +85,7 @@ Expression PlanGenerator::draw_predicate(int depth) {
 Expression PlanGenerator::draw_choice(Type type, int depth) {
   Expression choice = make_operation(random_.draw_bool(0.6) ? kCase : kCoalesce, type, {});
   const auto draw_result = [&] {
-    const Type result_type =
-        draw_type_if([&](Type other) { return exec::is_subtype(other, type); });
+    const Type result_type = draw_type_if([&](Type other) { return is_subtype(other, type); });
     return random_.draw_bool(0.4) ? make_constant(type, draw_constant(type))
                                   : draw_expression(result_type, depth - 1);
   };
@@ -148,7 +146,7 @@ Expression PlanGenerator::draw_text_function(int depth) {
   constexpr std::array kKinds{kSubstring, kReplaceCharacters, kConcatenate, kFormatInteger};
   Expression call = make_operation(draw_element(kKinds, random_), {TypeKind::kText}, {});
   for (int count = call.kind == kConcatenate ? 2 : 1; count > 0; --count) {
-    const Type type = draw_type_if(call.kind == kFormatInteger ? exec::is_integer : exec::is_text);
+    const Type type = draw_type_if(call.kind == kFormatInteger ? is_integer : is_text);
     call.arguments.push_back(draw_expression(type, depth - 1));
   }
   constexpr std::array<int64_t, 7> kPositions{INT64_MIN, -3, -1, 0, 1, 2, INT64_MAX};
@@ -177,8 +175,7 @@ Expression PlanGenerator::draw_expression(Type type, int depth) {
   } else {
     do expression = draw_operation(type, depth);
     // The SQL tests compare decimal quotients with PostgreSQL itself.
-    while (!validate_expression(expression) ||
-           (expression.kind == kDivide && exec::is_decimal(type)));
+    while (!validate_expression(expression) || (expression.kind == kDivide && is_decimal(type)));
   }
   earlier_expressions_.push_back(expression);
   return expression;
@@ -188,8 +185,7 @@ Aggregate PlanGenerator::draw_aggregate() {
   Aggregate aggregate{static_cast<AggregateKind>(1 + random_.draw_below(5))};
   if (aggregate.kind != AggregateKind::kCount || random_.draw_bool(0.5)) {
     const Type type = draw_type_if([&](Type candidate) {
-      return aggregate.kind != AggregateKind::kSum || exec::is_exact(candidate) ||
-             exec::is_float(candidate);
+      return aggregate.kind != AggregateKind::kSum || is_exact(candidate) || is_float(candidate);
     });
     aggregate.argument = draw_expression(type, random_.draw_bool(0.6) ? 0 : 2);
   }

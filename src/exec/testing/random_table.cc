@@ -5,7 +5,7 @@
 #include <cfloat>
 #include <cmath>
 
-#include "exec/type_categories.h"
+#include "common/type_categories.h"
 
 namespace nyala::testing {
 namespace {
@@ -20,7 +20,7 @@ Int128 draw_exact(Type type, Spread spread, Random& random) {
     const std::array candidates{range.min + distance, range.max - distance, distance - 1, value,
                                 value * (random.draw_uint64() >> 2)};
     value = draw_element(candidates, random);
-  } else if (exec::is_timestamp(type)) {
+  } else if (is_timestamp(type)) {
     constexpr std::array<int64_t, 4> kOrigins{0, 1'798'761'600'000'000, 0, 951'782'400'000'000};
     constexpr std::array<int64_t, 4> kUnits{1, 900'000'000, 60'000'000, 20'011};
     value = kOrigins[std::to_underlying(spread)] + value * kUnits[std::to_underlying(spread)];
@@ -54,7 +54,7 @@ std::string draw_string(Type type, Spread spread, Random& random) {
        --count) {
     string += kCharacters[random.draw_below(alphabet_size)];
   }
-  if (!exec::is_text(type)) {
+  if (!is_text(type)) {
     std::ranges::replace(string, 'a', '\0');
     std::ranges::replace(string, 'b', '\xff');
   }

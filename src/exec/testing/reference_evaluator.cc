@@ -7,15 +7,12 @@
 #include <map>
 #include <set>
 
-#include "exec/type_categories.h"
+#include "common/type_categories.h"
 
 namespace nyala::testing {
 namespace {
 
 using enum ExpressionKind;
-using exec::has_infinities;
-using exec::is_float;
-using exec::is_timestamp;
 
 constexpr int64_t kDay = 86'400'000'000;
 constexpr int64_t kFirstDate = -2'440'588;
@@ -130,7 +127,7 @@ Value cast_float(double value, Type source, Type target) {
     return rounded;
   }
   require_condition(std::fabs(value) < 1e39);
-  if (exec::is_integer(target)) return parse_exact(fmt::format("{:#.0f}", value), target);
+  if (is_integer(target)) return parse_exact(fmt::format("{:#.0f}", value), target);
   const int precision = source.kind == TypeKind::kFloat32 ? FLT_DIG - 1 : DBL_DIG - 1;
   std::string text = fmt::format("{:.{}e}", value, precision);
   std::erase(text, '.');
@@ -139,7 +136,7 @@ Value cast_float(double value, Type source, Type target) {
 }
 
 Value cast_value(const Value& value, Type source, Type target) {
-  if (exec::is_subtype(source, target)) return value;
+  if (is_subtype(source, target)) return value;
   if (is_float(source)) return cast_float(std::get<double>(value), source, target);
   if (const int sign = get_infinity(value, source)) return make_infinity(sign, target);
   const Int128 exact = get_exact(value);

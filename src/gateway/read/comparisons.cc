@@ -89,7 +89,7 @@ Type get_comparison_type(Type left, Type right) {
 
 /// Casts `operand` only if its representation differs from that of `type`.
 Expression convert_representation(Expression operand, Type type) {
-  if (exec::is_compatible(operand.type, type)) return operand;
+  if (is_compatible(operand.type, type)) return operand;
   return cast_expression(std::move(operand), type);
 }
 

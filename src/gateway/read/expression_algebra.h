@@ -9,9 +9,9 @@
 #include <utility>
 #include <vector>
 
+#include "common/type_categories.h"
 #include "exec/expression_builder.h"
 #include "exec/scan_plan.h"
-#include "exec/type_categories.h"
 
 namespace nyala {
 
@@ -26,13 +26,6 @@ inline constexpr Type kDoubleType{TypeKind::kFloat64};
 inline constexpr Type kTextType{TypeKind::kText};
 inline constexpr Type kIntervalType{TypeKind::kInterval};
 inline constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
-
-using exec::is_decimal;
-using exec::is_exact;
-using exec::is_float;
-using exec::is_integer;
-using exec::is_text;
-using exec::is_timestamp;
 
 constexpr bool is_datetime(Type type) { return is_timestamp(type) || type.kind == TypeKind::kDate; }
 

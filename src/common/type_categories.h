@@ -1,10 +1,11 @@
-// Classes of types that the rules of plan_validation.h refer to.
+// Classes of types that the rules of expression_validation.h refer to.
 #pragma once
 
 #include "common/types.h"
 
-namespace nyala::exec {
+namespace nyala {
 
+constexpr bool is_boolean(Type type) { return type.kind == TypeKind::kBoolean; }
 constexpr bool is_integer(Type type) {
   return type.kind >= TypeKind::kInt16 && type.kind <= TypeKind::kInt64;
 }
@@ -39,4 +40,4 @@ constexpr bool is_subtype(Type source, Type target) {
   return source.precision <= target.precision;
 }
 
-}  // namespace nyala::exec
+}  // namespace nyala

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-namespace nyala::exec {
+namespace nyala {
 
 inline bool is_ascii(char byte) { return (byte & 0x80) == 0; }
 inline bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
@@ -23,4 +23,4 @@ inline size_t count_characters(std::string_view text) {
   return count;
 }
 
-}  // namespace nyala::exec
+}  // namespace nyala
