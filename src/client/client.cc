@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/latest_snapshot.h"
+#include "client/sql_values.h"
 #include "client/table_scanner.h"
 #include "protocol/master_conversion.h"
 
@@ -24,6 +25,17 @@ OperationId start_master_operation(Context& context, Callback<T> on_result, Star
   return context.operations.start_operation(std::move(on_result), [&](Callback<T> on_done) {
     start(std::move(on_done));
     return nullptr;
+  });
+}
+
+template <class T>
+OperationId start_failed_operation(Context& context, Callback<T> on_result, const Error& error) {
+  return context.operations.start_operation(std::move(on_result), [&](Callback<T> on_done) {
+    auto timer = std::make_shared<client_internal::Timer>(context.scheduler);
+    timer->start_timer(Duration::zero(), [on_done = std::move(on_done), error] mutable {
+      on_done(std::unexpected(error));
+    });
+    return timer;
   });
 }
 
@@ -131,6 +143,8 @@ OperationId Client::list_tables(Callback<std::vector<TableSummary>> on_result) {
 
 OperationId Client::create_table(CreateTable request, Callback<TableHandle> on_result) {
   Context& context = *context_;
+  if (const Result<void> valid = validate_sql_names(request.name, request.schema); !valid)
+    return start_failed_operation(context, std::move(on_result), valid.error());
   return start_master_operation(context, std::move(on_result), [&](Callback<TableHandle> on_done) {
     auto on_created = [&context, on_done = std::move(on_done)](
                           const Result<pb::ChangeCatalogResponse>& response) mutable {

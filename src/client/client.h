@@ -47,6 +47,10 @@ struct ClientOptions {
   /// is off because nothing then evaluates them. Turn it on if the caller does, or if the rows are
   /// known to be valid. See journal/sql-rules.md.
   bool ignores_sql_rules = false;
+  /// Skips normalize_sql_values, which copies and parses the affected columns. It is off because an
+  /// invalid value makes SQL reads fail. Turn it on only for values that come from PostgreSQL or
+  /// from a backup. See journal/sql-rules.md.
+  bool trusts_sql_values = false;
 };
 
 /// Totals since the client was created.

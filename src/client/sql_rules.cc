@@ -35,13 +35,6 @@ Result<void> refuse_affected_write(const SqlRules& rules, const Schema& schema,
         "the write omits column \"{}\", whose default only a SQL gateway can evaluate",
         column->name);
   }
-  for (const ColumnId id : rules.text_stored_columns) {
-    const ColumnSchema* column = schema.find_column(id);
-    if (column == nullptr || !(is_changed(id) || (may_insert && is_set_on_insert(id)))) continue;
-    return make_error(ErrorCode::kUnsupported,
-                      "the write sets column \"{}\", whose type only a SQL gateway can validate",
-                      column->name);
-  }
   return {};
 }
 
@@ -71,7 +64,11 @@ void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
     write_column_ids(writer, check.columns);
   }
   write_column_ids(writer, rules.default_columns);
-  write_column_ids(writer, rules.text_stored_columns);
+  writer.write_varint(rules.column_types.size());
+  for (const SqlRules::ColumnType& type : rules.column_types) {
+    writer.write_fixed(type.column);
+    writer.write_string(type.type_name);
+  }
 }
 
 SqlRules read_sql_rules(ByteReader& reader) {
@@ -80,7 +77,10 @@ SqlRules read_sql_rules(ByteReader& reader) {
     rules.checks.push_back({std::string(reader.read_string()), read_column_ids(reader)});
   }
   rules.default_columns = read_column_ids(reader);
-  rules.text_stored_columns = read_column_ids(reader);
+  for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
+    rules.column_types.push_back(
+        {reader.read_fixed<ColumnId>(), std::string(reader.read_string())});
+  }
   return rules;
 }
 

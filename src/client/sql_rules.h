@@ -15,12 +15,19 @@ struct SqlRules {
     std::vector<ColumnId> columns;
   };
 
+  struct ColumnType {
+    ColumnId column;
+    /// As PostgreSQL's format_type prints it.
+    std::string type_name;
+  };
+
   /// The enforced CHECK constraints.
   std::vector<Check> checks;
   /// The columns whose SQL default is not ColumnSchema::default_value.
   std::vector<ColumnId> default_columns;
-  /// The columns that store the text form of another SQL type, such as jsonb.
-  std::vector<ColumnId> text_stored_columns;
+  /// The SQL types that ColumnSchema::type does not express, such as jsonb and timestamp(0).
+  /// sql_values.h applies them.
+  std::vector<ColumnType> column_types;
 };
 
 /// Returns kUnsupported if a gateway would evaluate one of `rules` for a write with one of `specs`.

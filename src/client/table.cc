@@ -12,7 +12,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kTableFormatVersion = 2;
+constexpr uint64_t kTableFormatVersion = 3;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -94,10 +94,14 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
 SqlRules convert_sql_rules(const pb::SqlRules& message) {
   SqlRules rules;
   for (const pb::SqlRules::Check& check : message.checks()) {
-    std::vector<ColumnId>& columns = check.column_type().empty()
-                                         ? rules.checks.emplace_back(check.name()).columns
-                                         : rules.text_stored_columns;
-    for (const uint32_t id : check.column_ids()) columns.push_back({id});
+    if (check.column_type().empty()) rules.checks.emplace_back(check.name());
+    for (const uint32_t id : check.column_ids()) {
+      if (check.column_type().empty()) {
+        rules.checks.back().columns.push_back({id});
+      } else {
+        rules.column_types.push_back({{id}, check.column_type()});
+      }
+    }
   }
   for (const pb::SqlRules::Default& rule : message.defaults())
     rules.default_columns.push_back({rule.column_id()});

@@ -5,6 +5,8 @@
 
 #include "client/context.h"
 
+#include "client/sql_values.h"
+
 namespace nyala::client_internal {
 namespace {
 
@@ -169,6 +171,13 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   if (!context_.options.ignores_sql_rules) {
     submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
     RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
+  }
+  std::vector<WriteBatch> normalized_batches;
+  if (!context_.options.trusts_sql_values) {
+    const Table& newest = *submission->routes->table;
+    ASSIGN_OR_RETURN(normalized_batches,
+                     normalize_sql_values(newest.sql_rules, newest.schema, batches));
+    if (!normalized_batches.empty()) batches = normalized_batches;
   }
   RETURN_IF_ERROR(
       encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));

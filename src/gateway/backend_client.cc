@@ -20,6 +20,7 @@ ConnectOptions make_connect_options() {
   ConnectOptions options;
   options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
   options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
+  options.client.trusts_sql_values = true;
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }

@@ -75,14 +75,14 @@ def test_an_omitted_column_gets_its_sql_default_or_is_refused(
     table.upsert([{"id": 2, "value": None}])
 
 
-def test_a_text_stored_column_refuses_only_the_writes_that_set_it(cluster, connection):
+def test_a_text_stored_column_refuses_only_invalid_text(cluster, connection):
     name = create_table(connection, "id int PRIMARY KEY, speed int")
     old_table = open_table(cluster, name)
     connection.execute(f"ALTER TABLE {name} ADD document jsonb, ADD code char(2) DEFAULT 'a'")
     old_table.upsert([{"id": 1, "speed": 1}])
     table = open_table(cluster, name)
     for write_rows in (table.insert, table.upsert, table.update):
-        with pytest.raises(nyala.Error, match='sets column "document"'):
+        with pytest.raises(nyala.Error, match='column "document": invalid jsonb'):
             write_rows([{"id": 1, "document": "{"}])
     assert read_rows(connection, name) == ['(1,1,,"a ")']
 
