@@ -16,6 +16,8 @@ constexpr Duration kMaxWait = 60s;
 constexpr Duration kReaderTimeout = 3s;
 constexpr size_t kMaxDdlResponseBytes = 4 << 20;
 constexpr size_t kMaxChangeRequestBytes = 8 << 20;
+/// A restore carries the DDL log of its backup.
+constexpr size_t kMaxRestoreRequestBytes = 128 << 20;
 
 Duration get_wait_duration(uint32_t wait_ms) {
   return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
@@ -49,10 +51,12 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
   if (replica_.get_catalog().find_ddl_entry(request.request_id()) != nullptr) {
     return reply_to_change(request, std::move(reply));
   }
-  if (request.ByteSizeLong() > kMaxChangeRequestBytes) {
+  const size_t max_request_bytes =
+      request.restored_entries().empty() ? kMaxChangeRequestBytes : kMaxRestoreRequestBytes;
+  if (request.ByteSizeLong() > max_request_bytes) {
     return reply(make_error(ErrorCode::kLimitExceeded,
                             "the catalog change has {} bytes; the limit is {}",
-                            request.ByteSizeLong(), kMaxChangeRequestBytes));
+                            request.ByteSizeLong(), max_request_bytes));
   }
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();

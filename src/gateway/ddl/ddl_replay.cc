@@ -4,9 +4,11 @@
 
 #include <chrono>
 #include <csignal>
+#include <ranges>
 
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/native_changes.h"
+#include "gateway/ddl/restored_locks.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -88,8 +90,13 @@ void apply_entry(const pb::DdlEntry& entry) {
   acquire_ddl_lock();
   if (read_applied_position() >= entry.position()) return;
   if (entry.restored_entries().empty()) return apply_definitions(entry);
-  for (const pb::DdlEntry& restored_entry : entry.restored_entries())
+  // The first one drops the staging tables, which sessions can see.
+  apply_definitions(entry.restored_entries(0));
+  RestoredLockReleaser releaser;
+  for (const pb::DdlEntry& restored_entry : std::views::drop(entry.restored_entries(), 1)) {
     apply_definitions(restored_entry);
+    releaser.release_locks_periodically();
+  }
   mark_entry_applied(entry);
 }
 

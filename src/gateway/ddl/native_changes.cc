@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "gateway/datum_conversion.h"
+#include "gateway/ddl/default_sequences.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
@@ -107,7 +108,9 @@ void create_relation(const pb::TableDefinition& table) {
                           table.partition_schema().bucket_count(), gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
   // Only a restored table has rules here. One fails if it uses a function that this cluster lacks.
-  for (const std::string& action : make_rule_actions(table.sql_rules(), schema)) {
+  const pb::SqlRules rules =
+      create_default_sequences(name.find_relation(), schema, table.sql_rules());
+  for (const std::string& action : make_rule_actions(rules, schema)) {
     try_definition(fmt::format("a rule of table \"{}\" was not restored", table.name()),
                    [&] { execute_sql(fmt::format("ALTER TABLE {} {}", name.get_sql(), action)); });
   }

@@ -9,6 +9,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/default_sequences.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
@@ -70,7 +71,7 @@ void add_check(Relation relation, const Schema& schema, const ConstrCheck& check
   }
 }
 
-/// The servers take any text for such a column, so only a gateway can check its values.
+/// Records a type that the schema does not express, by which native clients normalize values.
 void add_type_check(const FormData_pg_attribute& attribute, pb::SqlRules& rules) {
   pb::SqlRules::Check& rule = *rules.add_checks();
   rule.set_column_type(
@@ -101,8 +102,11 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     const int index = get_attribute_number(column.id) - 1;
     const FormData_pg_attribute attribute = *TupleDescAttr(RelationGetDescr(relation), index);
     if (attribute.attidentity != '\0') rules.add_defaults()->set_column_id(column.id.value);
-    if (is_stored_as_text(attribute.atttypid)) add_type_check(attribute, rules);
+    const bool has_precision = attribute.atttypmod >= 0 && (attribute.atttypid == TIMESTAMPOID ||
+                                                            attribute.atttypid == TIMESTAMPTZOID);
+    if (is_stored_as_text(attribute.atttypid) || has_precision) add_type_check(attribute, rules);
   }
+  record_default_sequences(relation, rules);
   return rules;
 }
 

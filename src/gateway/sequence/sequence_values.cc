@@ -185,6 +185,10 @@ void assign_sequence_id(Oid sequence_id) {
   });
 }
 
+uint64_t get_cluster_sequence_id(Relation sequence) {
+  return read_label(sequence).cluster_sequence_id;
+}
+
 int64_t take_next_value(Relation sequence) {
   const FormData_pg_sequence parameters = read_parameters(sequence);
   const auto take_local_value = [&] {

@@ -16,6 +16,8 @@ namespace nyala {
 /// CREATE or RESTART.
 void assign_sequence_id(Oid sequence_id);
 
+uint64_t get_cluster_sequence_id(Relation sequence);
+
 /// Needs the masters only if the gateway's block is used up.
 int64_t take_next_value(Relation sequence);
 

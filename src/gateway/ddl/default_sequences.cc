@@ -1,0 +1,141 @@
+#include <absl/strings/str_replace.h>
+
+#include "protocol/master.pb.h"
+
+#include "gateway/ddl/default_sequences.h"
+
+#include "gateway/ddl/logged_statement.h"
+#include "gateway/ddl/sql_execution.h"
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_values.h"
+
+extern "C" {
+#include <catalog/dependency.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_authid_d.h>
+#include <catalog/pg_sequence.h>
+#include <commands/defrem.h>
+#include <rewrite/rewriteHandler.h>
+#include <utils/regproc.h>
+}
+
+namespace nyala {
+namespace {
+
+bool collect_sequence_ids(Node* node, void* context) {
+  if (node == nullptr) return false;
+  Oid id = InvalidOid;
+  if (IsA(node, NextValueExpr)) id = castNode(NextValueExpr, node)->seqid;
+  if (IsA(node, Const) && castNode(Const, node)->consttype == REGCLASSOID)
+    id = DatumGetObjectId(castNode(Const, node)->constvalue);
+  List*& ids = *static_cast<List**>(context);
+  if (OidIsValid(id) && get_rel_relkind(id) == RELKIND_SEQUENCE)
+    ids = list_append_unique_oid(ids, id);
+  return expression_tree_walker(node, collect_sequence_ids, context);
+}
+
+void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
+  const OpenRelation sequence(sequence_id, AccessShareLock);
+  const FormData_pg_sequence parameters = pg_call([&] {
+    const HeapTuple tuple = SearchSysCacheCopy1(SEQRELID, ObjectIdGetDatum(sequence_id));
+    return *static_cast<Form_pg_sequence>(GETSTRUCT(tuple));
+  });
+  rule.set_name(get_relation_sql(sequence_id));
+  rule.set_sequence_id(get_cluster_sequence_id(sequence.get_relation()));
+  rule.set_type(pg_call([&] { return format_type_be(parameters.seqtypid); }));
+  rule.set_start_value(parameters.seqstart);
+  rule.set_increment(parameters.seqincrement);
+  rule.set_min_value(parameters.seqmin);
+  rule.set_max_value(parameters.seqmax);
+  rule.set_cache_size(parameters.seqcache);
+  rule.set_cycles(parameters.seqcycle);
+}
+
+/// Runs `sql` so that every gateway derives the same sequence ID from `rule`.
+void run_sequence_statement(const pb::SqlRules::Sequence& rule, const std::string& sql) {
+  const char* role = pg_call([] { return GetUserNameFromId(BOOTSTRAP_SUPERUSERID, false); });
+  replay_statement({.text = sql,
+                    .current_role = role,
+                    .session_role = role,
+                    .statement_id = rule.sequence_id()});
+  restore_worker_role();
+}
+
+/// Returns the name that the sequence has afterwards.
+std::string create_sequence(const std::string& table_sql, const std::string& column_sql,
+                            const pb::SqlRules::Sequence& rule) {
+  const std::string options =
+      fmt::format("INCREMENT {} MINVALUE {} MAXVALUE {} START {} RESTART {} CACHE {} {}CYCLE",
+                  rule.increment(), rule.min_value(), rule.max_value(), rule.start_value(),
+                  rule.next_value(), rule.cache_size(), rule.cycles() ? "" : "NO ");
+  if (!rule.identity().empty()) {
+    run_sequence_statement(
+        rule, fmt::format("ALTER TABLE {} ALTER {} ADD GENERATED {} AS IDENTITY ({})", table_sql,
+                          column_sql, rule.identity(), options));
+    return rule.name();
+  }
+  const RangeVar* name = pg_call([&] {
+    return makeRangeVarFromNameList(stringToQualifiedNameList(rule.name().c_str(), nullptr));
+  });
+  const Oid namespace_id = pg_call([&] { return get_namespace_oid(name->schemaname, true); });
+  const std::string schema_sql = quote_sql_identifier(name->schemaname);
+  if (!OidIsValid(namespace_id)) execute_sql("CREATE SCHEMA " + schema_sql);
+  std::string name_sql = rule.name();
+  if (OidIsValid(pg_call([&] { return get_relname_relid(name->relname, namespace_id); }))) {
+    if (!rule.is_owned()) return name_sql;
+    name_sql = schema_sql + '.' + quote_sql_identifier(pg_call([&] {
+                 return ChooseRelationName(name->relname, nullptr, "restored", namespace_id, false);
+               }));
+  }
+  run_sequence_statement(
+      rule, fmt::format("CREATE SEQUENCE {} AS {} {} OWNED BY {}", name_sql, rule.type(), options,
+                        rule.is_owned() ? table_sql + '.' + column_sql : "NONE"));
+  return name_sql;
+}
+
+}  // namespace
+
+void record_default_sequences(Relation relation, pb::SqlRules& rules) {
+  const List* owned_ids = pg_call([&] { return getOwnedSequences(RelationGetRelid(relation)); });
+  for (const pb::SqlRules::Default& default_rule : rules.defaults()) {
+    const AttrNumber attribute = get_attribute_number(ColumnId{default_rule.column_id()});
+    const char identity = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->attidentity;
+    List* sequence_ids = NIL;
+    pg_call(
+        [&] { collect_sequence_ids(build_column_default(relation, attribute), &sequence_ids); });
+    foreach_oid(sequence_id, sequence_ids) {
+      pb::SqlRules::Sequence& rule = *rules.add_sequences();
+      describe_sequence(sequence_id, rule);
+      rule.set_column_id(default_rule.column_id());
+      rule.set_is_owned(list_member_oid(owned_ids, sequence_id));
+      if (identity != '\0')
+        rule.set_identity(identity == ATTRIBUTE_IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT");
+    }
+  }
+}
+
+pb::SqlRules create_default_sequences(Oid relation_id, const Schema& schema, pb::SqlRules rules) {
+  std::map<std::string, std::string> new_literals;
+  for (const pb::SqlRules::Sequence& rule : rules.sequences()) {
+    const ColumnSchema* column = schema.find_column(ColumnId{rule.column_id()});
+    const std::string literal = quote_sql_literal(rule.name()) + "::regclass";
+    if (column == nullptr || new_literals.contains(literal)) continue;
+    try_definition(fmt::format("sequence {} was not restored", rule.name()), [&] {
+      const std::string name =
+          create_sequence(get_relation_sql(relation_id), quote_sql_identifier(column->name), rule);
+      new_literals[literal] = quote_sql_literal(name) + "::regclass";
+    });
+    restore_worker_role();
+  }
+  auto& defaults = *rules.mutable_defaults();
+  const auto is_identity = [](const pb::SqlRules::Default& rule) {
+    return rule.expression().empty() && rule.constant().empty();
+  };
+  defaults.erase(std::ranges::remove_if(defaults, is_identity).begin(), defaults.end());
+  for (pb::SqlRules::Default& rule : defaults)
+    absl::StrReplaceAll(new_literals, rule.mutable_expression());
+  return rules;
+}
+
+}  // namespace nyala

@@ -1,0 +1,29 @@
+// Bounds the locks of the transaction that applies a restored DDL log. Requires C++ mode.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <storage/lock.h>
+}
+
+namespace nyala {
+
+/// A restored log can create more objects than the lock table holds. It runs in a cluster without
+/// objects of its own, and no session sees the new ones before the commit, so their locks protect
+/// nothing. The locks that are held at construction remain.
+class RestoredLockReleaser {
+ public:
+  RestoredLockReleaser();
+  /// Call it after each entry, outside any subtransaction.
+  void release_locks_periodically();
+
+ private:
+  const std::vector<LockInstanceData> initial_locks_;
+  size_t entry_count_ = 0;
+};
+
+}  // namespace nyala
