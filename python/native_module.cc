@@ -10,6 +10,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "common/machine_resources.h"
+#include "interchange/table_names.h"
 #include "shared_client.h"
 
 namespace nyala {
@@ -193,7 +194,7 @@ struct NativeTable {
       ASSIGN_OR_RETURN(const auto converter,
                        ArrowWriteConverter::create_converter(table->schema, *keys->schema(),
                                                              {OperationKind::kDelete}));
-      ASSIGN_OR_RETURN(const WriteBatch key_batch, converter.convert_batch(*key_rows, 0));
+      ASSIGN_OR_RETURN(const WriteBatch key_batch, converter.convert_batch(*key_rows, 0, {}));
       ASSIGN_OR_RETURN(ScanResult result, blocking.get_rows(table, key_batch.rows, columns));
       ExportedRows rows{make_arrow_schema(table->schema, columns)};
       for (ColumnBatch& batch : result.batches)
@@ -227,15 +228,18 @@ std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& d
   options.client.default_timeout =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
   options.client.ignores_sql_rules = ignores_sql_rules;
+  options.client.trusts_sql_values = true;  // convert_rows normalizes them.
   options.is_interrupted = check_signals;
   return std::make_shared<SharedClient>(
       get_or_raise(BlockingClient::create_client(std::move(options))));
 }
 
-NativeTable create_table(SharedClient& client, std::string name, const nb::object& empty_table,
-                         const Names& primary_key, uint32_t tablet_count) {
-  CreateTable request{std::move(name), get_or_raise(make_table_schema(
-                                           *import_table(empty_table)->schema(), primary_key))};
+NativeTable create_table(SharedClient& client, const std::string& name,
+                         const nb::object& empty_table, const Names& primary_key,
+                         uint32_t tablet_count) {
+  CreateTable request{
+      remove_public_schema(name),
+      get_or_raise(make_table_schema(*import_table(empty_table)->schema(), primary_key))};
   request.partition_schema.bucket_count = tablet_count;
   return {client.shared_from_this(), call_client(client, [&](BlockingClient& blocking) {
             return blocking.create_table(std::move(request));
@@ -249,15 +253,20 @@ void define_client(nb::module_& module) {
       .def("create_table", &create_table)
       .def("open_table",
            [](SharedClient& client, const std::string& name) {
-             return NativeTable{client.shared_from_this(),
-                                call_client(client, [&](BlockingClient& blocking) {
-                                  return blocking.open_table(name);
-                                })};
+             return NativeTable{
+                 client.shared_from_this(), call_client(client, [&](BlockingClient& blocking) {
+                   return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
+                     return blocking.open_table(std::move(resolved));
+                   });
+                 })};
            })
       .def("drop_table",
            [](SharedClient& client, const std::string& name) {
-             call_client(client,
-                         [&](BlockingClient& blocking) { return blocking.drop_table(name); });
+             call_client(client, [&](BlockingClient& blocking) {
+               return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
+                 return blocking.drop_table(std::move(resolved));
+               });
+             });
            })
       .def("list_tables",
            [](SharedClient& client) {

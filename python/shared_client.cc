@@ -51,10 +51,10 @@ Result<Expression> make_condition(const Schema& schema, const ScanFilter& filter
 
 }  // namespace
 
-Result<std::vector<WriteBatch>> convert_rows(const Schema& schema, const arrow::Table& rows,
+Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Table& rows,
                                              const ArrowWriteOptions& options) {
   ASSIGN_OR_RETURN(const auto converter,
-                   ArrowWriteConverter::create_converter(schema, *rows.schema(), options));
+                   ArrowWriteConverter::create_converter(table.schema, *rows.schema(), options));
   arrow::TableBatchReader reader(rows);
   reader.set_chunksize(kRowsPerBatch);
   ASSIGN_OR_RETURN(const auto slices, convert_result(reader.ToRecordBatches()));
@@ -64,7 +64,8 @@ Result<std::vector<WriteBatch>> convert_rows(const Schema& schema, const arrow::
   std::vector<Result<WriteBatch>> converted(slices.size());
   RETURN_IF_ERROR(convert_result(
       arrow::internal::OptionalParallelFor(slices.size() > 1, slices.size(), [&](int index) {
-        converted[index] = converter.convert_batch(*slices[index], first_rows[index]);
+        converted[index] =
+            converter.convert_batch(*slices[index], first_rows[index], table.sql_rules);
         return arrow::Status::OK();
       })));
   std::vector<WriteBatch> batches;
@@ -78,8 +79,7 @@ Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableH
                                              const arrow::Table& rows,
                                              const ArrowWriteOptions& options,
                                              std::optional<uint64_t> sequence) {
-  ASSIGN_OR_RETURN(const std::vector<WriteBatch> batches,
-                   convert_rows(table->schema, rows, options));
+  ASSIGN_OR_RETURN(const std::vector<WriteBatch> batches, convert_rows(*table, rows, options));
   return use_client([&](BlockingClient& client) -> Result<WriteResult> {
     if (sequence) return client.write_rows(session, table, batches, {.sequence = sequence});
     std::vector<WriteResult> parts(batches.size());

@@ -64,8 +64,8 @@ class SharedClient : public std::enable_shared_from_this<SharedClient> {
   RetiredObjects retired_objects_;
 };
 
-/// Returns the slices of `rows` as validated batches.
-Result<std::vector<WriteBatch>> convert_rows(const Schema& schema, const arrow::Table& rows,
+/// Returns the slices of `rows` as validated and normalized batches.
+Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Table& rows,
                                              const ArrowWriteOptions& options);
 
 /// One condition of a scan: `column`, an operator of Python's Table.scan, and its operands.

@@ -2,6 +2,7 @@
 
 from nyala.client import Client, connect
 from nyala.errors import Error
+from nyala.scan import ScanReader
 from nyala.table import Snapshot, Table
 from nyala.writer import RowOutcome, WriteError, Writer, WriteResult
 
@@ -9,6 +10,7 @@ __all__ = [
     "Client",
     "Error",
     "RowOutcome",
+    "ScanReader",
     "Snapshot",
     "Table",
     "WriteError",

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from nyala import _native
-from nyala._arrow import Names, make_name_list, make_reader
+from nyala._arrow import Names, make_name_list
+from nyala.scan import ScanReader
 from nyala.table import Table
 
 type Path = str | os.PathLike[str]
@@ -35,9 +36,9 @@ class Client:
     def drop_table(self, name: str) -> None:
         self._client.drop_table(name)
 
-    def scan_part(self, part: bytes) -> pa.RecordBatchReader:
+    def scan_part(self, part: bytes) -> ScanReader:
         """Streams one of the parts that Snapshot.split_scan returned."""
-        return make_reader(self._client.scan_part(part))
+        return ScanReader(self._client.scan_part(part))
 
 
 def connect(

@@ -6,20 +6,21 @@ from typing import Any, Literal, Self
 import pyarrow as pa
 
 from nyala import _native
-from nyala._arrow import Names, RowData, make_arrow_table, make_name_list, make_reader
+from nyala._arrow import Names, RowData, make_array, make_arrow_table, make_name_list
+from nyala.scan import ScanReader
 from nyala.writer import Writer
 
 type Filter = tuple[str, Literal["==", "!=", "<", "<=", ">", ">=", "in"], Any]
 
 
 def _convert_filters(filters: Sequence[Filter]) -> list[tuple[str, str, pa.Table]]:
+    converted = []
     for column, operator, operand in filters:
         if operator == "in" and isinstance(operand, str | bytes):
             raise TypeError(f'the "in" filter on {column} needs a collection, not one string')
-    return [
-        (column, operator, pa.table({"operand": list(operand) if operator == "in" else [operand]}))
-        for column, operator, operand in filters
-    ]
+        operands = make_array(list(operand) if operator == "in" else [operand])
+        converted.append((column, str(operator), pa.table({"operand": operands})))
+    return converted
 
 
 class Snapshot:
@@ -72,9 +73,9 @@ class Table(Writer):
 
     def scan(
         self, columns: Names = (), filters: Sequence[Filter] = (), *, timestamp: int | None = None
-    ) -> pa.RecordBatchReader:
+    ) -> ScanReader:
         """Streams the rows that match every filter, in any order, at `timestamp` or the latest."""
-        return make_reader(
+        return ScanReader(
             self._table.scan_rows(make_name_list(columns), _convert_filters(filters), timestamp)
         )
 

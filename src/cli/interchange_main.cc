@@ -14,6 +14,7 @@
 #include "interchange/backup.h"
 #include "interchange/table_export.h"
 #include "interchange/table_import.h"
+#include "interchange/table_names.h"
 
 namespace nyala {
 namespace {
@@ -103,6 +104,8 @@ void add_parsing_options(CLI::App& command, ImportOptions& options) {
         }
       },
       "The CSV delimiter (default: detected among , ; | and tab)");
+  command.add_option("--encoding", options.encoding,
+                     "The encoding of text files, such as windows-1252 or utf-16 (default: UTF-8)");
   command.add_option("--null", options.csv.null_values, "An unquoted CSV value that means NULL")
       ->allow_extra_args(false);
   add_choice_option(command, "--decimal-separator", options.conversion.number_style,
@@ -124,16 +127,18 @@ void add_import_command(CLI::App& app) {
   const auto options = std::make_shared<ImportOptions>();
   CLI::App& command =
       add_command(app, "import", [options](const CommandContext& context) -> Result<std::string> {
+        options->conversion.ignores_sql_rules =
+            context.client.get_options().client.ignores_sql_rules;
         ASSIGN_OR_RETURN(const ImportSummary summary,
                          import_files(context.client, *options, context.observer));
         const std::string text =
-            fmt::format("Imported {} rows into {}", summary.row_count, options->table_name);
+            fmt::format("Imported {} rows into {}", summary.row_count, summary.table_name);
         if (!summary.created_schema) return text;
         const auto definitions =
             std::views::transform(summary.created_schema->columns, [](const ColumnSchema& column) {
               return fmt::format("{} {}", column.name, column.type);
             });
-        return fmt::format("Created {} ({})\n{}", options->table_name, fmt::join(definitions, ", "),
+        return fmt::format("Created {} ({})\n{}", summary.table_name, fmt::join(definitions, ", "),
                            text);
       });
   command.add_option("table", options->table_name, "The table, as NAME or SCHEMA.NAME")->required();
@@ -155,7 +160,10 @@ void add_export_command(CLI::App& app) {
   CLI::App& command =
       add_command(app, "export", [=](const CommandContext& context) -> Result<std::string> {
         ASSIGN_OR_RETURN(const auto summaries, context.client.list_tables());
-        const auto summary = std::ranges::find(summaries, *table_name, &TableSummary::name);
+        const auto summary = std::ranges::find(
+            summaries,
+            resolve_table_name(*table_name, std::views::transform(summaries, &TableSummary::name)),
+            &TableSummary::name);
         if (summary == summaries.end()) {
           return make_error(ErrorCode::kNotFound, "table \"{}\" does not exist: see `nyala tables`",
                             *table_name);
@@ -178,6 +186,11 @@ std::string describe_backup(std::string_view verb, const BackupSummary& summary)
                      summary.row_count, summary.snapshot_timestamp.value);
 }
 
+void add_tables_only_flag(CLI::App& command, BackupOptions& options) {
+  command.add_flag("--tables-only", options.is_tables_only,
+                   "Leave out views, functions, roles and grants");
+}
+
 void add_backup_command(CLI::App& app) {
   const auto options = std::make_shared<BackupOptions>();
   CLI::App& command = add_command(app, "backup", [options](const CommandContext& context) {
@@ -187,6 +200,7 @@ void add_backup_command(CLI::App& app) {
   });
   command.add_option("path", options->directory, "A new or empty directory")->required();
   command.add_option("tables", options->table_names, "The tables to back up (default: all)");
+  add_tables_only_flag(command, *options);
 }
 
 void add_restore_command(CLI::App& app) {
@@ -197,6 +211,7 @@ void add_restore_command(CLI::App& app) {
   });
   command.add_option("path", options->directory, "The directory of the backup")->required();
   command.add_option("tables", options->table_names, "The tables to restore (default: all)");
+  add_tables_only_flag(command, *options);
   command.add_option("--replication-factor", options->replication_factor,
                      "The replicas of each tablet (default: the cluster's)");
 }

@@ -60,8 +60,18 @@ arrow::BufferVector make_buffers(const std::shared_ptr<const ColumnBatch>& batch
     case TypeKind::kInt16:
       return {validity, generate_buffer<int16_t>(count, get_integer)};
     case TypeKind::kInt32:
-    case TypeKind::kDate:
       return {validity, generate_buffer<int32_t>(count, get_integer)};
+    case TypeKind::kDate:
+      return {validity, generate_buffer<int32_t>(count, [&](size_t row) {
+                return std::max<int64_t>(column.get_int64(row), -INT32_MAX);
+              })};
+    case TypeKind::kTimestamp:
+    case TypeKind::kTimestampTz:
+      if (!std::ranges::contains(column.get_int64_values(), INT64_MIN))
+        return {validity, borrow_values(column.get_int64_values())};
+      return {validity, generate_buffer<int64_t>(count, [&](size_t row) {
+                return std::max(column.get_int64(row), -INT64_MAX);
+              })};
     case TypeKind::kFloat32:
       return {validity,
               generate_buffer<float>(count, [&](size_t row) { return column.get_double(row); })};
@@ -89,39 +99,6 @@ arrow::BufferVector make_buffers(const std::shared_ptr<const ColumnBatch>& batch
     default:
       return {validity, borrow_values(column.get_int64_values())};
   }
-}
-
-Result<Type> get_column_type(const arrow::DataType& type) {
-  const arrow::Type::type id = type.id();
-  if (id == arrow::Type::DICTIONARY)
-    return get_column_type(*static_cast<const arrow::DictionaryType&>(type).value_type());
-  if (type.Equals(arrow::extension::uuid())) return Type{TypeKind::kUuid};
-  if (id == arrow::Type::BOOL) return Type{TypeKind::kBoolean};
-  if (arrow::is_integer(id)) {
-    const int bit_count = type.bit_width() + (arrow::is_unsigned_integer(id) ? 1 : 0);
-    if (bit_count > 64) return Type{TypeKind::kDecimal, 20, 0};
-    return Type{bit_count <= 16   ? TypeKind::kInt16
-                : bit_count <= 32 ? TypeKind::kInt32
-                                  : TypeKind::kInt64};
-  }
-  if (arrow::is_floating(id))
-    return Type{id == arrow::Type::DOUBLE ? TypeKind::kFloat64 : TypeKind::kFloat32};
-  if (const auto* decimal = dynamic_cast<const arrow::DecimalType*>(&type);
-      decimal != nullptr && decimal->precision() <= kMaxDecimalPrecision && decimal->scale() >= 0) {
-    return Type{TypeKind::kDecimal, static_cast<uint8_t>(decimal->precision()),
-                static_cast<uint8_t>(decimal->scale())};
-  }
-  if (arrow::is_string(id) || id == arrow::Type::STRING_VIEW || id == arrow::Type::NA)
-    return Type{TypeKind::kText};
-  if (arrow::is_base_binary_like(id) || id == arrow::Type::BINARY_VIEW ||
-      id == arrow::Type::FIXED_SIZE_BINARY) {
-    return Type{TypeKind::kBinary};
-  }
-  if (id == arrow::Type::DATE32 || id == arrow::Type::DATE64) return Type{TypeKind::kDate};
-  if (const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(&type)) {
-    return Type{timestamp->timezone().empty() ? TypeKind::kTimestamp : TypeKind::kTimestampTz};
-  }
-  return make_error(ErrorCode::kUnsupported, "Arrow type {} has no column type", type.ToString());
 }
 
 template <class Array>
@@ -161,7 +138,9 @@ Column copy_array(const arrow::Array& array, Type type) {
       append_values<arrow::Int32Array>(array, column, append_integer);
       break;
     case TypeKind::kDate:
-      append_values<arrow::Date32Array>(array, column, append_integer);
+      append_values<arrow::Date32Array>(array, column, [&](int32_t value) {
+        column.append_int64(value == -INT32_MAX ? INT32_MIN : value);
+      });
       break;
     case TypeKind::kInt64:
     case TypeKind::kTimestamp:
@@ -193,6 +172,37 @@ Column copy_array(const arrow::Array& array, Type type) {
     default:
       append_values<arrow::BinaryArray>(
           array, column, [&](std::string_view value) { column.append_bytes(value); });
+  }
+  return column;
+}
+
+/// Unlike Arrow's cast, keeps the infinities of every unit.
+std::expected<Column, ConversionError> convert_timestamps(const arrow::TimestampArray& array,
+                                                          Type type, bool rounds_timestamps) {
+  const arrow::TimeUnit::type unit = static_cast<const arrow::TimestampType&>(*array.type()).unit();
+  const int64_t factor = unit == arrow::TimeUnit::SECOND  ? 1'000'000
+                         : unit == arrow::TimeUnit::MILLI ? 1000
+                                                          : 1;
+  Column column(type);
+  const std::span<int64_t> values = column.extend_int64(array.length());
+  copy_values(array, values, column);
+  for (int64_t row = 0; row < array.length(); ++row) {
+    int64_t& value = values[row];
+    std::string_view failure;
+    if (value == INT64_MAX || value <= -INT64_MAX) {
+      value = value > 0 ? INT64_MAX : INT64_MIN;
+    } else if (unit == arrow::TimeUnit::NANO) {
+      const int64_t remainder = value % 1000;
+      if (remainder != 0 && !rounds_timestamps) failure = "holds no fraction of a microsecond";
+      // Ties go to the even microsecond.
+      const bool rounds_away = std::abs(remainder) + (value / 1000 & 1) > 500;
+      value = value / 1000 + (rounds_away ? (remainder < 0 ? -1 : 1) : 0);
+    } else if (__builtin_mul_overflow(value, factor, &value)) {
+      failure = "cannot hold the value, which is out of range";
+    }
+    if (failure.empty()) continue;
+    return std::unexpected(
+        ConversionError{row, {ErrorCode::kInvalidArgument, fmt::format("{} {}", type, failure)}});
   }
   return column;
 }
@@ -295,6 +305,50 @@ std::shared_ptr<arrow::DataType> get_arrow_type(Type type) {
   std::unreachable();
 }
 
+Result<Type> get_column_type(const arrow::DataType& type) {
+  const arrow::Type::type id = type.id();
+  if (id == arrow::Type::DICTIONARY)
+    return get_column_type(*static_cast<const arrow::DictionaryType&>(type).value_type());
+  if (type.Equals(arrow::extension::uuid())) return Type{TypeKind::kUuid};
+  if (id == arrow::Type::BOOL) return Type{TypeKind::kBoolean};
+  if (arrow::is_integer(id)) {
+    const int bit_count = type.bit_width() + (arrow::is_unsigned_integer(id) ? 1 : 0);
+    if (bit_count > 64) return Type{TypeKind::kDecimal, 20, 0};
+    return Type{bit_count <= 16   ? TypeKind::kInt16
+                : bit_count <= 32 ? TypeKind::kInt32
+                                  : TypeKind::kInt64};
+  }
+  if (arrow::is_floating(id))
+    return Type{id == arrow::Type::DOUBLE ? TypeKind::kFloat64 : TypeKind::kFloat32};
+  if (const auto* decimal = dynamic_cast<const arrow::DecimalType*>(&type);
+      decimal != nullptr && decimal->precision() <= kMaxDecimalPrecision && decimal->scale() >= 0) {
+    return Type{TypeKind::kDecimal, static_cast<uint8_t>(decimal->precision()),
+                static_cast<uint8_t>(decimal->scale())};
+  }
+  if (arrow::is_string(id) || id == arrow::Type::STRING_VIEW || id == arrow::Type::NA)
+    return Type{TypeKind::kText};
+  if (arrow::is_base_binary_like(id) || id == arrow::Type::BINARY_VIEW ||
+      id == arrow::Type::FIXED_SIZE_BINARY) {
+    return Type{TypeKind::kBinary};
+  }
+  if (id == arrow::Type::DATE32 || id == arrow::Type::DATE64) return Type{TypeKind::kDate};
+  if (const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(&type)) {
+    return Type{timestamp->timezone().empty() ? TypeKind::kTimestamp : TypeKind::kTimestampTz};
+  }
+  return make_error(ErrorCode::kUnsupported, "Arrow type {} has no column type", type.ToString());
+}
+
+Result<void> check_extension_type(const arrow::Field& field) {
+  const std::string name =
+      field.HasMetadata() ? field.metadata()->Get("ARROW:extension:name").ValueOr("") : "";
+  const auto* extension = dynamic_cast<const arrow::ExtensionType*>(field.type().get());
+  if ((extension != nullptr ? extension->extension_name() : name) != "pandas.period") return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "column \"{}\" holds pandas periods, which no column type represents; convert "
+                    "them with to_timestamp() or astype(str)",
+                    field.name());
+}
+
 std::shared_ptr<arrow::Schema> make_arrow_schema(const Schema& schema,
                                                  std::span<const ColumnId> columns) {
   arrow::FieldVector fields;
@@ -311,6 +365,7 @@ Result<Schema> make_table_schema(const arrow::Schema& fields,
                                  std::span<const std::string> key_names) {
   Schema schema;
   for (const auto& field : fields.fields()) {
+    RETURN_IF_ERROR(check_extension_type(*field));
     const Result<Type> type = get_column_type(*field->type());
     if (!type) return add_context(type.error(), fmt::format("column \"{}\"", field->name()));
     schema.columns.push_back(
@@ -346,15 +401,14 @@ Result<std::shared_ptr<arrow::RecordBatch>> convert_to_arrow(
 }
 
 std::expected<Column, ConversionError> convert_from_arrow(
-    const std::shared_ptr<arrow::Array>& array, Type type) {
+    const std::shared_ptr<arrow::Array>& array, Type type, bool rounds_timestamps) {
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get())) {
     return convert_from_arrow(extension->storage(), type);
   }
-  // Arrow casts an integer only to a decimal that holds every value of its type.
-  if (type.kind == TypeKind::kDecimal && arrow::is_integer(array->type_id())) {
-    return convert_from_arrow(
-        arrow::compute::Cast(*array, arrow::decimal128(kMaxDecimalPrecision, 0)).ValueOrDie(),
-        type);
+  if (array->type_id() == arrow::Type::TIMESTAMP &&
+      (type.kind == TypeKind::kTimestamp || type.kind == TypeKind::kTimestampTz)) {
+    return convert_timestamps(static_cast<const arrow::TimestampArray&>(*array), type,
+                              rounds_timestamps);
   }
   const auto target = type.kind == TypeKind::kUuid ? arrow::binary() : get_arrow_type(type);
   const auto cast_array =

@@ -26,6 +26,9 @@ Result<T> convert_result(arrow::Result<T> result) {
 }
 
 std::shared_ptr<arrow::DataType> get_arrow_type(Type type);
+Result<Type> get_column_type(const arrow::DataType& type);
+/// Refuses a field whose stored values mean something else, such as the ordinals of pandas periods.
+Result<void> check_extension_type(const arrow::Field& field);
 /// Returns the fields of `columns` in that order, or of all columns if `columns` is empty.
 std::shared_ptr<arrow::Schema> make_arrow_schema(const Schema& schema,
                                                  std::span<const ColumnId> columns = {});
@@ -35,6 +38,7 @@ Result<Schema> make_table_schema(const arrow::Schema& fields,
                                  std::span<const std::string> key_names);
 
 /// `fields` must be those of the columns of `batch`. Integer and floating-point data is not copied.
+/// The infinite dates and timestamps become the greatest value and its negation, as in DuckDB.
 Result<std::shared_ptr<arrow::RecordBatch>> convert_to_arrow(ColumnBatch batch,
                                                              std::shared_ptr<arrow::Schema> fields);
 
@@ -47,8 +51,8 @@ struct ConversionError {
 
 /// Casts `array` to `type` as Arrow's safe cast does, so text is parsed and no integer or time is
 /// truncated. Refuses a number outside the range of `type`, and checks every value with
-/// validate_value.
+/// validate_value. With `rounds_timestamps`, nanoseconds are rounded instead of refused.
 std::expected<Column, ConversionError> convert_from_arrow(
-    const std::shared_ptr<arrow::Array>& array, Type type);
+    const std::shared_ptr<arrow::Array>& array, Type type, bool rounds_timestamps = false);
 
 }  // namespace nyala

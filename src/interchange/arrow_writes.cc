@@ -4,9 +4,25 @@
 
 #include <algorithm>
 
+#include "client/sql_values.h"
 #include "interchange/text_conversion.h"
 
 namespace nyala {
+
+std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
+                                                     const ColumnSchema& column,
+                                                     const SqlRules& rules) {
+  if (!column.is_nullable && values.has_nulls()) {
+    int64_t row = 0;
+    while (!values.is_null(row)) ++row;
+    return std::unexpected(
+        ConversionError{row, {ErrorCode::kInvalidArgument, "the value must not be NULL"}});
+  }
+  auto normalized = normalize_sql_column(rules, schema, column, values);
+  if (normalized) return *normalized ? **std::move(normalized) : std::move(values);
+  return std::unexpected(
+      ConversionError{static_cast<int64_t>(normalized.error().row), normalized.error().error});
+}
 
 Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
     const Schema& schema, const arrow::Schema& fields, const ArrowWriteOptions& options) {
@@ -25,6 +41,10 @@ Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
       return make_error(ErrorCode::kInvalidArgument, "the input needs exactly one column \"{}\"",
                         name);
     }
+  }
+
+  for (const auto& field : fields.fields()) {
+    if (schema.find_column(field->name()) != nullptr) RETURN_IF_ERROR(check_extension_type(*field));
   }
 
   ArrowWriteConverter converter;
@@ -51,41 +71,32 @@ Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
   return converter;
 }
 
-std::expected<WriteBatch, CellError> ArrowWriteConverter::convert_cells(
-    const arrow::RecordBatch& batch, const ColumnConverter& convert_column) const {
-  WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
-  for (const Source& source : sources_) {
-    auto column = convert_column(batch.column(source.field_index), source.column);
-    for (size_t row = 0; column && !source.column.is_nullable && column->has_nulls(); ++row) {
-      if (column->is_null(row)) {
-        column = std::unexpected(
-            ConversionError{static_cast<int64_t>(row),
-                            {ErrorCode::kInvalidArgument, "the value must not be NULL"}});
-      }
-    }
-    if (!column) return std::unexpected(CellError{source.field_index, column.error()});
-    write.rows.columns.push_back(*std::move(column));
-  }
-  return write;
-}
-
 Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
-                                                      int64_t first_row_number) const {
-  auto write = convert_cells(batch, [this](const auto& array, const ColumnSchema& column) {
-    return schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
-                                            : convert_assigned_values(array, column.type);
-  });
-  if (!write) {
-    const auto& [field_index, cause] = write.error();
-    return add_context(cause.error,
-                       fmt::format("row {}, column \"{}\"", first_row_number + cause.row,
-                                   batch.column_name(field_index)));
+                                                      int64_t first_row_number,
+                                                      const SqlRules& rules) const {
+  WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
+  for (const auto& [field_index, column] : sources_) {
+    const auto& array = batch.column(field_index);
+    auto values = schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
+                                                   : convert_assigned_values(array, column.type);
+    // The key of an existing row may be one that an earlier version accepted.
+    const bool is_lookup =
+        schema_.is_key_column(column.id) &&
+        (spec_.kind == OperationKind::kUpdate || spec_.kind == OperationKind::kDelete);
+    if (values && (!is_lookup || values->has_nulls()))
+      values = make_storable(*std::move(values), schema_, column, rules);
+    if (!values) {
+      return add_context(
+          values.error().error,
+          fmt::format("row {}, column \"{}\"", first_row_number + values.error().row, column.name));
+    }
+    write.rows.columns.push_back(*std::move(values));
   }
-  if (auto valid = validate_write_batch(schema_, *write); !valid) {
+  if (auto valid = validate_write_batch(schema_, write); !valid) {
     return add_context(valid.error(),
                        fmt::format("in the batch that starts at row {}", first_row_number));
   }
-  return *std::move(write);
+  return write;
 }
 
 }  // namespace nyala

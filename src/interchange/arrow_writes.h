@@ -1,11 +1,11 @@
 // Turns Arrow record batches into writes, matching columns by name.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "client/sql_rules.h"
 #include "interchange/arrow_conversion.h"
 
 namespace nyala {
@@ -19,13 +19,10 @@ struct ArrowWriteOptions {
   std::vector<std::string> increment_columns;
 };
 
-struct CellError {
-  int field_index = 0;
-  ConversionError cause;
-};
-
-using ColumnConverter = std::function<std::expected<Column, ConversionError>(
-    const std::shared_ptr<arrow::Array>&, const ColumnSchema&)>;
+/// Checks NOT NULL, and applies normalize_sql_column.
+std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
+                                                     const ColumnSchema& column,
+                                                     const SqlRules& rules);
 
 /// Thread-safe once created.
 class ArrowWriteConverter {
@@ -35,12 +32,10 @@ class ArrowWriteConverter {
                                                       const arrow::Schema& fields,
                                                       const ArrowWriteOptions& options);
 
-  /// Returns a batch that validate_write_batch accepts, or an error that names the column and the
-  /// row, counted from `first_row_number`.
-  Result<WriteBatch> convert_batch(const arrow::RecordBatch& batch, int64_t first_row_number) const;
-  /// Converts the cells and checks NOT NULL, but does not call validate_write_batch.
-  std::expected<WriteBatch, CellError> convert_cells(const arrow::RecordBatch& batch,
-                                                     const ColumnConverter& convert_column) const;
+  /// Returns a batch that validate_write_batch accepts and normalize_sql_values keeps, or an error
+  /// that names the column and the row, counted from `first_row_number`.
+  Result<WriteBatch> convert_batch(const arrow::RecordBatch& batch, int64_t first_row_number,
+                                   const SqlRules& rules) const;
   const WriteSpec& get_spec() const { return spec_; }
 
  private:

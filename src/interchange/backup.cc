@@ -5,16 +5,15 @@
 #include "interchange/backup_manifest.h"
 #include "interchange/file_converter.h"
 #include "interchange/table_export.h"
+#include "interchange/table_names.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
 
 constexpr int kMaxSnapshotAttemptCount = 20;
-/// A restore sends the DDL log in one request of at most 8 MiB, and a gateway applies it in one
-/// transaction, which keeps several locks for every table that the log creates.
-constexpr size_t kMaxDdlLogBytes = 6 << 20;
-constexpr size_t kMaxDdlLogCreationCount = 5000;
+/// A restore sends the DDL log and the definitions of the tables in one request of at most 128 MiB.
+constexpr size_t kMaxDefinitionBytes = 100 << 20;
 
 using TableEntry = pb::ListTablesResponse::Entry;
 
@@ -31,12 +30,16 @@ struct BackupSource {
   std::unique_ptr<SnapshotLease> lease;
 };
 
-Result<TableSelection> select_tables(BlockingClient& client, std::span<const std::string> names) {
+Result<TableSelection> select_tables(BlockingClient& client,
+                                     std::span<const std::string> requested_names) {
   ASSIGN_OR_RETURN(
       const pb::ListTablesResponse response,
       call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout));
   const auto get_name = [](const TableEntry& entry) { return entry.table().name(); };
-  for (const std::string& name : names) {
+  std::vector<std::string> names;
+  for (const std::string& requested_name : requested_names) {
+    const std::string& name = names.emplace_back(
+        resolve_table_name(requested_name, std::views::transform(response.tables(), get_name)));
     if (!std::ranges::contains(response.tables(), name, get_name))
       return make_error(ErrorCode::kInvalidArgument,
                         "table \"{}\" does not exist: see `nyala tables`", name);
@@ -86,39 +89,30 @@ Result<BackupSource> open_source(BlockingClient& client, std::span<const std::st
   }
 }
 
-bool fits_in_one_entry(std::span<const pb::DdlEntry> entries) {
-  size_t size_bytes = 0;
-  size_t creation_count = 0;
-  for (const pb::DdlEntry& entry : entries) {
-    size_bytes += entry.ByteSizeLong();
-    for (const auto& applied : entry.changes())
-      creation_count += applied.change().has_create_table();
+Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
+                         pb::BackupManifest& manifest) {
+  const auto entries = read_ddl_log(client, catalog_version);
+  if (!entries && entries.error().code == ErrorCode::kPermissionDenied) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "a backup of {} needs admin credentials; --tables-only leaves them out",
+                      kSqlDefinitions);
   }
-  return size_bytes <= kMaxDdlLogBytes && creation_count <= kMaxDdlLogCreationCount;
+  RETURN_IF_ERROR(entries);
+  manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
+  if (manifest.ByteSizeLong() <= kMaxDefinitionBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the DDL log has {} bytes, and a restore accepts {}; pass --tables-only, and "
+                    "save the other definitions with pg_dumpall --schema-only",
+                    manifest.ByteSizeLong(), kMaxDefinitionBytes);
 }
 
-Result<void> add_ddl_log(BlockingClient& client, const BackupOptions& options,
-                         uint64_t catalog_version, const ProgressObserver& observer,
-                         pb::BackupManifest& manifest) {
-  const auto report_omission = [&](std::string_view reason) -> Result<void> {
-    observer.report_notice(
-        fmt::format("this backup omits {}, because {}", kSqlDefinitions, reason));
-    return {};
-  };
-  if (!options.table_names.empty()) return report_omission("it is a backup of chosen tables");
-  const auto entries = read_ddl_log(client, catalog_version);
-  if (!entries && entries.error().code == ErrorCode::kPermissionDenied)
-    return report_omission("they need admin credentials");
-  RETURN_IF_ERROR(entries);
-  if (!fits_in_one_entry(*entries)) {
-    return report_omission(fmt::format("the DDL log exceeds {} bytes or {} table creations",
-                                       kMaxDdlLogBytes, kMaxDdlLogCreationCount));
-  }
-  manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
-  ASSIGN_OR_RETURN(
-      const pb::ReadSequencesResponse response,
-      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
-  *manifest.mutable_sequences() = response.sequences();
+/// Without admin credentials, a restore continues each sequence after the values of its column.
+Result<void> add_sequence_values(BlockingClient& client, pb::BackupManifest& manifest) {
+  const auto response =
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout);
+  if (!response && response.error().code == ErrorCode::kPermissionDenied) return {};
+  RETURN_IF_ERROR(response);
+  *manifest.mutable_sequences() = response->sequences();
   return {};
 }
 
@@ -141,8 +135,12 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   pb::BackupManifest manifest;
   manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
   manifest.set_includes_sql_rules(true);
-  RETURN_IF_ERROR(
-      add_ddl_log(client, options, source.selection.catalog_version, observer, manifest));
+  if (options.includes_ddl_log()) {
+    RETURN_IF_ERROR(add_ddl_log(client, source.selection.catalog_version, manifest));
+  } else {
+    observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
+  }
+  RETURN_IF_ERROR(add_sequence_values(client, manifest));
 
   std::vector<std::string> paths;
   absl::Cleanup remove_files = [&] {

@@ -14,6 +14,11 @@ struct BackupOptions {
   std::string directory;
   /// All tables if empty.
   std::vector<std::string> table_names;
+  /// Leaves out the SQL definitions of the DDL log, as table_names does. Without either, a command
+  /// that cannot include them fails.
+  bool is_tables_only = false;
+
+  bool includes_ddl_log() const { return table_names.empty() && !is_tables_only; }
 };
 
 struct RestoreOptions : BackupOptions {

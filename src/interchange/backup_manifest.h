@@ -16,9 +16,8 @@ inline constexpr Duration kCatalogTimeout = std::chrono::seconds(30);
 
 /// What the DDL log adds to the definitions of tables, for messages.
 inline constexpr std::string_view kSqlDefinitions =
-    "views, sequences and functions (with the CHECK constraints and defaults that call them), "
-    "comments, owners, "
-    "roles, grants and policies";
+    "views, functions (with the CHECK constraints and defaults that call them), comments, owners, "
+    "roles, grants, policies and the sequences that no default uses";
 
 /// Durable on return.
 Result<void> write_manifest(FileSystem& file_system, const std::string& directory,

@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace nyala {
 namespace {
@@ -193,6 +195,10 @@ Result<int64_t> apply_time_zone(absl::CivilSecond time, std::optional<int64_t> o
                     "{} stores no UTC offset; pass --time-zone to convert to that zone", type);
 }
 
+bool has_submicrosecond_digits(std::string_view fraction) {
+  return fraction.find_first_not_of('0', kFractionDigitCount) != std::string_view::npos;
+}
+
 int64_t get_infinity(Type type, bool is_negative) {
   const int64_t max = type.kind == TypeKind::kDate ? INT32_MAX : INT64_MAX;
   return is_negative ? -max - 1 : max;
@@ -211,11 +217,14 @@ Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat
   }
   ASSIGN_OR_RETURN(const absl::CivilSecond time, make_civil_time(*fields, format.date_order));
   const std::string_view fraction = fields->fraction;
-  if (fraction.find_first_not_of('0', kFractionDigitCount) != std::string_view::npos)
+  const bool needs_rounding = has_submicrosecond_digits(fraction);
+  if (needs_rounding && (!format.rounds_timestamps || type.kind == TypeKind::kDate))
     return make_error(ErrorCode::kInvalidArgument, "{} holds no fraction of a microsecond", type);
   int64_t microseconds = 0;
   for (size_t index = 0; index < kFractionDigitCount; ++index)
     microseconds = microseconds * 10 + (index < fraction.size() ? fraction[index] - '0' : 0);
+  if (double value = 0; needs_rounding && absl::SimpleAtod(fmt::format("0.{}", fraction), &value))
+    microseconds = std::llrint(value * kMicrosecondsPerSecond);
 
   if (type.kind == TypeKind::kDate) {
     const absl::CivilDay day(time);
@@ -228,9 +237,28 @@ Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat
   return Int128{seconds} * kMicrosecondsPerSecond + microseconds;
 }
 
-bool has_utc_offset(std::string_view text) {
+std::optional<TypeKind> classify_datetime(std::string_view text) {
   const std::optional<DatetimeFields> fields = DatetimeScanner(text).scan_fields();
-  return fields && fields->offset_seconds;
+  if (!fields || has_submicrosecond_digits(fields->fraction) ||
+      !(make_civil_time(*fields, DateOrder::kDayFirst) ||
+        make_civil_time(*fields, DateOrder::kMonthFirst))) {
+    return std::nullopt;
+  }
+  if (fields->offset_seconds) return TypeKind::kTimestampTz;
+  if (text.contains(':')) return TypeKind::kTimestamp;
+  const bool is_iso = text.size() == 10 && text[4] == '-' && text[7] == '-';
+  const bool is_recent = fields->year >= 1900 && fields->year < 2100;
+  const size_t separator_offset = text.find_first_of("-/.");
+  // 2024.1.2 is also a version number.
+  const bool is_separated = separator_offset != std::string_view::npos &&
+                            std::ranges::count(text, text[separator_offset]) == 2 &&
+                            (separator_offset != 4 || text[4] == '/' || text.size() == 10);
+  const bool has_month_name = std::ranges::count_if(text, absl::ascii_isalpha) >= 3;
+  // Databases export 0001-01-01 and 9999-12-31 for an open range.
+  const bool is_plausible_iso = is_iso && ((fields->year >= 1500 && fields->year < 2500) ||
+                                           text == "0001-01-01" || text == "9999-12-31");
+  if (is_plausible_iso || (is_recent && (is_separated || has_month_name))) return TypeKind::kDate;
+  return std::nullopt;
 }
 
 std::string format_datetime(int64_t value, Type type) {

@@ -1,6 +1,7 @@
 // Parsing and formatting of dates and timestamps. Each function requires one of those types.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,8 +14,9 @@ namespace nyala {
 /// an error. The caller checks the result against the range of `type`.
 Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat& format);
 
-/// True if `text` is a date and a time with a UTC offset.
-bool has_utc_offset(std::string_view text);
+/// Returns the type that holds `text` exactly, if `text` is evidently a date or a timestamp and not
+/// a code such as 20240131 or 1234-5-6. The order of day and month may be unknown.
+std::optional<TypeKind> classify_datetime(std::string_view text);
 
 /// Returns PostgreSQL's ISO form, in UTC.
 std::string format_datetime(int64_t value, Type type);

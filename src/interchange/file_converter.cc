@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <arrow/api.h>
 #include <fmt/ranges.h>
+#include <utf8_validity.h>
 
 #include <ranges>
 
 #include "interchange/text_conversion.h"
+#include "interchange/write_splitting.h"
 
 namespace nyala {
 namespace {
@@ -49,9 +51,10 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   converter.schema_ = table.schema;
   converter.partition_schema_ = table.partition_schema;
   converter.ranges_ = list_ranges(table);
-  converter.is_csv_ = file.format == FileFormat::kCsv;
-  ASSIGN_OR_RETURN(const arrow::FieldVector fields,
-                   converter.match_fields(*file.fields, options.ignores_unknown_columns));
+  converter.sql_rules_ = table.sql_rules;
+  converter.options_ = options;
+  converter.file_format_ = file.format;
+  ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(*file.fields));
   for (const ColumnSchema& column : table.schema.columns) {
     if (!column.is_nullable && is_null(column.default_value) &&
         !std::ranges::contains(fields, column.name, &arrow::Field::name)) {
@@ -61,14 +64,15 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
           column.name);
     }
   }
-  ASSIGN_OR_RETURN(converter.converter_,
+  ASSIGN_OR_RETURN(const auto field_converter,
                    ArrowWriteConverter::create_converter(table.schema, arrow::Schema(fields), {}));
-  RETURN_IF_ERROR(converter.detect_format(file, fields, options));
+  converter.spec_ = field_converter.get_spec();
+  RETURN_IF_ERROR(converter.check_sql_rules(converter.spec_));
+  RETURN_IF_ERROR(converter.detect_formats(file));
   return converter;
 }
 
-Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fields,
-                                                       bool ignores_unknown_columns) {
+Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fields) {
   arrow::FieldVector matched_fields;
   for (int index = 0; index < fields.num_fields(); ++index) {
     const std::string& name = fields.field(index)->name();
@@ -77,9 +81,9 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
         return make_error(ErrorCode::kInvalidArgument, "the file has column \"{}\" twice",
                           column->name);
       }
-      field_indexes_.push_back(index);
+      sources_[column->id].field_index = index;
       matched_fields.push_back(fields.field(index)->WithName(column->name));
-    } else if (ignores_unknown_columns) {
+    } else if (options_.ignores_unknown_columns) {
       continue;
     } else if (normalize_name(name).empty()) {
       unnamed_field_indexes_.push_back(index);
@@ -93,51 +97,104 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
   return matched_fields;
 }
 
-Result<void> FileConverter::detect_format(const InputFile& file,
-                                          const arrow::FieldVector& matched_fields,
-                                          const ConversionOptions& options) {
-  FormatDetector detector;
+Result<void> FileConverter::detect_formats(const InputFile& file) {
+  InputBatch batch;
   if (file.format != FileFormat::kParquet) {
     ASSIGN_OR_RETURN(BlockReader reader, file.open_reader());
     ASSIGN_OR_RETURN(std::optional<InputBlock> block, reader());
-    ASSIGN_OR_RETURN(const InputBatch batch, block ? block->decode_rows() : InputBatch{});
-    for (size_t index = 0; block && index < matched_fields.size(); ++index) {
-      detector.observe_values(*batch.rows->column(field_indexes_[index]),
-                              schema_.find_column(matched_fields[index]->name())->type);
-    }
+    ASSIGN_OR_RETURN(batch, block ? block->decode_rows() : InputBatch{});
   }
-  format_ = {.date_order = options.date_order.value_or(
-                 detector.find_date_order().value_or(DateOrder::kUnknown)),
-             .time_zone = options.time_zone};
-  if (is_csv_) {
-    format_.number_style =
-        options.number_style.value_or(detector.find_number_style().value_or(file.number_style));
+  for (auto& [id, source] : sources_) {
+    FormatDetector detector;
+    if (batch.rows != nullptr)
+      detector.observe_values(*batch.rows->column(source.field_index),
+                              schema_.find_column(id)->type);
+    source.format = {.date_order = options_.date_order.value_or(
+                         detector.find_date_order().value_or(DateOrder::kUnknown)),
+                     .time_zone = options_.time_zone,
+                     .rounds_timestamps = !schema_.is_key_column(id)};
+    if (file.format != FileFormat::kCsv) continue;
+    // Locales that use the decimal comma separate fields with something else.
+    source.format.number_style =
+        options_.number_style.value_or(detector.find_number_style().value_or(
+            file.delimiter == ',' ? NumberStyle::kPlain : NumberStyle::kUnknown));
   }
   return {};
 }
 
-Result<WriteBatch> FileConverter::convert_batch(const InputBatch& batch) const {
-  RETURN_IF_ERROR(check_unnamed_fields(batch));
-  ASSIGN_OR_RETURN(const auto rows, convert_result(batch.rows->SelectColumns(field_indexes_)));
-  auto write =
-      converter_.convert_cells(*rows, [this](const auto& array, const ColumnSchema& column) {
-        return convert_input_column(array, column.type, format_);
-      });
-  if (!write) {
-    const auto& [field_index, cause] = write.error();
-    const std::string text = get_cell_text(*rows->column(field_index), cause.row);
-    const bool suggests_null = is_csv_ && is_common_null_spelling(text);
-    return make_error(
-        cause.error.code, "{}, column {:?}, value {}: {}{}", batch.describe_position(cause.row),
-        rows->column_name(field_index), quote_excerpt(text), cause.error.message,
-        suggests_null ? fmt::format("; if it means NULL, pass --null '{}'", text) : "");
+std::expected<Column, ConversionError> FileConverter::convert_column(
+    const InputBatch& batch, const ColumnSchema& column) const {
+  const Source& source = sources_.at(column.id);
+  auto values =
+      convert_input_column(batch.rows->column(source.field_index), column.type, source.format);
+  if (!values || options_.is_restore) return values;
+  if (!batch.presence.empty() && !column.is_nullable && !schema_.is_key_column(column.id)) {
+    // A row without the field is valid only if the column has a default. The value is never sent.
+    Column completed(column.type);
+    for (size_t row = 0; row < values->get_row_count(); ++row) {
+      completed.append_value(batch.presence[source.field_index][row]
+                                 ? values->get_value(row)
+                                 : view_value(column.default_value));
+    }
+    values = std::move(completed);
   }
-  if (const Result<void> valid = validate_write_batch(schema_, *write); !valid) {
+  return make_storable(*std::move(values), schema_, column, sql_rules_);
+}
+
+Error FileConverter::describe_cell_error(const InputBatch& batch, const ColumnSchema& column,
+                                         const ConversionError& cause) const {
+  const std::string text =
+      get_cell_text(*batch.rows->column(sources_.at(column.id).field_index), cause.row);
+  std::string hint;
+  if (file_format_ == FileFormat::kCsv && is_common_null_spelling(text)) {
+    hint = fmt::format("; if it means NULL, pass --null '{}'", text);
+  } else if (file_format_ == FileFormat::kCsv && !utf8_range::IsStructurallyValid(text)) {
+    hint = "; pass the encoding of the file, as in --encoding windows-1252";
+  }
+  return {cause.error.code,
+          fmt::format("{}, column {:?}, value {}: {}{}", batch.describe_position(cause.row),
+                      column.name, quote_excerpt(text), cause.error.message, hint)};
+}
+
+Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& batch) const {
+  RETURN_IF_ERROR(check_unnamed_fields(batch));
+  std::vector<ColumnId> ids = schema_.key_columns;
+  std::vector<const std::vector<bool>*> presence;
+  for (const Assignment& assignment : spec_.assignments) {
+    ids.push_back(assignment.column);
+    if (!batch.presence.empty())
+      presence.push_back(&batch.presence[sources_.at(assignment.column).field_index]);
+  }
+  WriteBatch write{spec_, {.row_count = static_cast<size_t>(batch.rows->num_rows())}};
+  for (const ColumnId id : ids) {
+    const ColumnSchema& column = *schema_.find_column(id);
+    auto values = convert_column(batch, column);
+    if (!values) return std::unexpected(describe_cell_error(batch, column, values.error()));
+    write.rows.columns.push_back(*std::move(values));
+  }
+  const size_t key_column_count = schema_.key_columns.size();
+  if (options_.is_restore) return split_oversized_rows(std::move(write), key_column_count);
+  if (const Result<void> valid = validate_write_batch(schema_, write); !valid) {
     return add_context(valid.error(),
                        fmt::format("counting rows from 0 at {}", batch.describe_position(0)));
   }
-  RETURN_IF_ERROR(check_ranges(batch, *write));
-  return *std::move(write);
+  RETURN_IF_ERROR(check_ranges(batch, write));
+  std::vector<WriteBatch> writes;
+  if (presence.empty()) {
+    writes.push_back(std::move(write));
+    return writes;
+  }
+  writes = split_by_presence(write, key_column_count, presence);
+  for (const WriteBatch& part : writes) RETURN_IF_ERROR(check_sql_rules(part.spec));
+  return writes;
+}
+
+Result<void> FileConverter::check_sql_rules(const WriteSpec& spec) const {
+  const Result<void> is_allowed = refuse_affected_writes(sql_rules_, schema_, {&spec, 1});
+  if (is_allowed || options_.ignores_sql_rules) return {};
+  return make_error(is_allowed.error().code,
+                    "{}. \\copy in psql evaluates it, and --ignore-sql-rules skips it",
+                    is_allowed.error().message);
 }
 
 Result<void> FileConverter::check_unnamed_fields(const InputBatch& batch) const {

@@ -35,6 +35,8 @@ struct InputBatch {
   int64_t first_row_number = 1;
   /// The line on which each row starts. Text files only.
   std::vector<int64_t> line_numbers;
+  /// For each field, whether each row has it. Empty unless a JSON object lacks a key.
+  std::vector<std::vector<bool>> presence;
 };
 
 /// A few MiB of a file.
@@ -56,10 +58,16 @@ struct InputFile {
   std::shared_ptr<arrow::Schema> fields;
   /// The fields in which a JSON file has a string.
   std::set<int> string_field_indexes;
-  /// What to assume unless an option or the values say otherwise.
-  NumberStyle number_style = NumberStyle::kPlain;
+  /// Of a CSV file.
+  char delimiter = ',';
   /// Starts a pass over the file.
   std::function<Result<BlockReader>()> open_reader;
+};
+
+struct TextSource {
+  std::string path;
+  /// A name that iconv knows. Empty for UTF-8.
+  std::string encoding;
 };
 
 struct CsvOptions {
@@ -70,11 +78,11 @@ struct CsvOptions {
 };
 
 /// The header is the first line that has all of `key_names`.
-Result<InputFile> open_csv_file(const std::string& path, const CsvOptions& options,
+Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& options,
                                 std::span<const std::string> key_names,
                                 const ProgressObserver& observer);
 /// Reads the whole file to find its fields.
-Result<InputFile> open_json_lines_file(const std::string& path, const ProgressObserver& observer);
+Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer);
 Result<InputFile> open_parquet_file(const std::string& path);
 
 /// Decodes the blocks of `reader` and calls `transform` on each, in parallel. Passes the results to

@@ -22,17 +22,43 @@ struct Member {
   bool is_string = false;
 };
 
+/// Python and others write these, although JSON has no such numbers. The parser gets the
+/// substitute, a spelling of zero that no program writes.
+struct NonFiniteNumber {
+  std::string_view text;
+  std::string_view substitute;
+};
+constexpr std::array<NonFiniteNumber, 3> kNonFiniteNumbers = {
+    {{"NaN", "0e-00000001"}, {"Infinity", "0e-00000002"}, {"-Infinity", "0e-00000003"}}};
+
+std::string substitute_non_finite_numbers(std::string_view line) {
+  std::string output;
+  for (bool is_in_string = false; !line.empty();) {
+    const auto number = std::ranges::find_if(kNonFiniteNumbers, [&](const auto& candidate) {
+      return !is_in_string && line.starts_with(candidate.text);
+    });
+    if (number != kNonFiniteNumbers.end()) {
+      output.append(" ").append(number->substitute).append(" ");
+      line.remove_prefix(number->text.size());
+      continue;
+    }
+    is_in_string ^= line[0] == '"';
+    const std::string_view token = line.substr(0, line[0] == '\\' ? 2 : 1);
+    output += token;
+    line.remove_prefix(token.size());
+  }
+  return output;
+}
+
 /// Collects the members of one object.
 class ObjectHandler final : public Json::json_sax_t {
  public:
   Result<std::span<const Member>> parse_line(std::string_view line) {
-    members_.clear();
-    depth_ = 0;
     if (!line.starts_with('{') || line.contains('\0')) {
       return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}",
                         quote_excerpt(line));
     }
-    if (Json::sax_parse(line, this)) return members_;
+    if (parse_object(line) || parse_object(substitute_non_finite_numbers(line))) return members_;
     return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}",
                       quote_excerpt(error_message_));
   }
@@ -41,7 +67,10 @@ class ObjectHandler final : public Json::json_sax_t {
   bool boolean(bool value) override { return append_token(value ? "true" : "false"); }
   bool number_integer(int64_t value) override { return append_token(fmt::to_string(value)); }
   bool number_unsigned(uint64_t value) override { return append_token(fmt::to_string(value)); }
-  bool number_float(double, const std::string& text) override { return append_token(text); }
+  bool number_float(double, const std::string& text) override {
+    const auto number = std::ranges::find(kNonFiniteNumbers, text, &NonFiniteNumber::substitute);
+    return append_token(number == kNonFiniteNumbers.end() ? text : number->text);
+  }
   bool binary(Json::binary_t&) override { return false; }
   bool start_object(size_t) override { return depth_++ == 0 || append_token("{"); }
   bool end_object() override { return --depth_ == 0 || append_token("}"); }
@@ -68,6 +97,12 @@ class ObjectHandler final : public Json::json_sax_t {
   }
 
  private:
+  bool parse_object(std::string_view text) {
+    members_.clear();
+    depth_ = 0;
+    return Json::sax_parse(text, this);
+  }
+
   bool append_token(std::string_view token) {
     std::optional<std::string>& text = members_.back().text;
     if (!text) {
@@ -101,7 +136,10 @@ class ColumnBuilders {
       RETURN_IF_ERROR(convert_result(member.text ? column.values.Append(*member.text)
                                                  : column.values.AppendNull()));
       column.has_string |= member.is_string;
+      column.presence.resize(row_count_);
+      column.presence.push_back(true);
     }
+    member_count_ += members.size();
     ++row_count_;
     return {};
   }
@@ -120,6 +158,15 @@ class ColumnBuilders {
     return arrow::RecordBatch::Make(arrow::schema(fields), row_count_, std::move(arrays));
   }
 
+  /// Returns InputBatch::presence.
+  std::vector<std::vector<bool>> take_presence() {
+    std::vector<std::vector<bool>> presence;
+    if (member_count_ == row_count_ * columns_.size()) return presence;
+    for (ColumnBuilder& column : columns_)
+      presence.emplace_back(std::move(column.presence)).resize(row_count_);
+    return presence;
+  }
+
   static Result<void> check_field_count(size_t field_count) {
     if (field_count <= kMaxColumnCount) return {};
     return make_error(ErrorCode::kLimitExceeded, "the objects have more than {} distinct keys",
@@ -136,6 +183,7 @@ class ColumnBuilders {
     std::string name;
     arrow::StringBuilder values;
     bool has_string = false;
+    std::vector<bool> presence;
   };
 
   ColumnBuilder& find_or_add_column(const std::string& name) {
@@ -147,6 +195,7 @@ class ColumnBuilders {
   std::deque<ColumnBuilder> columns_;
   absl::flat_hash_map<std::string, size_t> indexes_;
   int64_t row_count_ = 0;
+  size_t member_count_ = 0;
 };
 
 /// The batch has `known_fields`, followed by any others of the chunk.
@@ -165,20 +214,21 @@ Result<InputBatch> decode_chunk(const TextChunk& chunk, const arrow::FieldVector
     batch.line_numbers.push_back(line_number);
   }
   ASSIGN_OR_RETURN(batch.rows, convert_result(columns.finish_batch()));
+  batch.presence = columns.take_presence();
   return batch;
 }
 
-Result<BlockReader> open_reader(const std::string& path, const arrow::FieldVector& known_fields) {
-  ASSIGN_OR_RETURN(TextChunkReader reader, TextChunkReader::open_file(path));
+Result<BlockReader> open_reader(const TextSource& source, const arrow::FieldVector& known_fields) {
+  ASSIGN_OR_RETURN(TextChunkReader reader, TextChunkReader::open_file(source));
   return std::move(reader).make_block_reader(
-      std::make_unique<arrow::Chunker>(arrow::MakeNewlineBoundaryFinder()),
+      [](std::string_view text) { return text.rfind('\n') + 1; },
       [known_fields](const TextChunk& chunk) { return decode_chunk(chunk, known_fields); });
 }
 
 }  // namespace
 
-Result<InputFile> open_json_lines_file(const std::string& path, const ProgressObserver& observer) {
-  InputFile file{.path = path, .format = FileFormat::kJsonLines};
+Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer) {
+  InputFile file{.path = source.path, .format = FileFormat::kJsonLines};
   arrow::FieldVector fields;
   const auto get_fields = [](const InputBatch& batch) -> Result<arrow::FieldVector> {
     return batch.rows->schema()->fields();
@@ -192,11 +242,11 @@ Result<InputFile> open_json_lines_file(const std::string& path, const ProgressOb
     }
     return ColumnBuilders::check_field_count(fields.size());
   };
-  ASSIGN_OR_RETURN(BlockReader reader, open_reader(path, {}));
-  RETURN_IF_ERROR(
-      process_blocks(std::move(reader), "Reading " + path, observer, get_fields, merge_fields));
+  ASSIGN_OR_RETURN(BlockReader reader, open_reader(source, {}));
+  RETURN_IF_ERROR(process_blocks(std::move(reader), "Reading " + source.path, observer, get_fields,
+                                 merge_fields));
   file.fields = arrow::schema(fields);
-  file.open_reader = [path, fields] { return open_reader(path, fields); };
+  file.open_reader = [source, fields] { return open_reader(source, fields); };
   return file;
 }
 

@@ -127,6 +127,13 @@ std::optional<DecimalNumber> scan_number(std::string_view text, char decimal_sep
   return number;
 }
 
+bool is_ambiguous_number(std::string_view text) {
+  const std::optional<DecimalNumber> with_comma = scan_number(text, ',');
+  if (!with_comma) return false;
+  const std::optional<DecimalNumber> with_point = scan_number(text, '.');
+  return with_point && with_point != with_comma;
+}
+
 Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle style) {
   if (type.kind != TypeKind::kDecimal) {
     if (const auto value = parse_standard_form<int64_t>(text)) return *value;

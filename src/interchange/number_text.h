@@ -24,6 +24,9 @@ struct DecimalNumber {
 /// `decimal_separator` is '.' or ','.
 std::optional<DecimalNumber> scan_number(std::string_view text, char decimal_separator);
 
+/// True if `text` has another value with a decimal comma than with a decimal point, as 1.234 has.
+bool is_ambiguous_number(std::string_view text);
+
 /// Requires an integer or decimal type. Returns the unscaled value, and never rounds.
 Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle style);
 /// Requires a decimal type. Returns the unscaled value, with ties rounded away from zero.

@@ -1,70 +1,192 @@
 // open_parquet_file of input_file.h.
 #include <arrow/api.h>
+#include <arrow/util/byte_size.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/column_page.h>
+#include <parquet/column_reader.h>
 #include <parquet/exception.h>
 #include <parquet/metadata.h>
 
+#include <nlohmann/json.hpp>
+
 #include "interchange/input_file.h"
+#include "interchange/parquet_columns.h"
 
 namespace nyala {
 namespace {
 
 constexpr int64_t kBlockBytes = 4 << 20;
 constexpr int64_t kMaxBlockCellCount = 400'000;
+/// Decoding fewer rows does not repay a task per column.
+constexpr int64_t kMinParallelRowCount = 256;
 
-int64_t choose_block_row_count(const parquet::FileMetaData& metadata) {
-  int64_t row_bytes = 1;
-  for (int index = 0; index < metadata.num_row_groups(); ++index) {
-    const auto group = metadata.RowGroup(index);
-    row_bytes =
-        std::max(row_bytes, group->total_byte_size() / std::max<int64_t>(group->num_rows(), 1));
+/// Returns the size of the longest value in the dictionary of a column chunk, or 0.
+int64_t find_max_dictionary_value_bytes(parquet::RowGroupReader& group, int column_index) {
+  const auto chunk = group.metadata()->ColumnChunk(column_index);
+  const parquet::ColumnDescriptor& column = *group.metadata()->schema()->Column(column_index);
+  if (column.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY) return column.type_length();
+  if (column.physical_type() != parquet::Type::BYTE_ARRAY) return 0;
+  const auto pages = group.GetColumnPageReader(column_index);
+  const auto page = pages->NextPage();
+  if (page == nullptr || page->type() != parquet::PageType::DICTIONARY_PAGE) return 0;
+  int64_t max_bytes = 0;
+  for (int64_t offset = 0; offset + int64_t{sizeof(uint32_t)} <= page->size();) {
+    const int64_t size_bytes =
+        load_unaligned<uint32_t>(reinterpret_cast<const char*>(page->data()) + offset);
+    max_bytes = std::max(max_bytes, size_bytes);
+    offset += sizeof(uint32_t) + size_bytes;
   }
-  return std::max<int64_t>(1, std::min(kBlockBytes / row_bytes,
-                                       kMaxBlockCellCount / std::max(metadata.num_columns(), 1)));
+  return max_bytes;
 }
 
-arrow::Result<std::unique_ptr<parquet::arrow::FileReader>> open_file_reader(
-    const std::string& path) {
-  // Buffered streams without prefetching keep memory independent of the size of a row group.
-  parquet::ReaderProperties properties;
-  properties.enable_buffered_stream();
-  properties.set_buffer_size(256 << 10);
-  properties.set_page_checksum_verification(true);
-  parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/true);
-  arrow_properties.set_pre_buffer(false);
-  arrow_properties.set_arrow_extensions_enabled(true);
-  arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
-
-  parquet::arrow::FileReaderBuilder builder;
-  ARROW_RETURN_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, properties));
-  PARQUET_CATCH_NOT_OK(
-      arrow_properties.set_batch_size(choose_block_row_count(*builder.raw_reader()->metadata())));
-  return builder.properties(arrow_properties)->Build();
+/// Returns the rows to decode at once. The metadata has only encoded sizes, in which a long value
+/// that repeats takes a few bits.
+int64_t choose_read_row_count(parquet::ParquetFileReader& file) {
+  const auto metadata = file.metadata();
+  double max_row_bytes = 1;
+  for (int index = 0; index < metadata->num_row_groups(); ++index) {
+    const auto group = file.RowGroup(index);
+    double size_bytes = group->metadata()->total_byte_size();
+    for (int column = 0; column < metadata->num_columns(); ++column) {
+      size_bytes += static_cast<double>(group->metadata()->ColumnChunk(column)->num_values()) *
+                    find_max_dictionary_value_bytes(*group, column);
+    }
+    max_row_bytes =
+        std::max(max_row_bytes, size_bytes / std::max<int64_t>(group->metadata()->num_rows(), 1));
+  }
+  return std::max<int64_t>(
+      1, std::min<int64_t>(kBlockBytes / max_row_bytes,
+                           kMaxBlockCellCount / std::max(metadata->num_columns(), 1)));
 }
 
-Result<BlockReader> open_reader(const std::string& path) {
-  ASSIGN_OR_RETURN(auto file, convert_result(open_file_reader(path)));
-  ASSIGN_OR_RETURN(auto batches, convert_result(file->GetRecordBatchReader()));
-  const double total_row_count = file->parquet_reader()->metadata()->num_rows();
-  return [file = std::move(file), batches = std::move(batches), total_row_count,
-          row_count = int64_t{0}] mutable -> Result<std::optional<InputBlock>> {
-    ASSIGN_OR_RETURN(const auto rows, convert_result(batches->Next()));
-    if (rows == nullptr) return std::nullopt;
-    RETURN_IF_ERROR(convert_result(rows->Validate()));
-    const InputBatch batch{.rows = rows, .first_row_number = row_count + 1};
-    row_count += rows->num_rows();
-    return InputBlock{[batch] -> Result<InputBatch> { return batch; }, row_count / total_row_count};
-  };
+/// A named pandas index of evenly spaced integers, which exists only in the file's metadata.
+struct RangeIndex {
+  std::string name;
+  int64_t start = 0;
+  int64_t step = 0;
+};
+
+arrow::Result<std::optional<RangeIndex>> find_range_index(const parquet::FileMetaData& metadata) {
+  if (metadata.key_value_metadata() == nullptr) return std::nullopt;
+  const arrow::Result<std::string> text = metadata.key_value_metadata()->Get("pandas");
+  if (!text.ok()) return std::nullopt;
+  try {
+    const nlohmann::json indexes = nlohmann::json::parse(*text).at("index_columns");
+    for (const nlohmann::json& index : indexes) {
+      // Part of a split data frame can carry the index of the whole.
+      if (!index.is_object() || !index.at("name").is_string()) continue;
+      const RangeIndex range{index.at("name"), index.at("start"), index.at("step")};
+      const Int128 distance = Int128{index.at("stop").get<int64_t>()} - range.start;
+      if (range.step != 0 &&
+          (distance + range.step - (range.step > 0 ? 1 : -1)) / range.step == metadata.num_rows()) {
+        return range;
+      }
+    }
+  } catch (const nlohmann::json::exception& error) {
+    return arrow::Status::Invalid("the pandas metadata is invalid: ", error.what());
+  }
+  return std::nullopt;
 }
+
+/// Reads a file in blocks of flat columns.
+class ParquetBlockReader {
+ public:
+  /// `read_row_count` is chosen if it is absent.
+  static arrow::Result<ParquetBlockReader> open_file(const std::string& path,
+                                                     std::optional<int64_t> read_row_count) {
+    // Buffered streams without prefetching keep memory independent of the size of a row group.
+    parquet::ReaderProperties properties;
+    properties.enable_buffered_stream();
+    properties.set_buffer_size(256 << 10);
+    properties.set_page_checksum_verification(true);
+    parquet::arrow::FileReaderBuilder builder;
+    ARROW_RETURN_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, properties));
+    if (!read_row_count) {
+      PARQUET_CATCH_NOT_OK(read_row_count = choose_read_row_count(*builder.raw_reader()));
+    }
+    ParquetBlockReader reader;
+    ARROW_ASSIGN_OR_RAISE(reader.range_index_, find_range_index(*builder.raw_reader()->metadata()));
+
+    parquet::ArrowReaderProperties arrow_properties(*read_row_count >= kMinParallelRowCount);
+    arrow_properties.set_pre_buffer(false);
+    arrow_properties.set_arrow_extensions_enabled(true);
+    arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
+    arrow_properties.set_batch_size(*read_row_count);
+    ARROW_ASSIGN_OR_RAISE(reader.file_, builder.properties(arrow_properties)->Build());
+    ARROW_ASSIGN_OR_RAISE(reader.batches_, reader.file_->GetRecordBatchReader());
+    return reader;
+  }
+
+  int64_t get_read_row_count() const { return file_->properties().batch_size(); }
+
+  arrow::Result<std::shared_ptr<arrow::Schema>> make_fields() const {
+    ARROW_ASSIGN_OR_RAISE(const auto no_rows, arrow::RecordBatch::MakeEmpty(batches_->schema()));
+    ARROW_ASSIGN_OR_RAISE(const auto flat_rows, flatten_batch(*no_rows));
+    return flat_rows->schema();
+  }
+
+  arrow::Result<std::optional<InputBlock>> read_block() {
+    const int64_t first_row_number = row_count_ + 1;
+    arrow::RecordBatchVector parts;
+    // One long value makes every read of its file small.
+    for (int64_t size_bytes = 0; size_bytes < kBlockBytes / 4;) {
+      ARROW_ASSIGN_OR_RAISE(const auto rows, batches_->Next());
+      if (rows == nullptr) break;
+      ARROW_RETURN_NOT_OK(rows->Validate());
+      ARROW_ASSIGN_OR_RAISE(parts.emplace_back(), flatten_batch(*rows));
+      row_count_ += rows->num_rows();
+      // The second term stands for the objects of an array.
+      size_bytes += arrow::util::TotalBufferSize(*parts.back()) + 512 * rows->num_columns();
+    }
+    if (parts.empty()) return std::nullopt;
+    const auto join_parts = [parts = std::move(parts), first_row_number] -> Result<InputBatch> {
+      InputBatch batch{.rows = parts[0], .first_row_number = first_row_number};
+      if (parts.size() == 1) return batch;
+      ASSIGN_OR_RETURN(batch.rows, convert_result(arrow::ConcatenateRecordBatches(parts)));
+      return batch;
+    };
+    const double total_row_count = file_->parquet_reader()->metadata()->num_rows();
+    return InputBlock{join_parts, row_count_ / total_row_count};
+  }
+
+ private:
+  arrow::Result<std::shared_ptr<arrow::RecordBatch>> flatten_batch(
+      const arrow::RecordBatch& rows) const {
+    arrow::FieldVector fields = rows.schema()->fields();
+    arrow::ArrayVector columns = rows.columns();
+    for (size_t index = 0; index < columns.size(); ++index) {
+      ARROW_ASSIGN_OR_RAISE(columns[index], flatten_array(columns[index]));
+      fields[index] = fields[index]->WithType(columns[index]->type());
+    }
+    if (range_index_ && rows.schema()->GetFieldIndex(range_index_->name) < 0) {
+      arrow::Int64Builder builder;
+      for (int64_t row = row_count_; row < row_count_ + rows.num_rows(); ++row)
+        ARROW_RETURN_NOT_OK(builder.Append(range_index_->start + Int128{row} * range_index_->step));
+      ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), builder.Finish());
+      fields.push_back(arrow::field(range_index_->name, arrow::int64()));
+    }
+    return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows.num_rows(),
+                                    std::move(columns));
+  }
+
+  std::unique_ptr<parquet::arrow::FileReader> file_;
+  std::unique_ptr<arrow::RecordBatchReader> batches_;
+  std::optional<RangeIndex> range_index_;
+  int64_t row_count_ = 0;
+};
 
 }  // namespace
 
 Result<InputFile> open_parquet_file(const std::string& path) {
-  ASSIGN_OR_RETURN(const auto reader, convert_result(open_file_reader(path)));
-  InputFile file{.path = path, .format = FileFormat::kParquet, .open_reader = [path] {
-                   return open_reader(path);
-                 }};
-  RETURN_IF_ERROR(convert_result(reader->GetSchema(&file.fields)));
+  ASSIGN_OR_RETURN(const ParquetBlockReader first_reader,
+                   convert_result(ParquetBlockReader::open_file(path, std::nullopt)));
+  InputFile file{.path = path, .format = FileFormat::kParquet};
+  ASSIGN_OR_RETURN(file.fields, convert_result(first_reader.make_fields()));
+  file.open_reader = [path, row_count = first_reader.get_read_row_count()] -> Result<BlockReader> {
+    ASSIGN_OR_RETURN(ParquetBlockReader reader,
+                     convert_result(ParquetBlockReader::open_file(path, row_count)));
+    return [reader = std::move(reader)] mutable { return convert_result(reader.read_block()); };
+  };
   return file;
 }
 

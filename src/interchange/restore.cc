@@ -5,7 +5,9 @@
 
 #include "interchange/backup.h"
 #include "interchange/backup_manifest.h"
+#include "interchange/restored_sequences.h"
 #include "interchange/table_import.h"
+#include "interchange/table_names.h"
 #include "protocol/sql_rules_message.h"
 
 namespace nyala {
@@ -20,19 +22,27 @@ struct RestoredTable {
   std::string staging_name;
   /// 0 until the staging table exists.
   uint64_t table_id = 0;
+  /// The rules from which gateways define the table if the DDL log is not restored.
+  pb::SqlRules standalone_rules;
 };
 
 class Restoration {
  public:
   Restoration(BlockingClient& client, const RestoreOptions& options, pb::BackupManifest manifest,
               const ProgressObserver& observer)
-      : client_(client), options_(options), manifest_(std::move(manifest)), observer_(observer) {}
+      : client_(client),
+        options_(options),
+        manifest_(std::move(manifest)),
+        observer_(observer),
+        restores_ddl_log_(options.includes_ddl_log() && has_sql_statements(manifest_.ddl_log())) {}
 
   /// Changes nothing.
   Result<void> verify_backup(FileSystem& file_system) {
-    const auto& names = options_.table_names;
     const auto get_name = [](const auto& table) { return table.definition().name(); };
-    for (const std::string& name : names) {
+    std::vector<std::string> names;
+    for (const std::string& requested_name : options_.table_names) {
+      const std::string& name = names.emplace_back(
+          resolve_table_name(requested_name, std::views::transform(manifest_.tables(), get_name)));
       if (!std::ranges::contains(manifest_.tables(), name, get_name))
         return make_error(ErrorCode::kNotFound, "the backup has no table \"{}\"", name);
     }
@@ -53,12 +63,12 @@ class Restoration {
     return {};
   }
 
-  /// Refuses an existing table, and decides whether the DDL log can be restored. Its statements
-  /// name objects that were dropped long ago, so it would alter a cluster's own objects of those
-  /// names. Returns the catalog version that was inspected.
+  /// Refuses an existing table, and a cluster in which the DDL log cannot be restored. Its
+  /// statements name objects that were dropped long ago, so it would alter a cluster's own objects
+  /// of those names. Returns the catalog version that was inspected.
   Result<uint64_t> inspect_cluster() {
     ASSIGN_OR_RETURN(const pb::ListTablesResponse response, list_tables());
-    restores_ddl_log_ = options_.table_names.empty() && has_sql_statements(manifest_.ddl_log());
+    bool is_new_cluster = true;
     for (const auto& entry : response.tables()) {
       const std::string& name = entry.table().name();
       if (std::ranges::contains(
@@ -68,13 +78,15 @@ class Restoration {
                           "restore",
                           name);
       }
-      restores_ddl_log_ &= is_staging_name(name);
+      is_new_cluster &= is_staging_name(name);
     }
-    if (restores_ddl_log_) {
-      ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
-      restores_ddl_log_ = !has_sql_statements(entries);
-    }
-    return response.catalog_version();
+    if (!restores_ddl_log_) return response.catalog_version();
+    ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
+    if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the backup's {} can be restored only into a cluster that has no table and "
+                      "has run no SQL DDL; use a new cluster, or pass --tables-only",
+                      kSqlDefinitions);
   }
 
   Result<void> drop_leftover_tables() {
@@ -90,8 +102,13 @@ class Restoration {
     RETURN_IF_ERROR(create_staging_tables());
     BackupSummary summary{.table_count = tables_.size(),
                           .snapshot_timestamp = {manifest_.snapshot_timestamp()}};
-    for (const RestoredTable& table : tables_) {
+    for (RestoredTable& table : tables_) {
       RETURN_IF_ERROR(load_table(table));
+      if (!restores_ddl_log_) {
+        ASSIGN_OR_RETURN(
+            table.standalone_rules,
+            position_sequences(table.source.definition(), table.file, manifest_, observer_));
+      }
       summary.row_count += table.source.row_count();
     }
     RETURN_IF_ERROR(publish_tables());
@@ -148,7 +165,7 @@ class Restoration {
                      call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
     ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
     ASSIGN_OR_RETURN(const FileConverter converter,
-                     FileConverter::create_converter(restored.file, *table, {}));
+                     FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
     ASSIGN_OR_RETURN(const uint64_t row_count,
                      load_file(client_.get_options(), table, restored.file, converter, observer_));
     if (row_count == restored.source.row_count()) return {};
@@ -196,6 +213,7 @@ class Restoration {
       creation.mutable_change()->mutable_create_table();
       *creation.mutable_table() = table.source.definition();
       creation.mutable_table()->set_table_id(table.table_id);
+      *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
     }
     if (restores_ddl_log_) append_ddl_log(request);
     return request;
@@ -232,7 +250,7 @@ class Restoration {
   const pb::BackupManifest manifest_;
   const ProgressObserver& observer_;
   std::vector<RestoredTable> tables_;
-  bool restores_ddl_log_ = false;
+  const bool restores_ddl_log_;
 };
 
 }  // namespace

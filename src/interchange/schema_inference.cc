@@ -1,199 +1,228 @@
 #include "interchange/schema_inference.h"
 
-#include <absl/strings/ascii.h>
 #include <arrow/api.h>
+#include <arrow/compute/cast.h>
 
-#include <bitset>
-#include <map>
 #include <ranges>
 
-#include "interchange/datetime_text.h"
-#include "interchange/number_text.h"
-#include "interchange/text_conversion.h"
+#include "interchange/type_evidence.h"
 
 namespace nyala {
 namespace {
 
-/// In order of preference. Text, which holds every value, follows them.
-constexpr std::array<Type, 9> kCandidateTypes = {{{TypeKind::kInt64},
-                                                  {TypeKind::kFloat64},
-                                                  {TypeKind::kDecimal, kMaxDecimalPrecision, 0},
-                                                  {TypeKind::kDecimal, kMaxDecimalPrecision, 18},
-                                                  {TypeKind::kBoolean},
-                                                  {TypeKind::kDate},
-                                                  {TypeKind::kTimestamp},
-                                                  {TypeKind::kTimestampTz},
-                                                  {TypeKind::kUuid}}};
-
 /// The values per block and column that decide whether a text column looks like another type.
-constexpr size_t kSampleCount = 16;
+constexpr int64_t kSampleCount = 16;
 
 struct ColumnEvidence {
   void merge_evidence(const ColumnEvidence& later) {
-    excluded_types |= later.excluded_types;
+    values.merge_evidence(later.values);
+    has_nanoseconds |= later.has_nanoseconds;
     sample_count += later.sample_count;
     typed_sample_count += later.typed_sample_count;
     if (first_text_value.empty()) first_text_value = later.first_text_value;
   }
 
-  std::bitset<kCandidateTypes.size()> excluded_types;
+  TypeEvidence values;
+  bool has_nanoseconds = false;
   size_t sample_count = 0;
-  /// The samples that some candidate type holds.
+  /// The samples that fit a type other than text.
   size_t typed_sample_count = 0;
-  /// Describes the first value that no candidate type holds.
+  /// Describes the first value that fits only text.
   std::string first_text_value;
 };
 
-/// True for a code such as 007 or +4930123, whose spelling a number would lose.
-bool is_numeric_code(std::string_view text) {
-  return text.size() > 1 && (text[0] == '0' || text[0] == '+') &&
-         std::ranges::all_of(text.substr(1), absl::ascii_isdigit);
-}
-
-/// True if the nearest double prints as the same number.
-bool is_exact_double(std::string_view text, double value) {
-  const std::optional<DecimalNumber> printed = scan_number(fmt::to_string(value), '.');
-  return !printed || printed == scan_number(text, '.') || printed == scan_number(text, ',');
-}
-
-/// Tries every convention, so that an ambiguous value is reported later instead of becoming text.
-class TypeTester {
- public:
-  explicit TypeTester(Type type)
-      : parsers_{{{type, {NumberStyle::kDecimalPoint, DateOrder::kDayFirst}},
-                  {type, {NumberStyle::kDecimalComma, DateOrder::kMonthFirst}}}},
-        column_(type) {}
-
-  bool can_hold(std::string_view text) {
-    const TypeKind kind = column_.get_type().kind;
-    if (kind <= TypeKind::kDecimal && is_numeric_code(text)) return false;
-    // Single letters are more often codes than booleans, and 1.234 is more often a fraction.
-    if (kind == TypeKind::kBoolean && text.size() == 1) return false;
-    if (kind == TypeKind::kInt64 && text.find_first_of(".,") != std::string_view::npos)
-      return false;
-    if ((kind == TypeKind::kDate || kind == TypeKind::kTimestamp) && has_utc_offset(text))
-      return false;
-    if (kind == TypeKind::kDate && text.contains(':')) return false;
-    if (kind == TypeKind::kUuid && !text.contains('-')) return false;
-    column_.clear_rows();
-    return std::ranges::any_of(parsers_,
-                               [&](const TextParser& parser) {
-                                 return parser.append_value(text, column_).has_value();
-                               }) &&
-           (kind != TypeKind::kFloat64 || is_exact_double(text, column_.get_double(0)));
-  }
-
- private:
-  std::array<TextParser, 2> parsers_;
-  Column column_;
+struct InferredColumn {
+  std::string name;
+  /// The type that every file declares, or null if the values decide.
+  std::shared_ptr<arrow::DataType> declared_type;
+  /// The files that declare the column NOT NULL.
+  size_t required_count = 0;
+  ColumnEvidence evidence;
 };
 
-ColumnEvidence examine_column(const InputFile& file, const InputBatch& batch, int field_index) {
-  const auto& strings = static_cast<const arrow::StringArray&>(*batch.rows->column(field_index));
-  const auto get_text = [&](int64_t row) {
-    return absl::StripAsciiWhitespace(strings.GetView(row));
-  };
-  std::vector<int64_t> rows;
-  for (int64_t row = 0; row < strings.length(); ++row) {
-    if (strings.IsValid(row) && !get_text(row).empty()) rows.push_back(row);
+bool has_nanosecond_unit(const arrow::DataType& type) {
+  const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(&type);
+  return timestamp != nullptr && timestamp->unit() == arrow::TimeUnit::NANO;
+}
+
+TextConventions get_conventions(const InputFile& file, int field_index,
+                                const ConversionOptions& options) {
+  if (file.format == FileFormat::kCsv) {
+    return {.number_style = options.number_style,
+            .allows_decimal_comma = file.delimiter == ';',
+            .has_time_zone = options.time_zone.has_value()};
   }
+  const bool is_string = file.format == FileFormat::kParquet
+                             ? arrow::is_string(file.fields->field(field_index)->type()->id())
+                             : file.string_field_indexes.contains(field_index);
+  return {.origin = is_string ? TextOrigin::kString : TextOrigin::kTyped,
+          .has_time_zone = options.time_zone.has_value()};
+}
+
+Result<ColumnEvidence> examine_values(const InputFile& file, const InputBatch& batch,
+                                      int field_index, const ConversionOptions& options) {
+  const auto& array = batch.rows->column(field_index);
+  ASSIGN_OR_RETURN(const auto text, convert_result(arrow::compute::Cast(*array, arrow::utf8())));
+  const auto& strings = static_cast<const arrow::StringArray&>(*text);
+  const TextConventions conventions = get_conventions(file, field_index, options);
   ColumnEvidence evidence;
-  std::vector<TypeTester> testers;
-  for (size_t index = 0; index < kCandidateTypes.size(); ++index) {
-    if (file.string_field_indexes.contains(field_index) &&
-        kCandidateTypes[index].kind <= TypeKind::kDecimal) {
-      evidence.excluded_types[index] = true;
+  if (arrow::is_decimal(array->type_id())) evidence.values.require_exact_type();
+  for (int64_t row = 0; row < strings.length(); ++row) {
+    if (strings.IsNull(row) || evidence.values.observe_value(strings.GetView(row), conventions))
       continue;
-    }
-    TypeTester& tester = testers.emplace_back(kCandidateTypes[index]);
-    evidence.excluded_types[index] =
-        !std::ranges::all_of(rows, [&](int64_t row) { return tester.can_hold(get_text(row)); });
+    evidence.first_text_value = fmt::format("{} in {}, {}", quote_excerpt(strings.GetView(row)),
+                                            file.path, batch.describe_position(row));
+    break;
   }
-  const auto is_typed = [&](int64_t row) {
-    return std::ranges::any_of(testers,
-                               [&](TypeTester& tester) { return tester.can_hold(get_text(row)); });
-  };
-  for (const int64_t row : std::views::stride(rows, rows.size() / kSampleCount + 1)) {
+  // A sample counts as typed if an option could make it so.
+  const TextConventions lenient_conventions{conventions.origin, NumberStyle::kDecimalPoint};
+  for (int64_t row = 0; row < strings.length(); row += strings.length() / kSampleCount + 1) {
+    if (strings.IsNull(row)) continue;
     ++evidence.sample_count;
-    evidence.typed_sample_count += is_typed(row);
-  }
-  if (!evidence.excluded_types.all()) return evidence;
-  if (const auto row = std::ranges::find_if_not(rows, is_typed); row != rows.end()) {
-    evidence.first_text_value = fmt::format("{} in {}, {}", quote_excerpt(get_text(*row)),
-                                            file.path, batch.describe_position(*row));
+    evidence.typed_sample_count +=
+        TypeEvidence().observe_value(strings.GetView(row), conventions) ||
+        TypeEvidence().observe_value(strings.GetView(row), lenient_conventions) ||
+        TypeEvidence().observe_value(strings.GetView(row),
+                                     {conventions.origin, NumberStyle::kDecimalComma});
   }
   return evidence;
 }
 
-Type choose_type(const ColumnEvidence& evidence) {
-  for (size_t index = 0; evidence.sample_count > 0 && index < kCandidateTypes.size(); ++index) {
-    if (!evidence.excluded_types[index]) return kCandidateTypes[index];
-  }
-  return {TypeKind::kText};
+ColumnEvidence examine_nanoseconds(const arrow::Array& array) {
+  const auto has_fraction = [](std::optional<int64_t> value) {
+    return value && *value % 1000 != 0 && *value != INT64_MAX && *value > -INT64_MAX;
+  };
+  const auto& timestamps = static_cast<const arrow::TimestampArray&>(array);
+  return {.has_nanoseconds = std::any_of(timestamps.begin(), timestamps.end(), has_fraction)};
 }
 
-using EvidenceMap = std::map<std::string, ColumnEvidence>;
+class SchemaInference {
+ public:
+  SchemaInference(std::span<const InputFile> files, const ConversionOptions& options,
+                  const ProgressObserver& observer)
+      : files_(files), options_(options), observer_(observer) {}
 
-Result<void> examine_file(const InputFile& file, const ProgressObserver& observer,
-                          EvidenceMap& evidence_by_name) {
-  const auto examine_batch = [&](const InputBatch& batch) -> Result<std::vector<ColumnEvidence>> {
-    std::vector<ColumnEvidence> columns;
-    for (int index = 0; index < file.fields->num_fields(); ++index) {
-      columns.push_back(examine_column(file, batch, index));
+  Result<Schema> infer_schema(std::span<const std::string> key_names) {
+    for (const InputFile& file : files_) RETURN_IF_ERROR(add_columns(file));
+    for (const InputFile& file : files_) RETURN_IF_ERROR(examine_file(file));
+    std::vector<std::string> key_column_names;
+    for (const std::string& name : key_names) {
+      const InferredColumn* column = find_column(name);
+      key_column_names.push_back(column == nullptr ? name : column->name);
     }
-    return columns;
-  };
-  const auto merge_evidence = [&](const std::vector<ColumnEvidence>& columns) -> Result<void> {
-    for (size_t index = 0; index < columns.size(); ++index) {
-      evidence_by_name[normalize_name(file.fields->field(index)->name())].merge_evidence(
-          columns[index]);
+    arrow::FieldVector fields;
+    for (const InferredColumn& column : columns_) {
+      fields.push_back(arrow::field(
+          column.name, choose_type(column, std::ranges::contains(key_column_names, column.name)),
+          column.required_count < files_.size()));
+    }
+    return make_table_schema(arrow::Schema(fields), key_column_names);
+  }
+
+ private:
+  InferredColumn* find_column(const std::string& name) {
+    const auto column = std::ranges::find(
+        columns_, normalize_name(name),
+        [](const InferredColumn& candidate) { return normalize_name(candidate.name); });
+    return column == columns_.end() ? nullptr : &*column;
+  }
+
+  Result<void> add_columns(const InputFile& file) {
+    const bool is_parquet = file.format == FileFormat::kParquet;
+    for (const auto& field : file.fields->fields()) {
+      const std::string name = normalize_name(field->name());
+      if (name.empty()) continue;
+      RETURN_IF_ERROR(check_extension_type(*field));
+      if (!validate_value({TypeKind::kText}, name)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}: column name {:?} is not UTF-8; pass --encoding", file.path, name);
+      }
+      const auto type = is_parquet ? field->type() : nullptr;
+      InferredColumn* column = find_column(name);
+      if (column == nullptr)
+        column = &columns_.emplace_back(is_parquet ? field->name() : name, type);
+      column->required_count += !field->nullable();
+      auto& declared_type = column->declared_type;
+      if (declared_type != nullptr && type != nullptr && declared_type->id() == arrow::Type::NA)
+        declared_type = type;
+      if (declared_type != nullptr &&
+          (type == nullptr ||
+           !(type->id() == arrow::Type::NA || is_same_column_type(*type, *declared_type)))) {
+        declared_type = nullptr;
+      }
+      if (declared_type != nullptr && has_nanosecond_unit(*type)) declared_type = type;
     }
     return {};
-  };
-  return process_file(file, "Inferring types from " + file.path, observer, examine_batch,
-                      merge_evidence);
-}
+  }
+
+  static bool is_same_column_type(const arrow::DataType& left, const arrow::DataType& right) {
+    const Result<Type> left_type = get_column_type(left);
+    const Result<Type> right_type = get_column_type(right);
+    // make_table_schema reports a type that no column has.
+    return !right_type || (left_type && *left_type == *right_type);
+  }
+
+  Result<void> examine_file(const InputFile& file) {
+    std::vector<std::pair<int, InferredColumn*>> targets;
+    for (int index = 0; index < file.fields->num_fields(); ++index) {
+      const arrow::Field& field = *file.fields->field(index);
+      InferredColumn* column = find_column(field.name());
+      if (column != nullptr && (!column->declared_type || has_nanosecond_unit(*field.type())))
+        targets.emplace_back(index, column);
+    }
+    if (targets.empty()) return {};
+    const auto examine_batch = [&](const InputBatch& batch) -> Result<std::vector<ColumnEvidence>> {
+      std::vector<ColumnEvidence> evidence;
+      for (const auto& [index, column] : targets) {
+        ASSIGN_OR_RETURN(evidence.emplace_back(),
+                         column->declared_type ? examine_nanoseconds(*batch.rows->column(index))
+                                               : examine_values(file, batch, index, options_));
+      }
+      return evidence;
+    };
+    const auto merge_evidence = [&](const std::vector<ColumnEvidence>& evidence) -> Result<void> {
+      for (const auto& [target, part] : std::views::zip(targets, evidence))
+        target.second->evidence.merge_evidence(part);
+      return {};
+    };
+    return process_file(file, "Inferring types from " + file.path, observer_, examine_batch,
+                        merge_evidence);
+  }
+
+  std::shared_ptr<arrow::DataType> choose_type(const InferredColumn& column, bool is_key) const {
+    const ColumnEvidence& evidence = column.evidence;
+    if (column.declared_type != nullptr && !evidence.has_nanoseconds) return column.declared_type;
+    const Type type = evidence.values.choose_type(is_key);
+    std::string cause;
+    if (evidence.has_nanoseconds) {
+      cause = "a timestamp holds no fraction of a microsecond";
+    } else if (type.kind == TypeKind::kText &&
+               2 * evidence.typed_sample_count > evidence.sample_count) {
+      cause = evidence.values.needs_text()
+                  ? fmt::format("of the value {}", evidence.first_text_value)
+                  : "no other type keeps all its values as they are written";
+    }
+    if (!cause.empty()) {
+      observer_.report_notice(
+          fmt::format("column {:?} is text because {}. For another type, create the table first, "
+                      "or pass --null or --decimal-separator",
+                      column.name, cause));
+    }
+    return get_arrow_type(type);
+  }
+
+  std::span<const InputFile> files_;
+  const ConversionOptions& options_;
+  const ProgressObserver& observer_;
+  std::vector<InferredColumn> columns_;
+};
 
 }  // namespace
 
 Result<Schema> infer_schema(std::span<const InputFile> files,
                             std::span<const std::string> key_names,
-                            const ProgressObserver& observer) {
-  EvidenceMap evidence_by_name;
-  for (const InputFile& file : files) {
-    if (file.format != FileFormat::kParquet)
-      RETURN_IF_ERROR(examine_file(file, observer, evidence_by_name));
-  }
-  for (const auto& [name, evidence] : evidence_by_name) {
-    if (evidence.first_text_value.empty() ||
-        2 * evidence.typed_sample_count <= evidence.sample_count)
-      continue;
-    observer.report_notice(
-        fmt::format("column {:?} is text because of the value {}. For another type, correct the "
-                    "file or pass --null",
-                    name, evidence.first_text_value));
-  }
-  arrow::FieldVector fields;
-  const auto find_field = [&](std::string_view name) {
-    return std::ranges::find(fields, normalize_name(name),
-                             [](const auto& field) { return normalize_name(field->name()); });
-  };
-  for (const InputFile& file : files) {
-    for (const auto& field : file.fields->fields()) {
-      const std::string name = normalize_name(field->name());
-      if (name.empty() || find_field(name) != fields.end()) continue;
-      fields.push_back(
-          file.format == FileFormat::kParquet
-              ? field
-              : arrow::field(name, get_arrow_type(choose_type(evidence_by_name[name]))));
-    }
-  }
-  std::vector<std::string> key_field_names;
-  for (const std::string& name : key_names) {
-    const auto field = find_field(name);
-    key_field_names.push_back(field == fields.end() ? name : (*field)->name());
-  }
-  return make_table_schema(arrow::Schema(fields), key_field_names);
+                            const ConversionOptions& options, const ProgressObserver& observer) {
+  return SchemaInference(files, options, observer).infer_schema(key_names);
 }
 
 }  // namespace nyala

@@ -4,14 +4,14 @@
 #include <span>
 #include <string>
 
-#include "interchange/input_file.h"
+#include "interchange/file_converter.h"
 
 namespace nyala {
 
-/// Returns a schema with the columns of all `files`. A Parquet column keeps its name and type. A
-/// text column gets its normalized name, and the first type that holds all its values without loss.
+/// Returns a schema with the columns of all `files`. A Parquet column keeps its name, and its type
+/// if all files agree on it. Any other column gets the type that TypeEvidence finds.
 Result<Schema> infer_schema(std::span<const InputFile> files,
                             std::span<const std::string> key_names,
-                            const ProgressObserver& observer);
+                            const ConversionOptions& options, const ProgressObserver& observer);
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/machine_resources.h"
+#include "interchange/write_splitting.h"
 
 namespace nyala {
 namespace {
@@ -17,31 +18,6 @@ constexpr auto kInterruptInterval = std::chrono::milliseconds(20);
 size_t choose_shard_count(const Table& table) {
   return std::clamp<size_t>(get_available_cpu_count() / kCpusPerShard, 1,
                             std::min<size_t>(kMaxShardCount, table.partition_schema.bucket_count));
-}
-
-Column select_rows(const Column& column, std::span<const uint32_t> rows) {
-  Column selected(column.get_type());
-  selected.reserve_rows(rows.size());
-  const auto append_rows = [&](auto get_value, auto append_value) {
-    for (const uint32_t row : rows) {
-      column.is_null(row) ? selected.append_null()
-                          : (selected.*append_value)((column.*get_value)(row));
-    }
-  };
-  switch (get_physical_type(column.get_type())) {
-    case PhysicalType::kInt64:
-      append_rows(&Column::get_int64, &Column::append_int64);
-      break;
-    case PhysicalType::kDouble:
-      append_rows(&Column::get_double, &Column::append_double);
-      break;
-    case PhysicalType::kInt128:
-      append_rows(&Column::get_int128, &Column::append_int128);
-      break;
-    case PhysicalType::kBytes:
-      append_rows(&Column::get_bytes, &Column::append_bytes);
-  }
-  return selected;
 }
 
 Result<void> check_outcomes(const WriteResult& result) {
@@ -61,6 +37,7 @@ ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table)
       queues_(choose_shard_count(*table_)) {
   ConnectOptions shard_options = options;
   shard_options.client.max_buffered_write_bytes /= queues_.size();
+  shard_options.client.trusts_sql_values = true;  // FileConverter has normalized them.
   shard_options.is_interrupted = [this] { return has_failed(); };
   for (Queue& queue : queues_) {
     threads_.emplace_back([this, shard_options, &queue] {
@@ -75,32 +52,35 @@ ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table)
 
 ShardedWriter::~ShardedWriter() { record_failure({ErrorCode::kCancelled, "the load has ended"}); }
 
-std::vector<WriteBatch> ShardedWriter::split_batch(const WriteBatch& batch) const {
+std::vector<ShardedWriter::Submission> ShardedWriter::split_batches(
+    std::span<const WriteBatch> batches) const {
   const std::vector<Type> key_types = table_->schema.get_key_types();
-  std::vector<std::vector<uint32_t>> rows_by_shard(queues_.size());
+  std::vector<Submission> submissions(queues_.size());
   std::string key;
-  for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
-    key.clear();
-    append_row_key(key, batch.rows, key_types.size(), row);
-    const uint32_t bucket = get_partition_key(table_->partition_schema, key_types, key).bucket;
-    rows_by_shard[bucket % queues_.size()].push_back(row);
+  for (const WriteBatch& batch : batches) {
+    std::vector<std::vector<uint32_t>> rows_by_shard(queues_.size());
+    for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
+      key.clear();
+      append_row_key(key, batch.rows, key_types.size(), row);
+      const uint32_t bucket = get_partition_key(table_->partition_schema, key_types, key).bucket;
+      rows_by_shard[bucket % queues_.size()].push_back(row);
+    }
+    for (auto&& [submission, rows] : std::views::zip(submissions, rows_by_shard)) {
+      if (rows.empty()) continue;
+      WriteBatch& part = submission.emplace_back(batch.spec, ColumnBatch{.row_count = rows.size()});
+      for (const Column& column : batch.rows.columns)
+        part.rows.columns.push_back(select_rows(column, rows));
+    }
   }
-  std::vector<WriteBatch> shard_batches;
-  for (const std::vector<uint32_t>& rows : rows_by_shard)
-    shard_batches.push_back({batch.spec, {.row_count = rows.size()}});
-  for (const Column& column : batch.rows.columns) {
-    for (auto&& [shard_batch, rows] : std::views::zip(shard_batches, rows_by_shard))
-      shard_batch.rows.columns.push_back(select_rows(column, rows));
-  }
-  return shard_batches;
+  return submissions;
 }
 
-Result<void> ShardedWriter::submit_batches(std::vector<WriteBatch> batches) {
+Result<void> ShardedWriter::submit_batches(std::vector<Submission> submissions) {
   std::unique_lock lock(mutex_);
-  for (auto&& [batch, queue] : std::views::zip(batches, queues_)) {
-    if (batch.rows.row_count == 0) continue;
+  for (auto&& [submission, queue] : std::views::zip(submissions, queues_)) {
+    if (submission.empty()) continue;
     RETURN_IF_ERROR(wait_until(lock, [&] { return queue.size() < kMaxQueuedBatchCount; }));
-    queue.push_back(std::move(batch));
+    queue.push_back(std::move(submission));
     state_changed_.notify_all();
   }
   return {};
@@ -120,14 +100,15 @@ Result<void> ShardedWriter::run_shard(const ConnectOptions& options, Queue& queu
     if (Result<void> status = check_outcomes(result); !status)
       record_failure(std::move(status).error());
   };
-  while (const std::optional<WriteBatch> batch = take_batch(*client, *session, queue))
-    RETURN_IF_ERROR(client->submit_write(*session, table_, {&*batch, 1}, {}, record_result));
+  while (const std::optional<Submission> batches = take_submission(*client, *session, queue))
+    RETURN_IF_ERROR(client->submit_write(*session, table_, *batches, {}, record_result));
   client->flush_session(*session);
   return {};
 }
 
-std::optional<WriteBatch> ShardedWriter::take_batch(BlockingClient& client,
-                                                    const WriteSession& session, Queue& queue) {
+std::optional<ShardedWriter::Submission> ShardedWriter::take_submission(BlockingClient& client,
+                                                                        const WriteSession& session,
+                                                                        Queue& queue) {
   const auto can_continue = [&] { return !queue.empty() || is_input_complete_ || failure_; };
   // Unfinished writes advance only inside a call of the client.
   client.wait_until([&] {
@@ -137,10 +118,10 @@ std::optional<WriteBatch> ShardedWriter::take_batch(BlockingClient& client,
   std::unique_lock lock(mutex_);
   state_changed_.wait(lock, can_continue);
   if (failure_ || queue.empty()) return std::nullopt;
-  WriteBatch batch = std::move(queue.front());
+  Submission submission = std::move(queue.front());
   queue.pop_front();
   state_changed_.notify_all();
-  return batch;
+  return submission;
 }
 
 Result<void> ShardedWriter::wait_until(std::unique_lock<std::mutex>& lock,

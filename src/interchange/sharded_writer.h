@@ -12,29 +12,31 @@
 namespace nyala {
 
 /// Each shard has a thread, a client and a fixed set of hash buckets. So the writes to one row
-/// apply in the order of the submit_batches calls. Only split_batch may be called from several
+/// apply in the order of the submit_batches calls. Only split_batches may be called from several
 /// threads. Destruction cancels the unfinished writes.
 class ShardedWriter {
  public:
+  using Submission = std::vector<WriteBatch>;
+
   /// `options.is_interrupted` is polled on the caller's thread only.
   ShardedWriter(const ConnectOptions& options, TableHandle table);
   ~ShardedWriter();
 
-  /// Returns one batch per shard. Requires a batch that validate_write_batch accepts.
-  std::vector<WriteBatch> split_batch(const WriteBatch& batch) const;
-  /// Queues a result of split_batch, and waits while a queue is full. Returns the first failure of
-  /// any earlier write. A row that is neither applied nor skipped is a failure.
-  Result<void> submit_batches(std::vector<WriteBatch> batches);
+  /// Returns one submission per shard. Requires a result of FileConverter::convert_batch.
+  std::vector<Submission> split_batches(std::span<const WriteBatch> batches) const;
+  /// Queues a result of split_batches, and waits while a queue is full. Returns the first failure
+  /// of any earlier write. A row that is neither applied nor skipped is a failure.
+  Result<void> submit_batches(std::vector<Submission> submissions);
   /// Waits until every write is acknowledged, or one has failed.
   Result<void> finish_writes();
 
  private:
-  using Queue = std::deque<WriteBatch>;
+  using Queue = std::deque<Submission>;
 
   Result<void> run_shard(const ConnectOptions& options, Queue& queue);
   /// Returns nothing at the end of the input or after a failure.
-  std::optional<WriteBatch> take_batch(BlockingClient& client, const WriteSession& session,
-                                       Queue& queue);
+  std::optional<Submission> take_submission(BlockingClient& client, const WriteSession& session,
+                                            Queue& queue);
   Result<void> wait_until(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
   void record_failure(Error error);
   bool has_failed();

@@ -3,16 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <arrow/api.h>
-#include <arrow/csv/writer.h>
 #include <arrow/io/file.h>
-#include <arrow/io/memory.h>
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
 #include <filesystem>
 
+#include "interchange/csv_output.h"
 #include "interchange/ordered_tasks.h"
-#include "interchange/text_conversion.h"
 
 namespace nyala {
 namespace {
@@ -93,52 +91,36 @@ class ParquetWriter final : public BatchWriter {
   OrderedTasks<void> encoder_{std::identity(), /*max_task_count=*/1};
 };
 
-/// Formats batches in parallel. Quotes every string, which distinguishes an empty one from NULL.
+/// Formats batches in parallel.
 class CsvWriter final : public BatchWriter {
  public:
   static Result<std::unique_ptr<BatchWriter>> create_writer(
-      Schema schema, const std::shared_ptr<arrow::io::OutputStream>& output, char delimiter) {
+      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output,
+      char delimiter) {
     auto writer = std::make_unique<CsvWriter>();
-    for (ColumnSchema& column : schema.columns) column.type = get_csv_type(column.type);
-    writer->fields_ = make_arrow_schema(schema);
     writer->output_ = output;
-    writer->options_.delimiter = delimiter;
-    ASSIGN_OR_RETURN(const auto no_rows,
-                     convert_result(arrow::RecordBatch::MakeEmpty(writer->fields_)));
-    RETURN_IF_ERROR(convert_result(arrow::csv::WriteCSV(*no_rows, writer->options_, output.get())));
-    writer->options_.include_header = false;
+    writer->delimiter_ = delimiter;
+    RETURN_IF_ERROR(writer->write_text(format_csv_header(schema, delimiter)));
     return writer;
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
-    return formatters_.start_task(
-        [this, batch = std::move(batch)] mutable { return format_batch(std::move(batch)); });
+    return formatters_.start_task([this, batch = std::move(batch)] -> Result<std::string> {
+      return format_csv_rows(batch, delimiter_);
+    });
   }
 
   Result<void> finish_file() override { return formatters_.finish_tasks(); }
 
  private:
-  using Text = std::shared_ptr<arrow::Buffer>;
-
-  Result<Text> format_batch(ColumnBatch batch) const {
-    ASSIGN_OR_RETURN(
-        const auto stream,
-        convert_result(arrow::io::BufferOutputStream::Create(2 * get_size_bytes(batch))));
-    ASSIGN_OR_RETURN(const auto rows,
-                     convert_to_arrow(format_columns_for_csv(std::move(batch)), fields_));
-    RETURN_IF_ERROR(convert_result(arrow::csv::WriteCSV(*rows, options_, stream.get())));
-    return convert_result(stream->Finish());
-  }
-
-  Result<void> write_text(const Result<Text>& text) {
+  Result<void> write_text(const Result<std::string>& text) {
     RETURN_IF_ERROR(text);
     return convert_result(output_->Write(*text));
   }
 
-  std::shared_ptr<arrow::Schema> fields_;
   std::shared_ptr<arrow::io::OutputStream> output_;
-  arrow::csv::WriteOptions options_;
-  OrderedTasks<Text> formatters_{std::bind_front(&CsvWriter::write_text, this)};
+  char delimiter_ = ',';
+  OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};
 };
 
 Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,

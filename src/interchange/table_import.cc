@@ -1,16 +1,20 @@
 #include "interchange/table_import.h"
 
+#include <arrow/record_batch.h>
 #include <arrow/type.h>
 
 #include <filesystem>
 
+#include "client/sql_values.h"
 #include "interchange/schema_inference.h"
 #include "interchange/sharded_writer.h"
+#include "interchange/table_names.h"
 
 namespace nyala {
 namespace {
 
 struct ImportPlan {
+  std::string table_name;
   /// Null if the table must be created with `schema`.
   TableHandle table;
   Schema schema;
@@ -27,9 +31,10 @@ Result<InputFile> open_input_file(const std::string& path, const ImportOptions& 
                       error ? error.message() : "expected a regular file, since it is read twice");
   }
   ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(path, options.format));
-  if (format == FileFormat::kCsv) return open_csv_file(path, options.csv, key_names, observer);
+  if (format == FileFormat::kCsv)
+    return open_csv_file({path, options.encoding}, options.csv, key_names, observer);
   return format == FileFormat::kParquet ? open_parquet_file(path)
-                                        : open_json_lines_file(path, observer);
+                                        : open_json_lines_file({path, options.encoding}, observer);
 }
 
 Result<void> validate_file(const InputFile& file, const FileConverter& converter,
@@ -46,7 +51,8 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
                                   const ProgressObserver& observer) {
   ImportPlan plan;
   std::vector<std::string> key_names;
-  if (const Result<TableHandle> table = client.open_table(options.table_name)) {
+  ASSIGN_OR_RETURN(plan.table_name, fetch_table_name(client, options.table_name));
+  if (const Result<TableHandle> table = client.open_table(plan.table_name)) {
     plan.table = *table;
     for (const ColumnId id : plan.table->schema.key_columns)
       key_names.push_back(plan.table->schema.find_column(id)->name);
@@ -71,18 +77,13 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
     if (file->fields->num_fields() > 0) plan.files.push_back(*std::move(file));
   }
   ASSIGN_OR_RETURN(plan.schema,
-                   plan.table ? plan.table->schema : infer_schema(plan.files, key_names, observer));
+                   plan.table ? plan.table->schema
+                              : infer_schema(plan.files, key_names, options.conversion, observer));
+  if (plan.table == nullptr) RETURN_IF_ERROR(validate_sql_names(plan.table_name, plan.schema));
   const Table target = plan.table ? *plan.table : Table{.schema = plan.schema};
   for (const InputFile& file : plan.files) {
     auto converter = FileConverter::create_converter(file, target, options.conversion);
     if (!converter) return add_context(converter.error(), file.path);
-    const Result<void> is_allowed =
-        refuse_affected_writes(target.sql_rules, target.schema, {&converter->get_spec(), 1});
-    if (!is_allowed && !client.get_options().client.ignores_sql_rules) {
-      return make_error(is_allowed.error().code,
-                        "{}: {}. \\copy in psql evaluates it, and --ignore-sql-rules skips it",
-                        file.path, is_allowed.error().message);
-    }
     RETURN_IF_ERROR(validate_file(file, *converter, observer));
     plan.converters.push_back(*std::move(converter));
   }
@@ -96,13 +97,14 @@ Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& tab
                            const ProgressObserver& observer) {
   ShardedWriter writer(options, table);
   uint64_t row_count = 0;
-  const auto split_rows = [&](const InputBatch& batch) -> Result<std::vector<WriteBatch>> {
-    ASSIGN_OR_RETURN(const WriteBatch write, converter.convert_batch(batch));
-    return writer.split_batch(write);
+  using Block = std::pair<int64_t, std::vector<ShardedWriter::Submission>>;
+  const auto split_rows = [&](const InputBatch& batch) -> Result<Block> {
+    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
+    return Block(batch.rows->num_rows(), writer.split_batches(writes));
   };
-  const auto submit_rows = [&](std::vector<WriteBatch> batches) {
-    for (const WriteBatch& batch : batches) row_count += batch.rows.row_count;
-    return writer.submit_batches(std::move(batches));
+  const auto submit_rows = [&](Block block) {
+    row_count += block.first;
+    return writer.submit_batches(std::move(block.second));
   };
   RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, split_rows, submit_rows));
   if (const Result<void> result = writer.finish_writes(); !result)
@@ -115,10 +117,10 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
   Result<ImportPlan> plan = prepare_import(client, options, observer);
   if (!plan)
     return make_error(plan.error().code, "{}\nNothing was imported.", plan.error().message);
-  ImportSummary summary;
+  ImportSummary summary{.table_name = plan->table_name};
   if (plan->table == nullptr) {
     ASSIGN_OR_RETURN(plan->table,
-                     client.create_table({.name = options.table_name, .schema = plan->schema}));
+                     client.create_table({.name = plan->table_name, .schema = plan->schema}));
     summary.created_schema = plan->schema;
   }
   for (size_t index = 0; index < plan->files.size(); ++index) {

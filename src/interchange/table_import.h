@@ -16,11 +16,14 @@ struct ImportOptions {
   std::optional<FileFormat> format;
   /// If not empty, a table that does not exist is created with this primary key.
   std::vector<std::string> key_names;
+  /// See TextSource.
+  std::string encoding;
   CsvOptions csv;
   ConversionOptions conversion;
 };
 
 struct ImportSummary {
+  std::string table_name;
   uint64_t row_count = 0;
   /// Set if the table was created.
   std::optional<Schema> created_schema;

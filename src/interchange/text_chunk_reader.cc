@@ -4,7 +4,9 @@
 #include <arrow/buffer.h>
 #include <arrow/io/compressed.h>
 #include <arrow/io/file.h>
+#include <arrow/io/transform.h>
 #include <arrow/util/compression.h>
+#include <iconv.h>
 
 #include <algorithm>
 
@@ -14,7 +16,33 @@ namespace {
 constexpr size_t kChunkBytes = 1 << 20;
 /// Leaves room for the largest row in hexadecimal.
 constexpr size_t kMaxChunkBytes = 4 * kMaxRowBytes;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+/// UTF-8 takes at most this many bytes for each byte of another encoding.
+constexpr size_t kMaxExpansionFactor = 4;
+
+Result<arrow::io::TransformInputStream::TransformFunc> make_decoder(const std::string& encoding) {
+  const iconv_t descriptor = iconv_open("UTF-8", encoding.c_str());
+  if (reinterpret_cast<intptr_t>(descriptor) == -1)
+    return make_error(ErrorCode::kInvalidArgument, "unknown encoding {:?}; see iconv -l", encoding);
+  // `pending` holds a character that the previous input ended within.
+  return [decoder = std::shared_ptr<void>(descriptor, iconv_close), encoding,
+          pending = std::string()](const std::shared_ptr<arrow::Buffer>& input) mutable
+             -> arrow::Result<std::shared_ptr<arrow::Buffer>> {
+    pending += std::string_view(*input);
+    std::string output(kMaxExpansionFactor * (pending.size() + 1), '\0');
+    char* source = pending.data();
+    char* target = output.data();
+    size_t source_bytes = pending.size();
+    size_t target_bytes = output.size();
+    if (iconv(decoder.get(), &source, &source_bytes, &target, &target_bytes) == SIZE_MAX &&
+        (errno != EINVAL || input->size() == 0)) {
+      return arrow::Status::Invalid(fmt::format("the file is not {} text: it has the bytes {}",
+                                                encoding, quote_excerpt({source, source_bytes})));
+    }
+    pending.erase(0, source - pending.data());
+    output.resize(target - output.data());
+    return arrow::Buffer::FromString(std::move(output));
+  };
+}
 
 }  // namespace
 
@@ -27,15 +55,20 @@ int64_t count_line_breaks(std::string_view text) {
   return count;
 }
 
-Result<TextChunkReader> TextChunkReader::open_file(const std::string& path) {
+Result<TextChunkReader> TextChunkReader::open_file(const TextSource& source) {
   TextChunkReader reader;
-  ASSIGN_OR_RETURN(reader.file_, convert_result(arrow::io::ReadableFile::Open(path)));
+  ASSIGN_OR_RETURN(reader.file_, convert_result(arrow::io::ReadableFile::Open(source.path)));
   reader.stream_ = reader.file_;
-  if (absl::EndsWithIgnoreCase(path, ".gz")) {
+  if (absl::EndsWithIgnoreCase(source.path, ".gz")) {
     ASSIGN_OR_RETURN(const auto codec,
                      convert_result(arrow::util::Codec::Create(arrow::Compression::GZIP)));
     ASSIGN_OR_RETURN(reader.stream_, convert_result(arrow::io::CompressedInputStream::Make(
                                          codec.get(), reader.file_)));
+  }
+  if (!source.encoding.empty()) {
+    ASSIGN_OR_RETURN(auto decoder, make_decoder(source.encoding));
+    reader.stream_ =
+        std::make_shared<arrow::io::TransformInputStream>(reader.stream_, std::move(decoder));
   }
   ASSIGN_OR_RETURN(const std::string_view text, reader.peek_text());
   if (text.starts_with(kByteOrderMark)) reader.skip_bytes(kByteOrderMark.size());
@@ -64,19 +97,16 @@ void TextChunkReader::skip_bytes(size_t size_bytes) {
   buffer_.erase(0, size_bytes);
 }
 
-Result<std::optional<TextChunk>> TextChunkReader::read_chunk(arrow::Chunker& chunker) {
+Result<std::optional<TextChunk>> TextChunkReader::read_chunk(
+    const RecordEndFinder& find_records_end) {
   for (size_t size_bytes = kChunkBytes; size_bytes <= kMaxChunkBytes; size_bytes *= 2) {
     RETURN_IF_ERROR(fill_buffer(size_bytes));
     if (buffer_.empty()) return std::nullopt;
     std::string_view text = buffer_;
     // The next byte may be the LF of the same line break.
     if (text.ends_with('\r')) text.remove_suffix(1);
-    std::shared_ptr<arrow::Buffer> records;
-    std::shared_ptr<arrow::Buffer> remainder;
-    RETURN_IF_ERROR(convert_result(
-        chunker.Process(std::make_shared<arrow::Buffer>(text), &records, &remainder)));
-    if (records->size() > 0) {
-      TextChunk chunk{records->ToString(), line_number_};
+    if (const size_t records_end = find_records_end(text); records_end > 0) {
+      TextChunk chunk{buffer_.substr(0, records_end), line_number_};
       skip_bytes(chunk.text.size());
       return chunk;
     }
@@ -91,11 +121,11 @@ Result<std::optional<TextChunk>> TextChunkReader::read_chunk(arrow::Chunker& chu
 }
 
 BlockReader TextChunkReader::make_block_reader(
-    std::unique_ptr<arrow::Chunker> chunker,
+    RecordEndFinder find_records_end,
     std::function<Result<InputBatch>(const TextChunk&)> decode_chunk) && {
-  return [reader = std::move(*this), chunker = std::move(chunker),
+  return [reader = std::move(*this), find_records_end = std::move(find_records_end),
           decode_chunk = std::move(decode_chunk)] mutable -> Result<std::optional<InputBlock>> {
-    ASSIGN_OR_RETURN(std::optional<TextChunk> chunk, reader.read_chunk(*chunker));
+    ASSIGN_OR_RETURN(std::optional<TextChunk> chunk, reader.read_chunk(find_records_end));
     if (!chunk) return std::nullopt;
     return InputBlock{[decode_chunk, chunk = *std::move(chunk)] { return decode_chunk(chunk); },
                       static_cast<double>(reader.file_->Tell().ValueOr(0)) /

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <arrow/io/type_fwd.h>
-#include <arrow/util/delimiting.h>
 
 #include <memory>
 #include <optional>
@@ -11,6 +10,8 @@
 #include "interchange/input_file.h"
 
 namespace nyala {
+
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 /// Counts LF, CRLF and CR.
 int64_t count_line_breaks(std::string_view text);
@@ -21,10 +22,13 @@ struct TextChunk {
   int64_t first_line_number = 1;
 };
 
-/// Decompresses a file whose name ends in .gz, and drops a UTF-8 byte order mark.
+/// Returns the size of the complete records at the start of a text.
+using RecordEndFinder = std::function<size_t(std::string_view)>;
+
+/// Decompresses a file whose name ends in .gz, converts it to UTF-8 and drops a byte order mark.
 class TextChunkReader {
  public:
-  static Result<TextChunkReader> open_file(const std::string& path);
+  static Result<TextChunkReader> open_file(const TextSource& source);
 
   /// Returns the start of the unread text: about 1 MiB, which may end inside a record. If the file
   /// ends within it, it ends with a line break.
@@ -34,12 +38,12 @@ class TextChunkReader {
 
   /// Consumes the reader. `decode_chunk` may run on any thread.
   BlockReader make_block_reader(
-      std::unique_ptr<arrow::Chunker> chunker,
+      RecordEndFinder find_records_end,
       std::function<Result<InputBatch>(const TextChunk&)> decode_chunk) &&;
 
  private:
   Result<void> fill_buffer(size_t size_bytes);
-  Result<std::optional<TextChunk>> read_chunk(arrow::Chunker& chunker);
+  Result<std::optional<TextChunk>> read_chunk(const RecordEndFinder& find_records_end);
 
   std::shared_ptr<arrow::io::ReadableFile> file_;
   std::shared_ptr<arrow::io::InputStream> stream_;

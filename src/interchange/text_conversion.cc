@@ -34,7 +34,7 @@ Result<Int128> parse_boolean(std::string_view text) {
 bool has_exact_cast(const arrow::DataType& source, Type type) {
   const arrow::Type::type id = source.id();
   if (id == arrow::Type::NA) return true;
-  if (arrow::is_integer(id)) return is_numeric(type);
+  if (arrow::is_integer(id)) return is_numeric(type) && type.kind != TypeKind::kDecimal;
   if (arrow::is_string(id)) return type.kind == TypeKind::kText || type.kind == TypeKind::kVarchar;
   if (arrow::is_binary(id) || id == arrow::Type::FIXED_SIZE_BINARY ||
       id == arrow::Type::BINARY_VIEW) {
@@ -44,6 +44,7 @@ bool has_exact_cast(const arrow::DataType& source, Type type) {
     return type.kind ==
            (timestamp->timezone().empty() ? TypeKind::kTimestamp : TypeKind::kTimestampTz);
   }
+  if (arrow::is_decimal(id)) return source.Equals(get_arrow_type(type));
   const arrow::Type::type target_id = get_arrow_type(type)->id();
   if (arrow::is_floating(id) && arrow::is_integer(target_id)) return true;
   return id == target_id || (id == arrow::Type::FLOAT && target_id == arrow::Type::DOUBLE);
@@ -61,19 +62,27 @@ bool has_lossy_cast(const arrow::DataType& source, Type type) {
     case TypeKind::kFloat64:
       return arrow::is_decimal(source.id());
     case TypeKind::kDecimal:
-      return arrow::is_floating(source.id());
+      // Arrow's arithmetic on the digits of text or of another decimal wraps around.
+      return !has_exact_cast(source, type);
     default:
-      return type.kind == TypeKind::kDate && source.id() == arrow::Type::TIMESTAMP;
+      return (type.kind == TypeKind::kDate && source.id() == arrow::Type::TIMESTAMP) ||
+             source.id() == arrow::Type::DURATION ||
+             (is_numeric(type) &&
+              (arrow::is_temporal(source.id()) || arrow::is_decimal(source.id())));
   }
 }
 
-std::string format_cell(const Column& column, size_t row) {
-  const Type type = column.get_type();
-  if (is_datetime(type)) return format_datetime(column.get_int64(row), type);
-  std::string hex = absl::BytesToHexString(column.get_bytes(row));
-  if (type.kind == TypeKind::kBinary) return hex.insert(0, kHexPrefix);
-  for (const size_t offset : {8, 13, 18, 23}) hex.insert(offset, 1, '-');
-  return hex;
+std::expected<Column, ConversionError> convert_arrow_values(
+    const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format) {
+  if (!has_lossy_cast(*array->type(), type)) return convert_from_arrow(array, type);
+  std::expected<Column, ConversionError> column = convert_input_column(array, type, format);
+  // Only in a file does blank text mean NULL.
+  for (int64_t row = 0; column && column->has_nulls() && row < array->length(); ++row) {
+    if (!column->is_null(row) || array->IsNull(row)) continue;
+    return std::unexpected(
+        ConversionError{row, {ErrorCode::kInvalidArgument, "expected a number"}});
+  }
+  return column;
 }
 
 Column format_column(const Column& column) {
@@ -147,7 +156,13 @@ std::expected<Column, ConversionError> convert_input_column(
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get())) {
     return convert_input_column(extension->storage(), type, format);
   }
-  if (has_exact_cast(*array->type(), type)) return convert_from_arrow(array, type);
+  if (has_exact_cast(*array->type(), type))
+    return convert_from_arrow(array, type, format.rounds_timestamps);
+  if (array->type_id() == arrow::Type::DURATION) {
+    return std::unexpected(ConversionError{
+        0,
+        {ErrorCode::kInvalidArgument, "a duration would lose its unit; convert it to a number"}});
+  }
 
   const auto cast_array = arrow::compute::Cast(*array, arrow::utf8());
   if (!cast_array.ok())
@@ -168,17 +183,15 @@ std::expected<Column, ConversionError> convert_input_column(
 
 std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type) {
-  return has_lossy_cast(*array->type(), type) ? convert_input_column(array, type, {})
-                                              : convert_from_arrow(array, type);
+  return convert_arrow_values(array, type, {});
 }
 
 std::expected<Column, ConversionError> convert_assigned_values(
     const std::shared_ptr<arrow::Array>& array, Type type) {
   if (type.kind == TypeKind::kDate) return convert_from_arrow(array, type);
   // Arrow would round the binary value of a float, which is below the tie for 2.675.
-  return has_lossy_cast(*array->type(), type)
-             ? convert_input_column(array, type, {.rounds_decimals = true})
-             : convert_from_arrow(array, type);
+  return convert_arrow_values(array, type,
+                              {.rounds_decimals = arrow::is_floating(array->type_id())});
 }
 
 void FormatDetector::observe_values(const arrow::Array& array, Type type) {
@@ -213,17 +226,13 @@ std::optional<DateOrder> FormatDetector::find_date_order() const {
   return needs_day_first_ ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
 }
 
-Type get_csv_type(Type type) {
-  const bool needs_formatting =
-      is_datetime(type) || type.kind == TypeKind::kBinary || type.kind == TypeKind::kUuid;
-  return needs_formatting ? Type{TypeKind::kText} : type;
-}
-
-ColumnBatch format_columns_for_csv(ColumnBatch batch) {
-  for (Column& column : batch.columns) {
-    if (get_csv_type(column.get_type()) != column.get_type()) column = format_column(column);
-  }
-  return batch;
+std::string format_cell(const Column& column, size_t row) {
+  const Type type = column.get_type();
+  if (is_datetime(type)) return format_datetime(column.get_int64(row), type);
+  std::string hex = absl::BytesToHexString(column.get_bytes(row));
+  if (type.kind == TypeKind::kBinary) return hex.insert(0, kHexPrefix);
+  for (const size_t offset : {8, 13, 18, 23}) hex.insert(offset, 1, '-');
+  return hex;
 }
 
 }  // namespace nyala

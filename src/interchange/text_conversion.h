@@ -40,7 +40,7 @@ std::expected<Column, ConversionError> convert_without_rounding(
 std::expected<Column, ConversionError> convert_assigned_values(
     const std::shared_ptr<arrow::Array>& array, Type type);
 
-/// Finds the values that only one convention can read.
+/// Finds the values of one column that only one convention can read.
 class FormatDetector {
  public:
   /// Ignores an array that is not text.
@@ -56,9 +56,7 @@ class FormatDetector {
   bool needs_month_first_ = false;
 };
 
-/// Replaces the columns for which Arrow has no text that TextParser and PostgreSQL read back.
-ColumnBatch format_columns_for_csv(ColumnBatch batch);
-/// Returns the type of a column after format_columns_for_csv.
-Type get_csv_type(Type type);
+/// Returns PostgreSQL's text of a date, timestamp, bytea or uuid value that is not NULL.
+std::string format_cell(const Column& column, size_t row);
 
 }  // namespace nyala

@@ -26,6 +26,8 @@ struct TextFormat {
   std::optional<absl::TimeZone> time_zone;
   /// Rounds a kPlain number to the scale of a decimal column, instead of refusing it.
   bool rounds_decimals = false;
+  /// Rounds a timestamp to microseconds as PostgreSQL does, instead of refusing it.
+  bool rounds_timestamps = false;
 };
 
 }  // namespace nyala

@@ -144,6 +144,60 @@ def test_a_chosen_table_keeps_its_checks_and_defaults(cluster, connection, tmp_p
     assert_refused(cluster, ["import", name, tmp_path / "rows.csv"], "CHECK constraint")
 
 
+@pytest.mark.parametrize("removal", ["DROP TABLE {}", "ALTER TABLE {0} RENAME TO {0}_old"])
+def test_a_chosen_table_keeps_its_sequences_and_types(cluster, connection, tmp_path, removal):
+    shared = make_table_name()
+    connection.execute(f"CREATE SEQUENCE {shared} START 500")
+    name = create_table(
+        connection,
+        "id serial PRIMARY KEY, down smallint GENERATED ALWAYS AS IDENTITY (INCREMENT -10), "
+        f"label text DEFAULT 'n' || nextval('{shared}'), moment timestamp(0)",
+    )
+    connection.execute(f"INSERT INTO {name} (moment) VALUES (NULL), (NULL), (NULL)")
+    connection.execute(f"DELETE FROM {name} WHERE id = 3")
+    cluster.run_command("backup", tmp_path / "backup", name)
+    connection.execute(removal.format(name))
+    if "DROP" in removal:
+        connection.execute(f"DROP SEQUENCE {shared}")
+    cluster.run_command("restore", tmp_path / "backup")
+    wait_until(lambda: list_tables(connection, name))
+    connection.execute(f"DROP TABLE IF EXISTS {name}_old")
+    query = (
+        f"INSERT INTO {name} (moment) VALUES ('2024-01-01 00:00:00.7') RETURNING id > 3, "
+        "down < -21, down % 10, substr(label, 2)::int > 502, moment::text"
+    )
+    assert connection.execute(query).fetchall() == [(True, True, -1, True, "2024-01-01 00:00:01")]
+    with pytest.raises(psycopg.errors.GeneratedAlways):
+        connection.execute(f"INSERT INTO {name} (down) VALUES (1)")
+    connection.execute(f"DROP TABLE {name}")
+    query = "SELECT sequencename FROM pg_sequences WHERE sequencename LIKE %s"
+    assert connection.execute(query, [f"{name}%"]).fetchall() == []
+
+
+def test_a_long_ddl_log_is_restored_whole(create_cluster, tmp_path):
+    source = create_cluster(tservers=1, masters=1)
+    # A table without ranges has no tablet, which keeps 5,100 creations quick.
+    definition = "(id int, day date, note text, PRIMARY KEY (id, day)) PARTITION BY RANGE (day)"
+    statements = [f"CREATE TABLE t{index} {definition}; DROP TABLE t{index}" for index in range(30)]
+    with source.open_connection() as connection:
+        for _ in range(170):
+            connection.execute("; ".join(statements))
+        connection.execute("CREATE ROLE analyst; CREATE VIEW answer AS SELECT 42")
+        for _ in range(9):
+            connection.execute(f"COMMENT ON VIEW answer IS '{'x' * 1_000_000}'")
+    assert source.run_command("backup", tmp_path / "backup").stderr == ""
+    assert_refused(source, ["restore", tmp_path / "backup"], "new cluster", "--tables-only")
+    source.run_command("restore", "--tables-only", tmp_path / "backup")
+    source.destroy_cluster()
+
+    target = create_cluster(tservers=1, masters=1)
+    assert target.run_command("restore", tmp_path / "backup").stderr == ""
+    with target.open_connection() as connection:
+        query = "SELECT to_regrole('analyst') IS NOT NULL"
+        wait_until(lambda: connection.execute(query).fetchone()[0])
+        assert read_rows(connection, "answer") == ["(42)"]
+
+
 def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
     columns, options = "id int PRIMARY KEY", "WITH (tablets = 4, history_window = '1s')"
     tables = sorted(create_table(connection, columns, options) for _ in range(3))

@@ -58,16 +58,6 @@ EQUIVALENT_FILES = {
 }
 
 
-@pytest.fixture
-def write_file(tmp_path):
-    def write_text(name, text):
-        path = tmp_path / name
-        path.write_bytes(text.encode(errors="surrogateescape"))
-        return path
-
-    return write_text
-
-
 @pytest.fixture(scope="module")
 def empty_table(cluster):
     """A table that only refused imports use."""
@@ -99,7 +89,6 @@ def test_equivalent_files_give_the_same_rows(cluster, connection, write_file, na
         ("id,day\n1,01/02/24\n", ["four-digit year"]),
         ("id,day\n1,2024-01-01 10:00\n", ["no time of day"]),
         ("id,moment\n1,2024-01-01 10:00+02\n", ["--time-zone"]),
-        ("id,moment\n1,2024-01-01 10:00:00.0000001\n", ["microsecond"]),
         ("id,medium\n1,N/A\n", ["--null 'N/A'"]),
         ("id,code\n1,abcd\n", ['column "code"']),
         ("id,note\n1,caf\udce9\n", ["line 2", "UTF-8"]),
@@ -135,7 +124,7 @@ def test_bad_input_is_located_and_nothing_is_imported(
         ("single", [0.1, 1e300], "out of range"),
         ("day", [None, 19000], "expected a date"),
         ("flag", [1, 2], "expected true"),
-        ("moment", pa.array([1000, 1001], pa.timestamp("ns")), "lose data"),
+        ("moment", pa.array([0, 2**62], pa.timestamp("ms")), "out of range"),
     ],
 )
 def test_parquet_values_are_not_rounded_or_reinterpreted(
@@ -221,9 +210,9 @@ def test_create_infers_types_that_lose_nothing(cluster, connection, write_file):
     path = write_file(
         "new.csv",
         "Shop ID,Zip,Ratio,Huge,Exact,Open,Day,At,Stamp,Empty\n"
-        "1,01234,0.1,99999999999999999999,0.123456789012345678,yes,2024-01-02,2024-01-02,"
+        "1,01234,0.1,99999999999999999999,0.123456789012345678,TRUE,2024-01-02,2024-01-02,"
         "2024-01-02 03:04Z,\n"
-        "2,99999,2,1,1,no,2024-01-03,2024-01-02 03:04,2024-01-02 03:04+01,\n",
+        "2,99999,2,1,1,false,2024-01-03,2024-01-02 03:04,2024-01-02 03:04+01,\n",
     )
     assert_refused(cluster, ["import", table, path], "--create")
     result = cluster.run_command("import", "--create", "--key", "shop id,ZIP", table, path)

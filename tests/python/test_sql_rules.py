@@ -5,12 +5,6 @@ import pytest
 from interchange.table_helpers import assert_refused, create_table, read_rows
 
 
-@pytest.fixture
-def connection(cluster):
-    with cluster.open_connection() as opened_connection:
-        yield opened_connection
-
-
 def open_table(cluster, name, **options):
     return nyala.connect(cluster.directory, **options).open_table(name)
 

@@ -1,0 +1,16 @@
+// The CSV text that export writes, which import and PostgreSQL's COPY read back unchanged.
+#pragma once
+
+#include <string>
+
+#include "common/column_batch.h"
+#include "common/schema.h"
+
+namespace nyala {
+
+/// Quotes a name only if necessary, so that no row of quoted values equals the header.
+std::string format_csv_header(const Schema& schema, char delimiter);
+/// Quotes all text, which distinguishes an empty string from NULL.
+std::string format_csv_rows(const ColumnBatch& batch, char delimiter);
+
+}  // namespace nyala

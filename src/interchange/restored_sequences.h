@@ -1,0 +1,15 @@
+// The sequences of a table that is restored without the DDL log.
+#pragma once
+
+#include "interchange/backup_manifest.h"
+#include "interchange/input_file.h"
+
+namespace nyala {
+
+/// Returns the rules of `table`, in which each sequence has a new ID, and a next_value beyond both
+/// its value in `manifest` and the values of its column in `file`.
+Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
+                                        const pb::BackupManifest& manifest,
+                                        const ProgressObserver& observer);
+
+}  // namespace nyala
