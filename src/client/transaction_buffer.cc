@@ -7,6 +7,8 @@
 #include "client/context.h"
 #include "protocol/key_footprint.h"
 
+#include "client/sql_values.h"
+
 namespace nyala::client_internal {
 namespace {
 
@@ -51,8 +53,14 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   if (!context_.options.ignores_sql_rules) {
     RETURN_IF_ERROR(refuse_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
   }
+  std::vector<WriteBatch> normalized;
+  if (!context_.options.trusts_sql_values) {
+    ASSIGN_OR_RETURN(normalized,
+                     normalize_sql_values(newest.sql_rules, newest.schema, {&batch, 1}));
+  }
   const size_t max_chunk_bytes = context_.options.max_tablet_write_bytes;
-  RETURN_IF_ERROR(encoder_.encode_batches({&batch, 1}, max_chunk_bytes, submission));
+  RETURN_IF_ERROR(encoder_.encode_batches({normalized.empty() ? &batch : normalized.data(), 1},
+                                          max_chunk_bytes, submission));
   const uint64_t row_count = row_count_ + batch.rows.row_count;
   const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();
   if (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes) {
