@@ -17,6 +17,8 @@ std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Dura
   TransactionRequest request{timeout, step_options_.header};
   request.steps.reserve(positions.size());
   for (const uint32_t position : positions) {
+    // The tablet is asked again later, so a coordinator that dies has reached only some.
+    if (context_.environment.should_inject_fault("client.omit_step")) continue;
     TabletStep& step = request.steps.emplace_back(get_tablet_set().tablets[position]->id);
     if (step_options_.fill_step) step_options_.fill_step(position, step);
   }

@@ -16,6 +16,7 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
 void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
     cached_route_reader_.reset();
+    ledger_clients_.clear();
     readers_.clear();
     writers_.clear();
     process_.reset();
@@ -31,6 +32,9 @@ void ClientHost::start_process() {
   writers_.emplace_back(*process_, workload_.scenario.has_truncation ? nullptr : &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
+  if (!workload_.ledger.is_enabled) return;
+  ledger_clients_.emplace_back(*process_, options_);
+  ledger_clients_.emplace_back(*process_, options_);
 }
 
 void ClientHost::refresh_table() {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "simulation/cached_route_reader.h"
+#include "simulation/ledger_client.h"
 #include "simulation/reader.h"
 #include "simulation/writer.h"
 
@@ -36,6 +37,7 @@ class ClientHost {
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;
+  std::list<LedgerClient> ledger_clients_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };
 

@@ -123,7 +123,23 @@ class Simulator {
     if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     RETURN_IF_ERROR(check_history(workload_.history));
-    return convergence;
+    return convergence.and_then([&] { return verify_ledger(); });
+  }
+
+  Result<void> verify_ledger() {
+    Ledger& ledger = workload_.ledger;
+    if (!ledger.is_enabled) return {};
+    LedgerRead read{.table_indexes = {0, 1}, .start_time = simulation_.get_time()};
+    ASSIGN_OR_RETURN(
+        read, run_operation<LedgerRead>("the final read of the ledger", [&](auto on_result) {
+          read_ledger(process_->client, ledger, read, true, ReplicaPreference::kLeader, on_result);
+        }));
+    read.end_time = simulation_.get_time();
+    RETURN_IF_ERROR(run_operation<void>("the search for commit timestamps", [&](auto on_result) {
+      find_commit_timestamps(process_->client, ledger, read, on_result);
+    }));
+    ledger.history.reads.push_back(std::move(read));
+    return check_ledger(ledger.history);
   }
 
   template <class T, class Start>
@@ -146,6 +162,15 @@ class Simulator {
                        process_->client.create_table(make_table_definition(scenario_), on_result);
                      }));
     process_->table = workload_.initial_table;
+    Ledger& ledger = workload_.ledger;
+    if (!ledger.is_enabled) return {};
+    for (CreateTable& definition : ledger.make_definitions()) {
+      definition.replication_factor = scenario_.replication_factor;
+      ASSIGN_OR_RETURN(ledger.tables.emplace_back(),
+                       run_operation<TableHandle>("the creation of a ledger", [&](auto on_result) {
+                         process_->client.create_table(definition, on_result);
+                       }));
+    }
     return {};
   }
 

@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "simulation/history.h"
+#include "simulation/ledger.h"
 #include "simulation/scenario.h"
 
 namespace nyala::simulation {
@@ -24,7 +25,10 @@ struct Workload {
       : scenario(scenario),
         simulation(simulation),
         history{.key_count = scenario.key_count},
+        ledger(scenario.simulation.seed),
         unresolved_write_counts(scenario.key_count) {}
+
+  bool has_faults() const { return !scenario.faults.empty() || scenario.simulation.injects_faults; }
 
   /// Keeps the first violation, which ends the run.
   void report_violation(std::string description);
@@ -40,6 +44,7 @@ struct Workload {
   /// The first version of the table, which a restarted client uses without asking the master.
   TableHandle initial_table;
   History history;
+  Ledger ledger;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
   /// While set, no new operation starts.
