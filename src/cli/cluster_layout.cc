@@ -308,7 +308,8 @@ GatewayOptions ClusterLayout::make_gateway_options(const NodeLayout& node) const
           .port = node.port,
           .master_addresses = std::move(endpoint.master_addresses),
           .credentials_directory = endpoint.credentials_directory,
-          .password_file = directory_ / "credentials" / "gateway_password"};
+          .password_file = directory_ / "credentials" / "gateway_password",
+          .is_primary = node.name == list_nodes(NodeRole::kGateway).front().name};
 }
 
 }  // namespace nyala

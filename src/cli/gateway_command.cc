@@ -52,6 +52,8 @@ void add_gateway_command(CLI::App& app) {
   start.add_option("--port", options->port, "Port to listen on")->capture_default_str();
   start.add_flag("--insecure", options->is_insecure,
                  "Allow connections without TLS from other machines");
+  start.add_flag("--primary", options->is_primary,
+                 "Serve advisory locks and LISTEN/NOTIFY; pass it to one gateway of a cluster");
   set_command_action(start, [options] { return start_and_report(*options); });
 
   set_command_action(add_action(command, "stop", "Stop the gateway", *options),

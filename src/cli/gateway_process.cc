@@ -222,6 +222,7 @@ std::string make_settings(const GatewayOptions& options) {
   add_setting("shared_preload_libraries",
               fs::path(kDataDirectoryAlias) / gateway_files::kExtension);
   add_setting("nyala.master_addresses", fmt::to_string(fmt::join(options.master_addresses, ",")));
+  add_setting("nyala.is_primary_gateway", options.is_primary ? "on" : "off");
   add_setting("ssl", has_tls(options) ? "on" : "off");
   return settings + read_whole_file(options.directory / kCustomSettingsFileName);
 }

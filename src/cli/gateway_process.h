@@ -29,6 +29,8 @@ struct GatewayOptions {
   /// cluster share it, so it must lie outside `directory`.
   std::filesystem::path password_file;
   bool is_insecure = false;
+  /// Serves advisory locks and notifications. At most one gateway of a cluster may be primary.
+  bool is_primary = false;
 };
 
 /// Starts the gateway as a daemon unless it is running, and returns its process ID once it accepts

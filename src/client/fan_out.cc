@@ -188,7 +188,12 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
                       tablet.id, progress.attempt_count, call.server->address, failure.error);
   }
   const bool has_untried_replica = progress.attempt_count < tablet.replicas.size();
-  const Duration backoff = has_untried_replica ? 0s : get_retry_delay(failure_duration);
+  Duration backoff = has_untried_replica ? 0s : get_retry_delay(failure_duration);
+  if (options_.max_background_delay > 0s) {
+    // The jitter separates the clients that one outage has synchronized.
+    const Duration limit = std::min(failure_duration / 2, options_.max_background_delay);
+    backoff += limit / 2 + Duration(context_.environment.get_random().draw_below(limit.count() + 1));
+  }
   schedule_retry(position, needs_leader ? std::max(backoff, failure.retry_delay) : backoff);
   return {};
 }

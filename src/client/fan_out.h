@@ -43,6 +43,8 @@ struct FanOutOptions {
   /// A call does little work, whatever the size of the table. It can then be recognized as slow
   /// without other calls to compare it with.
   bool has_small_calls = false;
+  /// If not zero, no caller waits for the result, so retries back off exponentially to this delay.
+  Duration max_background_delay{};
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "common/lease_limits.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -14,6 +15,8 @@ using namespace std::chrono_literals;
 /// Spares a short read of an old snapshot one log entry per tablet.
 constexpr Duration kMinLeaseDelay = 100ms;
 constexpr Duration kReleaseTimeout = 2s;
+/// Bounds how long the lease of a dead client retains history, in ClientOptions::lease_duration.
+constexpr int kMaxDurationFactor = 8;
 
 Duration get_lease_duration(const Context& context) {
   return std::min(context.options.lease_duration, kMaxLeaseDuration);
@@ -39,6 +42,14 @@ TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease)
 
 }  // namespace
 
+std::optional<Error> make_lease_limit_error(bool is_refused) {
+  if (!is_refused) return std::nullopt;
+  return Error{ErrorCode::kResourceExhausted,
+               fmt::format("the snapshot could not be leased, because a tablet has reached its lease "
+                           "limit: max_lease_count={}; close idle cursors, scans and transactions",
+                           kMaxLeaseCount)};
+}
+
 LeaseDescription describe_lease(Context& context, std::vector<TableHandle> tables,
                                 Timestamp timestamp) {
   Duration delay = ServerPool::kMaxCallDuration;
@@ -54,14 +65,16 @@ LeaseDescription describe_lease(Context& context, std::vector<TableHandle> table
   }
   return {.tables = std::move(tables),
           .timestamp = timestamp,
-          .lease_id = context.environment.get_random().draw_uint64() | 1,
+          .lease_id = context.environment.get_random().draw_uint64() | kScheduledLeaseBit,
           .delay = std::max(delay, kMinLeaseDelay)};
 }
 
 LeaseRequest::LeaseRequest(Context& context, const LeaseDescription& lease, Duration duration,
                            Duration retry_timeout)
     : FanOut(context, select_leased_tablets(context, lease),
-             {.method = kSnapshotLeaseMethod, .retry_timeout = retry_timeout}),
+             {.method = kSnapshotLeaseMethod,
+              .retry_timeout = retry_timeout,
+              .max_background_delay = get_renewal_interval(context) / 2}),
       request_{.lease_id = lease.lease_id, .timestamp = lease.timestamp, .duration = duration} {}
 
 std::string LeaseRequest::encode_request(std::span<const uint32_t> positions, Duration timeout) {
@@ -75,7 +88,9 @@ Result<std::vector<TabletError>> LeaseRequest::handle_response(const Result<Shar
   absl::flat_hash_set<TabletId> failed_ids;
   for (const TabletError& failure : response.errors) {
     if (failure.error.code == ErrorCode::kSnapshotTooOld) {
-      too_old_error_ = failure.error;
+      if (!refusal_) refusal_ = failure.error;
+    } else if (failure.error.code == ErrorCode::kLimitExceeded) {
+      refusal_ = failure.error;
     } else {
       failed_ids.insert(failure.tablet_id);
     }
@@ -104,16 +119,34 @@ RenewedLease::~RenewedLease() {
 
 void RenewedLease::renew_lease() {
   lease_.is_requested = true;
-  const Duration duration = get_lease_duration(context_);
+  const Duration min_duration = get_lease_duration(context_);
+  const Duration duration =
+      std::clamp(2 * granted_duration_, min_duration,
+                 std::min(kMaxDurationFactor * min_duration, kMaxLeaseDuration));
   request_ = std::make_unique<LeaseRequest>(context_, lease_, duration, duration);
-  request_->start_calls([](const Result<void>&) {});  // The next renewal is the retry.
-  renewal_timer_.start_timer(get_renewal_interval(context_), [this] { renew_lease(); });
+  // After a failure, the next renewal is the retry.
+  request_->start_calls([this, duration](const Result<void>& result) {
+    const std::optional<Error>& refusal = request_->get_refusal();
+    if (refusal && refusal->code == ErrorCode::kLimitExceeded) {
+      *lease_.is_refused = true;
+    }
+    if (!result) return;
+    granted_duration_ = duration;
+    schedule_renewal();
+  });
+  schedule_renewal();
+}
+
+void RenewedLease::schedule_renewal() {
+  renewal_timer_.start_timer(std::max(get_renewal_interval(context_), granted_duration_ / 4),
+                             [this] { renew_lease(); });
 }
 
 OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Timestamp timestamp,
                           Callback<std::unique_ptr<SnapshotLease>> on_result) {
   using LeaseCallback = Callback<std::unique_ptr<SnapshotLease>>;
   LeaseDescription lease = describe_lease(context, std::move(tables), timestamp);
+  lease.lease_id &= ~kScheduledLeaseBit;
   lease.is_requested = true;
   lease.delay = get_renewal_interval(context);
   return context.operations.start_operation(std::move(on_result), [&](LeaseCallback on_done) {
@@ -123,7 +156,7 @@ OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Tim
     request->start_calls([&request = *request, holder = context.start_lease(std::move(lease)),
                           on_done = std::move(on_done)](const Result<void>& result) mutable {
       if (!result) return on_done(std::unexpected(result.error()));
-      if (const auto& error = request.get_too_old_error()) return on_done(std::unexpected(*error));
+      if (const auto& error = request.get_refusal()) return on_done(std::unexpected(*error));
       on_done(std::move(holder));
     });
     return request;

@@ -10,15 +10,21 @@ using namespace std::chrono_literals;
 
 class LeaseThread::Handle : public SnapshotLease {
  public:
-  Handle(LeaseThread& owner, uint64_t lease_id) : owner_(owner), lease_id_(lease_id) {}
+  Handle(LeaseThread& owner, const LeaseDescription& lease)
+      : owner_(owner), lease_id_(lease.lease_id), is_refused_(lease.is_refused) {}
   ~Handle() override {
     owner_.environment_->get_loop().post_task(
         [&owner = owner_, lease_id = lease_id_] { owner.leases_.erase(lease_id); });
   }
 
+  std::optional<Error> find_limit_error() const override {
+    return make_lease_limit_error(*is_refused_);
+  }
+
  private:
   LeaseThread& owner_;
   uint64_t lease_id_;
+  std::shared_ptr<const std::atomic<bool>> is_refused_;
 };
 
 LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientOptions& options)
@@ -38,11 +44,12 @@ LeaseThread::~LeaseThread() {
 }
 
 std::unique_ptr<SnapshotLease> LeaseThread::start_lease(LeaseDescription lease) {
-  const uint64_t lease_id = lease.lease_id;
-  environment_->get_loop().post_task([this, lease_id, lease = std::move(lease)]() mutable {
+  auto handle = std::make_unique<Handle>(*this, lease);
+  environment_->get_loop().post_task([this, lease = std::move(lease)]() mutable {
+    const uint64_t lease_id = lease.lease_id;
     leases_[lease_id] = std::make_unique<RenewedLease>(*context_, std::move(lease));
   });
-  return std::make_unique<Handle>(*this, lease_id);
+  return handle;
 }
 
 void LeaseThread::run_loop(const ClientOptions& options) {

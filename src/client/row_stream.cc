@@ -13,13 +13,16 @@ namespace {
 
 /// Bounds the tablets that a server prepares for a request that one of them may fill.
 constexpr size_t kMaxGroupSize = 64;
+constexpr size_t kInitialIncrementalBytes = 64 << 10;
 
 }  // namespace
 
 RowStream::RowStream(Context& context, ReadSettings settings,
                      const std::vector<RemoteTablet*>& tablets,
-                     std::function<void(Result<void>)> on_progress)
-    : context_(context), on_progress_(std::move(on_progress)), settings_(std::move(settings)) {
+                     bool is_incremental, std::function<void(Result<void>)> on_progress)
+    : context_(context), on_progress_(std::move(on_progress)), settings_(std::move(settings)),
+      window_bytes_(std::min(context.options.max_prefetch_bytes,
+                             is_incremental ? kInitialIncrementalBytes : SIZE_MAX)) {
   CursorGroup cursors;
   absl::flat_hash_set<const RemoteServer*> leaders;
   for (RemoteTablet* tablet : tablets) {
@@ -31,7 +34,7 @@ RowStream::RowStream(Context& context, ReadSettings settings,
     fill_pipeline();
     return;
   }
-  const size_t share_bytes = context_.options.max_prefetch_bytes / leaders.size();
+  const size_t share_bytes = window_bytes_ / leaders.size();
   start_read(std::move(cursors), std::min(share_bytes, context_.options.scan_chunk_bytes));
 }
 
@@ -48,14 +51,19 @@ Result<void> RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {
   return {};
 }
 
+size_t RowStream::get_chunk_bytes() const {
+  return std::max<size_t>(std::min(context_.options.scan_chunk_bytes, window_bytes_), 1);
+}
+
 size_t RowStream::get_max_read_count() const {
-  const ClientOptions& options = context_.options;
-  return std::max<size_t>(options.max_prefetch_bytes / options.scan_chunk_bytes, 1);
+  return std::max<size_t>(window_bytes_ / get_chunk_bytes(), 1);
 }
 
 void RowStream::add_groups(CursorGroup cursors) {
-  const size_t group_size =
-      std::clamp<size_t>(cursors.size() / get_max_read_count(), 1, kMaxGroupSize);
+  const ClientOptions& options = context_.options;
+  const size_t group_count =
+      std::max<size_t>(options.max_prefetch_bytes / options.scan_chunk_bytes, 1);
+  const size_t group_size = std::clamp<size_t>(cursors.size() / group_count, 1, kMaxGroupSize);
   std::map<size_t, CursorGroup> groups_by_server;
   for (TabletCursor& cursor : cursors) {
     CursorGroup& group = groups_by_server[cursor.tablet->leader->index];
@@ -68,7 +76,7 @@ void RowStream::add_groups(CursorGroup cursors) {
 }
 
 void RowStream::fill_pipeline() {
-  const size_t chunk_bytes = context_.options.scan_chunk_bytes;
+  const size_t chunk_bytes = get_chunk_bytes();
   while (!is_paused_ && !idle_groups_.empty() &&
          reads_.size() + buffered_bytes_ / chunk_bytes < get_max_read_count()) {
     start_read(std::move(idle_groups_.front()), chunk_bytes);
@@ -119,6 +127,7 @@ Result<std::optional<ColumnBatch>> RowStream::take_batch() {
   const SharedBytes encoded = std::move(batches_.front());
   batches_.pop_front();
   buffered_bytes_ -= encoded.get_size();
+  window_bytes_ = std::min(window_bytes_ + encoded.get_size(), context_.options.max_prefetch_bytes);
   fill_pipeline();
   ByteReader reader(encoded.get_view());
   return read_column_batch(reader);

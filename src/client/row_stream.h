@@ -18,9 +18,9 @@ class RowStream {
  public:
   /// Unless the mode is kAtTimestamp, the first read covers every tablet, and so confirms the
   /// snapshot before any row is buffered. `on_progress` runs after each read, and may destroy the
-  /// stream. After an error the stream pauses.
+  /// stream. After an error the stream pauses. See ScanOptions for `is_incremental`.
   RowStream(Context& context, ReadSettings settings, const std::vector<RemoteTablet*>& tablets,
-            std::function<void(Result<void>)> on_progress);
+            bool is_incremental, std::function<void(Result<void>)> on_progress);
 
   /// Continues a paused stream with the plan bound to a later version of the table. Gives
   /// kSnapshotTooOld if that version lacks a tablet that has not been read to its end.
@@ -36,6 +36,7 @@ class RowStream {
  private:
   using CursorGroup = std::vector<TabletCursor>;
 
+  size_t get_chunk_bytes() const;
   size_t get_max_read_count() const;
   void add_groups(CursorGroup cursors);
   void fill_pipeline();
@@ -50,6 +51,9 @@ class RowStream {
   std::list<ChunkRead> reads_;
   std::deque<SharedBytes> batches_;
   size_t buffered_bytes_ = 0;
+  /// The bytes that may be buffered or requested. It grows by each batch that is taken, up to
+  /// ClientOptions::max_prefetch_bytes.
+  size_t window_bytes_;
   bool has_resumed_ = false;
   bool is_paused_ = false;
 };

@@ -42,6 +42,11 @@ struct ScanOptions {
   /// The scan reads only the tablets with IDs in [first_tablet, end_tablet). See split_scan.
   TabletId first_tablet;
   TabletId end_tablet{UINT64_MAX};
+  /// The caller holds a lease on `snapshot` for the table, so the scan takes none.
+  bool is_snapshot_leased = false;
+  /// The consumer may stay idle for long, as a cursor does. The scan then reads ahead only about as
+  /// many bytes as it has delivered, which costs a long scan a few more round trips.
+  bool is_incremental = false;
 };
 
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan
@@ -67,6 +72,9 @@ struct ScanResult {
 class SnapshotLease {
  public:
   virtual ~SnapshotLease() = default;
+
+  /// Returns the error of a tablet that has refused the lease because it has too many, if any.
+  virtual std::optional<Error> find_limit_error() const = 0;
 };
 
 /// A scan of some of a table's tablets.

@@ -187,7 +187,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   }
   if (uses_stream_ && !tablets_.empty()) {
     stream_ = std::make_unique<RowStream>(
-        context_, settings, tablets_,
+        context_, settings, tablets_, options_.is_incremental,
         [this](const Result<void>& result) { handle_stream_progress(result); });
     return;
   }
@@ -251,7 +251,7 @@ void TableScanner::handle_read_failure(const Error& error) {
 }
 
 void TableScanner::schedule_lease() {
-  if (lease_) return;
+  if (lease_ || options_.is_snapshot_leased) return;
   lease_timer_.cancel_timer();
   LeaseDescription lease = describe_lease(context_, {table_}, timestamp_);
   if (tablets_.size() < bound_plan_->get_routes()->tablets.size()) {
@@ -272,6 +272,9 @@ void TableScanner::stop_reading() {
 }
 
 void TableScanner::fail_scan(Error error) {
+  if (error.code == ErrorCode::kSnapshotTooOld && lease_) {
+    if (const auto cause = lease_->find_limit_error()) error.message += ": " + cause->message;
+  }
   stop_reading();
   merged_result_.reset();
   error_ = add_context(error, fmt::format("scan of table {}", table_->name)).error();

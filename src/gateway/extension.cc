@@ -3,6 +3,7 @@
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/utility_hook.h"
+#include "gateway/local_features.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/commit.h"
@@ -21,6 +22,7 @@ void _PG_init() {
   nyala::cpp_call(nyala::preload_client_libraries);
   nyala::define_commit_settings();
   nyala::install_shared_state_hooks();
+  nyala::install_local_feature_checks();
   nyala::install_read_hooks();
   nyala::install_planner_hook();
   nyala::install_utility_hooks();

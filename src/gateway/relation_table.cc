@@ -177,15 +177,20 @@ double get_row_count_estimate(Relation relation) {
   return id ? static_cast<double>(get_shared_state().get_table_slot(id).row_count) : 0;
 }
 
+TableHandle open_stored_table(Oid relation_id) {
+  const TableId id = get_table_id(relation_id);
+  if (!id) return nullptr;
+  Result<TableHandle> table = open_table(id);
+  if (!table && table.error().code == ErrorCode::kNotFound) return nullptr;
+  return get_or_throw(std::move(table));
+}
+
 std::vector<TableHandle> open_all_tables() {
   std::vector<TableHandle> tables;
   const List* relation_ids = pg_call([] { return list_nyala_relations(InvalidOid); });
   for (int index = 0; index < list_length(relation_ids); ++index) {
-    const TableId id = get_table_id(list_nth_oid(relation_ids, index));
-    if (!id) continue;
-    Result<TableHandle> table = open_table(id);
-    if (!table && table.error().code == ErrorCode::kNotFound) continue;
-    tables.push_back(get_or_throw(std::move(table)));
+    TableHandle table = open_stored_table(list_nth_oid(relation_ids, index));
+    if (table) tables.push_back(std::move(table));
   }
   return tables;
 }

@@ -52,6 +52,8 @@ double get_row_count_estimate(Relation relation);
 
 /// Returns every table of the local catalog that exists in the cluster.
 std::vector<TableHandle> open_all_tables();
+/// Returns null if the Nyala relation has no table in the cluster yet, or no longer.
+TableHandle open_stored_table(Oid relation_id);
 
 /// Holds a relation open. The lock is kept until the transaction ends.
 class OpenRelation {

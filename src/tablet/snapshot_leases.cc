@@ -2,49 +2,59 @@
 
 #include <algorithm>
 
+#include "common/lease_limits.h"
+
 namespace nyala {
 
 Result<void> SnapshotLeases::apply_command(const LeaseCommand& command, Timestamp log_time,
                                            Duration history_window) {
   if (command.duration <= Duration::zero()) {
-    leases_.erase(command.lease_id);
-    update_next_expiry();
+    remove_lease(command.lease_id);
     return {};
   }
   const Timestamp window_start = add_duration(log_time, -history_window);
   if (command.timestamp < window_start &&
-      !std::ranges::binary_search(get_leased_timestamps(), command.timestamp)) {
+      !std::ranges::binary_search(timestamps_, command.timestamp)) {
     return make_error(ErrorCode::kSnapshotTooOld,
                       "cannot lease timestamp={}: the history window starts at {}",
                       command.timestamp, window_start);
   }
-  if (leases_.size() >= kMaxLeaseCount && !leases_.contains(command.lease_id)) {
-    return make_error(ErrorCode::kResourceExhausted, "the tablet has {} snapshot leases",
-                      leases_.size());
+  const size_t max_count =
+      kMaxLeaseCount + ((command.lease_id & kScheduledLeaseBit) != 0 ? 0 : kReservedLeaseCount);
+  if (leases_.size() >= max_count && !leases_.contains(command.lease_id)) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the tablet has reached its lease limit: max_lease_count={}", max_count);
   }
-  leases_[command.lease_id] = {command.timestamp, add_duration(log_time, command.duration)};
-  update_next_expiry();
+  add_lease(command.lease_id, {command.timestamp, add_duration(log_time, command.duration)});
   return {};
 }
 
 bool SnapshotLeases::remove_expired_leases(Timestamp log_time) {
-  if (log_time < next_expiry_) return false;
-  std::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry <= log_time; });
-  update_next_expiry();
-  return true;
+  const size_t initial_count = leases_.size();
+  while (!expiries_.empty() && expiries_.begin()->first <= log_time) {
+    remove_lease(expiries_.begin()->second);
+  }
+  return leases_.size() != initial_count;
 }
 
 std::vector<Timestamp> SnapshotLeases::get_leased_timestamps() const {
-  std::vector<Timestamp> timestamps;
-  for (const auto& [lease_id, lease] : leases_) timestamps.push_back(lease.timestamp);
-  std::ranges::sort(timestamps);
+  std::vector<Timestamp> timestamps = timestamps_;
   timestamps.erase(std::ranges::unique(timestamps).begin(), timestamps.end());
   return timestamps;
 }
 
-void SnapshotLeases::update_next_expiry() {
-  next_expiry_ = kMaxTimestamp;
-  for (const auto& [lease_id, lease] : leases_) next_expiry_ = std::min(next_expiry_, lease.expiry);
+void SnapshotLeases::add_lease(uint64_t lease_id, Lease lease) {
+  remove_lease(lease_id);
+  leases_.emplace(lease_id, lease);
+  expiries_.emplace(lease.expiry, lease_id);
+  timestamps_.insert(std::ranges::upper_bound(timestamps_, lease.timestamp), lease.timestamp);
+}
+
+void SnapshotLeases::remove_lease(uint64_t lease_id) {
+  const auto entry = leases_.extract(lease_id);
+  if (!entry) return;
+  expiries_.erase({entry.mapped().expiry, lease_id});
+  timestamps_.erase(std::ranges::lower_bound(timestamps_, entry.mapped().timestamp));
 }
 
 void SnapshotLeases::write_leases(ByteWriter& writer) const {
@@ -59,9 +69,8 @@ SnapshotLeases SnapshotLeases::read_leases(ByteReader& reader) {
   SnapshotLeases leases;
   for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
     const auto lease_id = reader.read_fixed<uint64_t>();
-    leases.leases_[lease_id] = reader.read_fixed<Lease>();
+    leases.add_lease(lease_id, reader.read_fixed<Lease>());
   }
-  leases.update_next_expiry();
   return leases;
 }
 

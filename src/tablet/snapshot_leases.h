@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "tablet/tablet_command.h"
@@ -11,10 +12,8 @@ namespace nyala {
 /// Leases expire by log time, so all replicas hold the same set at one log index. Not thread-safe.
 class SnapshotLeases {
  public:
-  static constexpr size_t kMaxLeaseCount = 1024;
-
   /// Errors: kSnapshotTooOld if the timestamp is neither within `history_window` of `log_time` nor
-  /// leased, and kResourceExhausted.
+  /// leased, and kLimitExceeded beyond the limits of common/lease_limits.h.
   Result<void> apply_command(const LeaseCommand& command, Timestamp log_time,
                              Duration history_window);
   /// Returns true if a lease was removed.
@@ -23,7 +22,7 @@ class SnapshotLeases {
   /// Sorted and distinct.
   std::vector<Timestamp> get_leased_timestamps() const;
   /// kMaxTimestamp if there is no lease.
-  Timestamp get_next_expiry() const { return next_expiry_; }
+  Timestamp get_next_expiry() const { return expiries_.empty() ? kMaxTimestamp : expiries_.begin()->first; }
   size_t get_lease_count() const { return leases_.size(); }
 
   void write_leases(ByteWriter& writer) const;
@@ -36,10 +35,14 @@ class SnapshotLeases {
     Timestamp expiry;
   };
 
-  void update_next_expiry();
+  void add_lease(uint64_t lease_id, Lease lease);
+  void remove_lease(uint64_t lease_id);
 
   std::map<uint64_t, Lease> leases_;
-  Timestamp next_expiry_ = kMaxTimestamp;
+  /// The expiry and ID of each lease.
+  std::set<std::pair<Timestamp, uint64_t>> expiries_;
+  /// The timestamp of each lease, sorted.
+  std::vector<Timestamp> timestamps_;
 };
 
 }  // namespace nyala

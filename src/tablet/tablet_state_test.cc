@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/lease_limits.h"
 #include "common/check.h"
 #include "sim/simulation.h"
 
@@ -127,11 +128,14 @@ TEST_F(TabletStateTest, keeps_a_leased_snapshot_until_the_lease_expires) {
 }
 
 TEST_F(TabletStateTest, releases_a_lease_and_bounds_their_number) {
-  for (uint64_t lease_id = 0; lease_id < SnapshotLeases::kMaxLeaseCount; ++lease_id) {
+  for (uint64_t lease_id = 0; lease_id < kMaxLeaseCount; ++lease_id) {
     check_ok(apply_command(LeaseCommand{lease_id, now_, 60s}));
   }
   EXPECT_EQ(apply_command(LeaseCommand{UINT64_MAX, now_, 60s}).error().code,
-            ErrorCode::kResourceExhausted);
+            ErrorCode::kLimitExceeded);
+  // An explicit lease, as a backup takes, has reserved capacity.
+  check_ok(apply_command(LeaseCommand{UINT64_MAX & ~kScheduledLeaseBit, now_, 60s}));
+  check_ok(apply_command(LeaseCommand{.lease_id = UINT64_MAX & ~kScheduledLeaseBit}));
   check_ok(apply_command(LeaseCommand{.lease_id = 3}));
   EXPECT_TRUE(apply_command(LeaseCommand{UINT64_MAX, now_, 60s}));
 }

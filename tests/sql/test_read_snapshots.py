@@ -23,10 +23,11 @@ class Sessions:
             self.writer.execute(
                 f"CREATE TABLE {table} (id integer PRIMARY KEY, version integer) WITH (tablets = 4)"
             )
-        self.writer.execute(
-            "CREATE FUNCTION read_second() RETURNS integer LANGUAGE plpgsql"
-            " AS 'BEGIN RETURN (SELECT max(version) FROM second); END'"
-        )
+        for name, volatility in (("read_second", "STABLE"), ("reread_second", "VOLATILE")):
+            self.writer.execute(
+                f"CREATE FUNCTION {name}() RETURNS integer {volatility} LANGUAGE plpgsql"
+                " AS 'BEGIN RETURN (SELECT max(version) FROM second); END'"
+            )
         self.write_next_version()
 
     def close_sessions(self):
@@ -101,6 +102,38 @@ def test_functions_of_a_statement_without_scans_share_a_snapshot(sessions):
     version = sessions.version
     query = f"SELECT read_second(), pg_advisory_xact_lock({LOCK_ID})::text, read_second()"
     assert sessions.read_during_write(query) == [(version, "", version)]
+
+
+def test_volatile_function_sees_later_commits(sessions):
+    version = sessions.version
+    query = (
+        f"SELECT version, pg_advisory_xact_lock({LOCK_ID})::text, reread_second(), read_second()"
+        " FROM first WHERE id = 1"
+    )
+    assert sessions.read_during_write(query) == [(version, "", version + 1, version)]
+
+
+def test_stable_function_in_a_simple_expression_reads_one_snapshot(sessions):
+    sessions.writer.execute(f"""
+        CREATE FUNCTION compare_tables() RETURNS integer STABLE LANGUAGE plpgsql AS $$
+        DECLARE earlier integer := (SELECT max(version) FROM first);
+        BEGIN
+            PERFORM pg_advisory_xact_lock({LOCK_ID});
+            RETURN (SELECT max(version) FROM second) - earlier;
+        END $$;
+        CREATE FUNCTION call_comparison() RETURNS integer LANGUAGE plpgsql
+        AS 'BEGIN RETURN compare_tables(); END'
+    """)
+    assert sessions.read_during_write("SELECT call_comparison()") == [(0,)]
+
+
+def test_repeatable_read_takes_its_snapshot_at_the_first_query(sessions):
+    version = sessions.version
+    sessions.reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    sessions.write_next_version()
+    actual_version = sessions.read_value("SELECT max(version) FROM first")
+    sessions.reader.execute("ROLLBACK")
+    assert actual_version == version
 
 
 def test_read_committed_transaction_sees_new_commits(sessions):

@@ -14,6 +14,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
+#include "gateway/read/snapshot_statements.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
@@ -78,6 +79,7 @@ void bootstrap_database() {
   execute_sql(fmt::format(kBootstrapSql, quote_sql_literal(get_library_path()),
                           kGatewayDatabaseName, quote_sql_literal(password.str())));
   execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
+  execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
   is_bootstrap_running = false;
 }
 

@@ -7,6 +7,7 @@
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/snapshot.h"
+#include "gateway/read/snapshot_statements.h"
 #include "gateway/read/table_paths.h"
 #include "gateway/relation_table.h"
 
@@ -73,6 +74,7 @@ void install_read_hooks() {
       assign_pushdown_setting, nullptr);
   define_scan_settings();
   install_snapshot_hooks();
+  install_snapshot_statements();
   RegisterCustomScanMethods(&kRowScanMethods);
   RegisterCustomScanMethods(&kAggregateScanMethods);
   RegisterCustomScanMethods(&kGroupScanMethods);

@@ -73,6 +73,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
+  if (table_) set_snapshot_options(statement, options);
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);
@@ -100,6 +101,10 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
   Result<std::optional<ColumnBatch>> batch = get_backend_client().read_batch(*scanner_);
   if (batch && std::exchange(is_choosing_snapshot_, false)) {
     adopt_scan_timestamp(node_.ss.ps.state, scanner_->get_timestamp());
+  }
+  if (!batch && batch.error().code == ErrorCode::kSnapshotTooOld) {
+    const std::string cause = explain_expired_snapshot(node_.ss.ps.state);
+    if (!cause.empty()) batch.error().message += ": " + cause;
   }
   if (batch && *batch) {
     received_row_count_ += (*batch)->row_count;

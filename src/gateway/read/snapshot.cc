@@ -1,5 +1,7 @@
 #include "gateway/read/snapshot.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <charconv>
 #include <memory>
@@ -10,7 +12,11 @@
 
 extern "C" {
 #include <access/parallel.h>
+#include <catalog/pg_language.h>
+#include <catalog/pg_proc.h>
+#include <storage/lmgr.h>
 #include <tcop/pquery.h>
+#include <utils/snapmgr.h>
 }
 
 namespace nyala {
@@ -21,7 +27,8 @@ struct SharedSnapshot {
   std::optional<Snapshot> snapshot;
   /// The snapshot was chosen by a scan, which confirmed only the tablets that it read.
   bool is_adopted = false;
-  std::unique_ptr<SnapshotLease> lease;
+  absl::flat_hash_set<TableId> leased_tables;
+  std::vector<std::unique_ptr<SnapshotLease>> leases;
 };
 
 /// Lives as long as its EState, and is listed in `statements` meanwhile.
@@ -38,12 +45,26 @@ struct StatementState {
   bool is_nested = false;
   /// The tables that will be read at this snapshot are not all known in advance.
   bool needs_all_tables = false;
+  /// Every one of `tables` is leased.
+  bool is_leased = false;
+};
+
+/// A statement that is executing, or a call of a function that takes no snapshots of its own.
+struct SnapshotScope {
+  const SnapshotData* postgres_snapshot = nullptr;
+  /// Null for a function.
+  EState* statement = nullptr;
+  /// The statement was asked for a limited number of rows.
+  bool is_incremental = false;
+  /// Set when a nested statement first needs it.
+  std::shared_ptr<SharedSnapshot> shared;
 };
 
 std::vector<StatementState*> statements;
-/// The innermost statement that is executing.
-EState* running_statement = nullptr;
+/// The outermost is first.
+std::vector<SnapshotScope> scopes;
 std::shared_ptr<SharedSnapshot> transaction_snapshot;
+std::vector<std::shared_ptr<SharedSnapshot>> exported_snapshots;
 
 char* requested_timestamp_setting = nullptr;
 Timestamp requested_timestamp;
@@ -52,6 +73,8 @@ Timestamp last_timestamp;
 
 ExecutorStart_hook_type previous_start_hook = nullptr;
 ExecutorRun_hook_type previous_run_hook = nullptr;
+needs_fmgr_hook_type previous_function_filter = nullptr;
+fmgr_hook_type previous_function_hook = nullptr;
 
 StatementState::StatementState(EState* executor_state) : executor_state(executor_state) {
   statements.push_back(this);
@@ -79,13 +102,17 @@ StatementState& get_statement(EState* executor_state) {
   auto& statement =
       *create_in_context<StatementState>(executor_state->es_query_cxt, executor_state);
   statement.needs_all_tables = can_run_nested_statements(executor_state);
+  const auto scope =
+      std::ranges::find(scopes, executor_state->es_snapshot, &SnapshotScope::postgres_snapshot);
   if (requested_timestamp) {
     statement.shared = std::make_shared<SharedSnapshot>(Snapshot{requested_timestamp});
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
-  } else if (running_statement != nullptr && running_statement != executor_state) {
-    statement.shared = get_statement(running_statement).shared;
+  } else if (scope != scopes.end() && scope->statement != executor_state) {
+    if (scope->statement != nullptr) scope->shared = get_statement(scope->statement).shared;
+    if (!scope->shared) scope->shared = std::make_shared<SharedSnapshot>();
+    statement.shared = scope->shared;
     statement.is_nested = statement.needs_all_tables = true;
   } else {
     statement.shared = std::make_shared<SharedSnapshot>();
@@ -93,21 +120,48 @@ StatementState& get_statement(EState* executor_state) {
   return statement;
 }
 
-void take_snapshot(SharedSnapshot& shared, std::vector<TableHandle> tables) {
-  BlockingClient& client = get_backend_client();
-  if (!shared.snapshot) {
-    std::vector<SnapshotTarget> targets;
-    for (const TableHandle& table : tables) targets.push_back({table});
-    shared.snapshot = get_or_throw(client.get_latest_snapshot(targets));
-  }
-  shared.lease = client.schedule_lease(std::move(tables), shared.snapshot->timestamp);
+void confirm_snapshot(SharedSnapshot& shared, const std::vector<TableHandle>& tables) {
+  std::vector<SnapshotTarget> targets;
+  targets.reserve(tables.size());
+  for (const TableHandle& table : tables) targets.push_back({table});
+  shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+}
+
+/// Requires a snapshot.
+void lease_tables(SharedSnapshot& shared, std::vector<TableHandle> tables) {
+  std::erase_if(tables, [&](const TableHandle& table) {
+    return !shared.leased_tables.insert(table->id).second;
+  });
+  if (tables.empty()) return;
+  shared.leases.push_back(
+      get_backend_client().schedule_lease(std::move(tables), shared.snapshot->timestamp));
 }
 
 void take_statement_snapshot(StatementState& statement) {
+  if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
-  if (shared.lease) return;
-  take_snapshot(shared, statement.needs_all_tables ? open_all_tables() : statement.tables);
+  if (!shared.snapshot && statement.shared == transaction_snapshot) get_transaction_snapshot();
+  if (!shared.snapshot) {
+    confirm_snapshot(shared, statement.needs_all_tables ? open_all_tables() : statement.tables);
+  }
+  lease_tables(shared, statement.tables);
+  statement.is_leased = true;
   last_timestamp = shared.snapshot->timestamp;
+}
+
+/// Leases the transaction's snapshot for those of `relation_ids` that it has locked.
+void lease_relations(const List* relation_ids) {
+  std::vector<TableHandle> tables;
+  foreach_oid(relation_id, relation_ids) {
+    if (!pg_call([&] {
+          return CheckRelationOidLockedByMe(relation_id, AccessShareLock, true) &&
+                 is_nyala_relation(relation_id);
+        })) {
+      continue;
+    }
+    if (TableHandle table = open_stored_table(relation_id)) tables.push_back(std::move(table));
+  }
+  lease_tables(*transaction_snapshot, std::move(tables));
 }
 
 /// True while a cursor's portal starts. Time may pass before its first fetch.
@@ -118,6 +172,12 @@ bool is_opening_cursor() {
 
 void start_executor(QueryDesc* query, int flags) {
   (previous_start_hook != nullptr ? previous_start_hook : standard_ExecutorStart)(query, flags);
+  if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !requested_timestamp) {
+    cpp_call([&] {
+      get_transaction_snapshot();
+      lease_relations(query->plannedstmt->relationOids);
+    });
+  }
   if (!is_opening_cursor()) return;
   if (find_statement(query->estate) != nullptr || can_run_nested_statements(query->estate)) {
     cpp_call([&] { take_statement_snapshot(get_statement(query->estate)); });
@@ -125,11 +185,11 @@ void start_executor(QueryDesc* query, int flags) {
 }
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  EState* const caller = running_statement;
-  // A statement without scans passes its caller's snapshot on to the statements that it calls.
-  if (caller == nullptr || find_statement(query->estate) != nullptr) {
-    running_statement = query->estate;
-  }
+  cpp_call([&] {
+    scopes.push_back({.postgres_snapshot = query->estate->es_snapshot,
+                      .statement = query->estate,
+                      .is_incremental = row_count != 0});
+  });
   PG_TRY();
   {
     (previous_run_hook != nullptr ? previous_run_hook : standard_ExecutorRun)(query, direction,
@@ -137,14 +197,36 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
   }
   PG_FINALLY();
   {
-    running_statement = caller;
+    scopes.pop_back();
   }
   PG_END_TRY();
+}
+
+/// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
+/// STABLE function must share a snapshot there too. A SQL function has one that yields rows.
+bool needs_function_hook(Oid function_id) {
+  if (previous_function_filter != nullptr && previous_function_filter(function_id)) return true;
+  const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  const bool is_stable_procedural =
+      function->provolatile == PROVOLATILE_STABLE && function->prolang >= FirstGenbkiObjectId;
+  ReleaseSysCache(tuple);
+  return is_stable_procedural;
+}
+
+void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {
+  if (previous_function_hook != nullptr) previous_function_hook(event, function, state);
+  if (event != FHET_START) return scopes.pop_back();
+  // The hook also runs for volatile functions with SECURITY DEFINER or SET, which match no scope.
+  const SnapshotData* snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
+  cpp_call([&] { scopes.push_back({.postgres_snapshot = snapshot}); });
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
     transaction_snapshot.reset();
+    exported_snapshots.clear();
   }
 }
 
@@ -182,6 +264,8 @@ void install_snapshot_hooks() {
       nullptr, show_last_timestamp);
   previous_start_hook = std::exchange(ExecutorStart_hook, start_executor);
   previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
+  previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
+  previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
   RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
@@ -192,7 +276,9 @@ void register_scan(EState* statement, const TableHandle& table, bool is_paramete
   }
   StatementState& state = get_statement(statement);
   state.has_single_scan = state.tables.empty() && !is_parameterized;
-  if (!std::ranges::contains(state.tables, table)) state.tables.push_back(table);
+  if (std::ranges::contains(state.tables, table)) return;
+  state.tables.push_back(table);
+  state.is_leased = false;
 }
 
 std::optional<Snapshot> get_scan_snapshot(EState* statement) {
@@ -217,10 +303,52 @@ void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   last_timestamp = timestamp;
 }
 
+void set_snapshot_options(EState* statement, ScanOptions& options) {
+  options.is_snapshot_leased = get_statement(statement).is_leased;
+  options.is_incremental = !scopes.empty() && scopes.back().is_incremental;
+}
+
+std::string explain_expired_snapshot(EState* statement) {
+  const StatementState& state = get_statement(statement);
+  for (const auto& lease : state.shared->leases) {
+    if (const std::optional<Error> error = lease->find_limit_error()) return error->message;
+  }
+  if (state.shared != transaction_snapshot) return {};
+  return "a transaction retains its snapshot beyond history_window only for the tables that it has "
+         "used by then; run LOCK TABLE ... IN ACCESS SHARE MODE at its start for the others";
+}
+
+void lease_locked_tables() {
+  if (!transaction_snapshot || !transaction_snapshot->snapshot) return;
+  lease_relations(pg_call([] { return list_nyala_relations(InvalidOid); }));
+}
+
+Timestamp export_snapshot() {
+  std::shared_ptr<SharedSnapshot> shared = std::make_shared<SharedSnapshot>();
+  if (requested_timestamp) {
+    shared->snapshot = Snapshot{requested_timestamp};
+  } else if (get_transaction_snapshot()) {
+    shared = transaction_snapshot;
+  } else {
+    confirm_snapshot(*shared, open_all_tables());
+  }
+  lease_tables(*shared, open_all_tables());
+  exported_snapshots.push_back(shared);
+  return shared->snapshot->timestamp;
+}
+
+void import_snapshot(Timestamp timestamp) {
+  transaction_snapshot = std::make_shared<SharedSnapshot>(Snapshot{timestamp});
+  lease_locked_tables();
+}
+
 std::optional<Snapshot> get_transaction_snapshot() {
   if (!IsolationUsesXactSnapshot()) return std::nullopt;
   SharedSnapshot& shared = *get_shared_transaction_snapshot();
-  if (!shared.snapshot) take_snapshot(shared, open_all_tables());
+  if (!shared.snapshot) {
+    confirm_snapshot(shared, open_all_tables());
+    lease_locked_tables();
+  }
   return shared.snapshot;
 }
 

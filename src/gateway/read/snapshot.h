@@ -1,13 +1,17 @@
 // Chooses the snapshot that a statement reads.
 //
-// All scans of a statement, including those of the functions that it calls, share one snapshot. It
-// is nyala.snapshot_timestamp if that is set, else the transaction's snapshot above READ COMMITTED,
-// else the latest. It is taken by the first scan that needs it, or when a cursor is opened.
+// Statements share a snapshot exactly if they share PostgreSQL's: a statement and its STABLE
+// functions do, and so does a transaction above READ COMMITTED. It is nyala.snapshot_timestamp if
+// that is set, and otherwise the latest. It is taken by the first scan that needs it, when a cursor
+// is opened, or at the first query of a transaction block above READ COMMITTED.
+//
+// A snapshot is leased only for the tables that have been used or locked under it.
 //
 // A statement is identified by its EState. All functions but the first require C++ mode.
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "client/scan.h"
 #include "gateway/postgres.h"
@@ -26,6 +30,19 @@ void register_scan(EState* statement, const TableHandle& table, bool is_paramete
 /// adopt_scan_timestamp before it returns a row.
 std::optional<Snapshot> get_scan_snapshot(EState* statement);
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp);
+
+/// Completes the options of a registered scan, after get_scan_snapshot.
+void set_snapshot_options(EState* statement, ScanOptions& options);
+/// Returns a sentence for the kSnapshotTooOld error of a registered scan, or an empty string.
+std::string explain_expired_snapshot(EState* statement);
+
+/// Leases the transaction's snapshot, if it has one, for the tables that it has locked.
+void lease_locked_tables();
+/// Returns the timestamp of the transaction's snapshot, or under READ COMMITTED of the latest, and
+/// leases it for all tables until the transaction ends.
+Timestamp export_snapshot();
+/// Sets the snapshot of a transaction above READ COMMITTED that has run no query.
+void import_snapshot(Timestamp timestamp);
 
 /// Returns the transaction's snapshot, taking it if necessary, or nothing under READ COMMITTED.
 std::optional<Snapshot> get_transaction_snapshot();

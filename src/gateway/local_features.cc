@@ -1,0 +1,101 @@
+#include "gateway/local_features.h"
+
+#include <utility>
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <catalog/objectaccess.h>
+#include <tcop/utility.h>
+#include <utils/fmgroids.h>
+}
+
+namespace nyala {
+namespace {
+
+bool is_primary_gateway = false;
+object_access_hook_type previous_object_access_hook = nullptr;
+ProcessUtility_hook_type next_utility_hook = nullptr;
+
+void require_primary_gateway(const char* feature) {
+  if (is_primary_gateway) return;
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("%s is supported only on the primary gateway", feature),
+          errdetail("Its state is local to one gateway."),
+          errhint("Connect to the gateway whose nyala.is_primary_gateway is on: the first of a "
+                  "local cluster, or the one that was started with --primary."));
+}
+
+// Releasing advisory locks and UNLISTEN work everywhere, because connection pools reset with them.
+void check_function(Oid function_id) {
+  switch (function_id) {
+    case F_PG_ADVISORY_LOCK_INT4_INT4:
+    case F_PG_ADVISORY_LOCK_INT8:
+    case F_PG_ADVISORY_LOCK_SHARED_INT4_INT4:
+    case F_PG_ADVISORY_LOCK_SHARED_INT8:
+    case F_PG_ADVISORY_XACT_LOCK_INT4_INT4:
+    case F_PG_ADVISORY_XACT_LOCK_INT8:
+    case F_PG_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+    case F_PG_ADVISORY_XACT_LOCK_SHARED_INT8:
+    case F_PG_CURRENT_XACT_ID:
+    case F_PG_NOTIFY:
+    case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
+    case F_PG_TRY_ADVISORY_LOCK_INT8:
+    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
+    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT8:
+    case F_PG_TRY_ADVISORY_XACT_LOCK_INT4_INT4:
+    case F_PG_TRY_ADVISORY_XACT_LOCK_INT8:
+    case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+    case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT8:
+    case F_TXID_CURRENT:
+      return require_primary_gateway(get_func_name(function_id));
+    case F_PG_CURRENT_SNAPSHOT:
+    case F_PG_CURRENT_XACT_ID_IF_ASSIGNED:
+    case F_PG_IMPORT_SYSTEM_COLLATIONS:
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL:
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL:
+    case F_PG_NEXTOID:
+    case F_PG_REPLICATION_ORIGIN_CREATE:
+    case F_PG_XACT_STATUS:
+    case F_TXID_CURRENT_IF_ASSIGNED:
+    case F_TXID_CURRENT_SNAPSHOT:
+    case F_TXID_STATUS:
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("%s is not supported by Nyala", get_func_name(function_id)),
+              errdetail("It concerns the storage of one gateway, which holds no Nyala table."));
+    default:
+      return;
+  }
+}
+
+void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                         void* argument) {
+  if (previous_object_access_hook != nullptr) {
+    previous_object_access_hook(access, class_id, object_id, column_number, argument);
+  }
+  if (access == OAT_FUNCTION_EXECUTE) check_function(object_id);
+}
+
+void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* destination,
+                     QueryCompletion* completion) {
+  if (IsA(planned->utilityStmt, ListenStmt)) require_primary_gateway("LISTEN");
+  if (IsA(planned->utilityStmt, NotifyStmt)) require_primary_gateway("NOTIFY");
+  next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
+                    destination, completion);
+}
+
+}  // namespace
+
+void install_local_feature_checks() {
+  DefineCustomBoolVariable(
+      "nyala.is_primary_gateway",
+      "Whether this gateway serves the cluster's advisory locks, notifications and transaction IDs.",
+      nullptr, &is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+}
+
+}  // namespace nyala

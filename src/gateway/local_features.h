@@ -1,0 +1,14 @@
+// Restricts the features of PostgreSQL whose state is local to one gateway.
+//
+// Advisory locks, notifications and transaction IDs have PostgreSQL's meaning if all of their users
+// share one gateway. So the primary gateway serves them, and the others refuse with SQLSTATE 0A000.
+// Functions that would describe or change PostgreSQL's own storage instead of Nyala's are refused
+// on every gateway.
+#pragma once
+
+namespace nyala {
+
+/// Defines nyala.is_primary_gateway and installs the hooks. Requires PostgreSQL mode.
+void install_local_feature_checks();
+
+}  // namespace nyala

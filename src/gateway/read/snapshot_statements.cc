@@ -1,0 +1,127 @@
+#include "gateway/read/snapshot_statements.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "gateway/error_bridge.h"
+#include "gateway/read/snapshot.h"
+#include "gateway/shared_state.h"
+
+extern "C" {
+#include <tcop/utility.h>
+#include <utils/fmgrprotos.h>
+#include <utils/snapmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+/// {0} is the library.
+constexpr char kBootstrapSql[] = R"(
+CREATE FUNCTION nyala.pg_export_snapshot() RETURNS text LANGUAGE c AS {0}, 'nyala_export_snapshot';
+UPDATE pg_proc SET prosupport = 'nyala.replace_function_call'::regproc
+  WHERE oid = 'pg_catalog.pg_export_snapshot'::regproc;
+)";
+
+/// The characters that "-<gateway ID>-<timestamp>" adds to PostgreSQL's identifier.
+constexpr size_t kSuffixLength = 34;
+
+ProcessUtility_hook_type next_utility_hook = nullptr;
+
+struct ExportedSnapshot {
+  uint64_t gateway_id = 0;
+  Timestamp timestamp;
+};
+
+std::optional<ExportedSnapshot> parse_identifier(std::string_view identifier) {
+  const std::vector<std::string_view> fields = absl::StrSplit(identifier, '-');
+  ExportedSnapshot snapshot;
+  const bool is_valid = fields.size() == 5 && fields[3].size() == 16 && fields[4].size() == 16 &&
+                        absl::SimpleHexAtoi(fields[3], &snapshot.gateway_id) &&
+                        absl::SimpleHexAtoi(fields[4], &snapshot.timestamp.value) &&
+                        snapshot.timestamp <= kMaxTimestamp;
+  return is_valid ? std::optional(snapshot) : std::nullopt;
+}
+
+/// Makes the checks of ImportSnapshot that do not need the exporting session.
+void begin_remote_import() {
+  if (FirstSnapshotSet || GetTopTransactionIdIfAny() != InvalidTransactionId ||
+      IsSubTransaction()) {
+    ereport(ERROR, errcode(ERRCODE_ACTIVE_SQL_TRANSACTION),
+            errmsg("SET TRANSACTION SNAPSHOT must be called before any query"));
+  }
+  if (!IsolationUsesXactSnapshot()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                   "REPEATABLE READ"));
+  }
+  GetTransactionSnapshot();
+}
+
+void set_transaction_snapshot(const char* identifier, bool is_top_level) {
+  WarnNoTransactionBlock(is_top_level, "SET TRANSACTION");
+  const auto snapshot = cpp_call([&] { return parse_identifier(identifier); });
+  if (!snapshot) {
+    ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("invalid snapshot identifier: \"%s\"", identifier));
+  }
+  if (snapshot->gateway_id == get_shared_state().reader_id) {
+    ImportSnapshot(pnstrdup(identifier, strlen(identifier) - kSuffixLength));
+  } else {
+    begin_remote_import();
+  }
+  cpp_call([&] { import_snapshot(snapshot->timestamp); });
+}
+
+/// Returns nullptr unless `statement` is SET TRANSACTION SNAPSHOT.
+const char* find_imported_identifier(Node* statement) {
+  if (!IsA(statement, VariableSetStmt)) return nullptr;
+  const VariableSetStmt* assignment = castNode(VariableSetStmt, statement);
+  if (assignment->kind != VAR_SET_MULTI || assignment->is_local ||
+      strcmp(assignment->name, "TRANSACTION SNAPSHOT") != 0) {
+    return nullptr;
+  }
+  return strVal(&linitial_node(A_Const, assignment->args)->val);
+}
+
+void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* destination,
+                     QueryCompletion* completion) {
+  if (const char* identifier = find_imported_identifier(planned->utilityStmt)) {
+    return set_transaction_snapshot(identifier, context == PROCESS_UTILITY_TOPLEVEL);
+  }
+  const bool is_lock = IsA(planned->utilityStmt, LockStmt);
+  next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
+                    destination, completion);
+  if (is_lock) cpp_call(lease_locked_tables);
+}
+
+}  // namespace
+
+void install_snapshot_statements() {
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+}
+
+std::string make_snapshot_bootstrap_sql(const std::string& quoted_library_path) {
+  return fmt::format(kBootstrapSql, quoted_library_path);
+}
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(nyala_export_snapshot);
+Datum nyala_export_snapshot(PG_FUNCTION_ARGS) {
+  const char* local_identifier = TextDatumGetCString(pg_export_snapshot(fcinfo));
+  const Timestamp timestamp = cpp_call(export_snapshot);
+  return CStringGetTextDatum(psprintf("%s-%016" PRIX64 "-%016" PRIX64, local_identifier,
+                                      get_shared_state().reader_id, timestamp.value));
+}
+
+}  // extern "C"
+
+}  // namespace nyala
