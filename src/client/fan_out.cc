@@ -192,7 +192,8 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   if (options_.max_background_delay > 0s) {
     // The jitter separates the clients that one outage has synchronized.
     const Duration limit = std::min(failure_duration / 2, options_.max_background_delay);
-    backoff += limit / 2 + Duration(context_.environment.get_random().draw_below(limit.count() + 1));
+    backoff +=
+        limit / 2 + Duration(context_.environment.get_random().draw_below(limit.count() + 1));
   }
   schedule_retry(position, needs_leader ? std::max(backoff, failure.retry_delay) : backoff);
   return {};

@@ -44,10 +44,11 @@ TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease)
 
 std::optional<Error> make_lease_limit_error(bool is_refused) {
   if (!is_refused) return std::nullopt;
-  return Error{ErrorCode::kResourceExhausted,
-               fmt::format("the snapshot could not be leased, because a tablet has reached its lease "
-                           "limit: max_lease_count={}; close idle cursors, scans and transactions",
-                           kMaxLeaseCount)};
+  return Error{
+      ErrorCode::kResourceExhausted,
+      fmt::format("the snapshot could not be leased, because a tablet has reached its lease "
+                  "limit: max_lease_count={}; close idle cursors, scans and transactions",
+                  kMaxLeaseCount)};
 }
 
 LeaseDescription describe_lease(Context& context, std::vector<TableHandle> tables,

@@ -51,8 +51,8 @@ class LeaseRequest : public FanOut {
   std::optional<Error> refusal_;
 };
 
-/// Renews a lease on the context's loop, and releases it when destroyed. Each renewal is a log entry
-/// per tablet, so each successful one doubles the duration, and the interval with it.
+/// Renews a lease on the context's loop, and releases it when destroyed. Each renewal is a log
+/// entry per tablet, so each successful one doubles the duration, and the interval with it.
 class RenewedLease : public SnapshotLease {
  public:
   RenewedLease(Context& context, LeaseDescription lease);

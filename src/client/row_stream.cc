@@ -18,9 +18,11 @@ constexpr size_t kInitialIncrementalBytes = 64 << 10;
 }  // namespace
 
 RowStream::RowStream(Context& context, ReadSettings settings,
-                     const std::vector<RemoteTablet*>& tablets,
-                     bool is_incremental, std::function<void(Result<void>)> on_progress)
-    : context_(context), on_progress_(std::move(on_progress)), settings_(std::move(settings)),
+                     const std::vector<RemoteTablet*>& tablets, bool is_incremental,
+                     std::function<void(Result<void>)> on_progress)
+    : context_(context),
+      on_progress_(std::move(on_progress)),
+      settings_(std::move(settings)),
       window_bytes_(std::min(context.options.max_prefetch_bytes,
                              is_incremental ? kInitialIncrementalBytes : SIZE_MAX)) {
   CursorGroup cursors;
@@ -123,12 +125,18 @@ void RowStream::finish_read(std::list<ChunkRead>::iterator read, Result<void> re
 }
 
 Result<std::optional<ColumnBatch>> RowStream::take_batch() {
-  if (batches_.empty()) return std::nullopt;
+  const size_t max_bytes = context_.options.max_prefetch_bytes;
+  window_bytes_ = std::min(window_bytes_ + std::exchange(last_batch_bytes_, 0), max_bytes);
+  if (batches_.empty()) {
+    fill_pipeline();
+    return std::nullopt;
+  }
   const SharedBytes encoded = std::move(batches_.front());
   batches_.pop_front();
   buffered_bytes_ -= encoded.get_size();
-  window_bytes_ = std::min(window_bytes_ + encoded.get_size(), context_.options.max_prefetch_bytes);
-  fill_pipeline();
+  last_batch_bytes_ = encoded.get_size();
+  // The consumer of an incremental stream may never finish its first batch.
+  if (window_bytes_ > kInitialIncrementalBytes || window_bytes_ == max_bytes) fill_pipeline();
   ByteReader reader(encoded.get_view());
   return read_column_batch(reader);
 }

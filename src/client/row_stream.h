@@ -51,9 +51,10 @@ class RowStream {
   std::list<ChunkRead> reads_;
   std::deque<SharedBytes> batches_;
   size_t buffered_bytes_ = 0;
-  /// The bytes that may be buffered or requested. It grows by each batch that is taken, up to
+  /// The bytes that may be buffered or requested. It grows by each batch that is consumed, up to
   /// ClientOptions::max_prefetch_bytes.
   size_t window_bytes_;
+  size_t last_batch_bytes_ = 0;
   bool has_resumed_ = false;
   bool is_paused_ = false;
 };

@@ -89,10 +89,11 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
 }  // namespace
 
 void install_local_feature_checks() {
-  DefineCustomBoolVariable(
-      "nyala.is_primary_gateway",
-      "Whether this gateway serves the cluster's advisory locks, notifications and transaction IDs.",
-      nullptr, &is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("nyala.is_primary_gateway",
+                           "Whether this gateway serves the cluster's advisory locks, "
+                           "notifications and transaction IDs.",
+                           nullptr, &is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr, nullptr,
+                           nullptr);
   previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
   if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;

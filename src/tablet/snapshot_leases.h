@@ -22,7 +22,9 @@ class SnapshotLeases {
   /// Sorted and distinct.
   std::vector<Timestamp> get_leased_timestamps() const;
   /// kMaxTimestamp if there is no lease.
-  Timestamp get_next_expiry() const { return expiries_.empty() ? kMaxTimestamp : expiries_.begin()->first; }
+  Timestamp get_next_expiry() const {
+    return expiries_.empty() ? kMaxTimestamp : expiries_.begin()->first;
+  }
   size_t get_lease_count() const { return leases_.size(); }
 
   void write_leases(ByteWriter& writer) const;

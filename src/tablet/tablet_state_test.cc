@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "common/lease_limits.h"
 #include "common/check.h"
+#include "common/lease_limits.h"
 #include "sim/simulation.h"
 
 namespace nyala {

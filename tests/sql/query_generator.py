@@ -182,6 +182,94 @@ HAVING_CONDITIONS = [
     "avg(<float>) <comparison> max(<integer>)",
     "sum(price) / count(*) <comparison> sum(small)",
 ]
+# In these templates, <source> is one of SOURCES and <aggregate> one of AGGREGATES.
+RECURSIVE_QUERIES = [
+    f"WITH RECURSIVE reached (node, depth) AS (SELECT * FROM (VALUES (1, 0), (3, 0)) v {union}"
+    f" ({step})) SELECT * FROM reached"
+    for union in ("UNION", "UNION ALL")
+    for step in [
+        "SELECT id::integer, depth + 1 FROM reached JOIN samples s ON s.depot_id = node"
+        " WHERE depth < 3 AND <boolean> ORDER BY id, depth LIMIT 7",
+        "SELECT s.depot_id, depth + 1 FROM samples s JOIN reached ON id = node + 1"
+        " WHERE depth < 5 AND <boolean> LIMIT 1000",
+        "SELECT DISTINCT s.depot_id, depth + 1 FROM samples s JOIN reached ON small = node"
+        " WHERE depth < 2 AND <boolean>",
+        "SELECT total, depth + 1 FROM reached, LATERAL (SELECT (count(<decimal>) % 20)::integer"
+        " total FROM <source> WHERE s.depot_id = node AND <boolean>) t WHERE depth < 4",
+        "WITH previous AS (TABLE reached) SELECT (count(*) % 20)::integer, depth + 1 FROM samples s"
+        " JOIN previous ON s.depot_id = node WHERE depth < 4 AND <boolean> GROUP BY depth",
+    ]
+]
+OUTER_REFERENCE_QUERIES = [
+    f"SELECT k, t.* FROM (VALUES (1), (2), (NULL)) keys (k), LATERAL (SELECT {first}, {second},"
+    f" <aggregate> FROM <source> WHERE <boolean> {condition}"
+    f" GROUP BY {grouping}) t"
+    for first in ("k", "k + 1", "k + small", "(SELECT k)", "coalesce(k, 0)", "flag")
+    for second in ("<boolean>", "k * 2")
+    for condition in ("", "AND small > k")
+    for grouping in (
+        "ROLLUP (1, 2)",
+        "CUBE (1, 2)",
+        "GROUPING SETS (1, 2, ())",
+        "1, ROLLUP (2)",
+        "1, 2",
+    )
+]
+AGGREGATE_SUBQUERY_QUERIES = [
+    f"SELECT {key}, <aggregate>, {output} FROM <source> WHERE <boolean>"
+    f" GROUP BY {grouping} HAVING {condition}"
+    for key in ("small", "reverse(code)")
+    for grouping in ("1", "ROLLUP (1)")
+    for output in (
+        "count(*)",
+        "(SELECT max(fee) FROM depots x WHERE x.depot_id < min(s.depot_id) + count(s.id) % 5)",
+        "EXISTS (SELECT FROM tariffs x WHERE x.tariff_id = count(s.flag))",
+        "sum(small) IN (SELECT tariff_id FROM tariffs)",
+    )
+    for condition in (
+        "true",
+        "EXISTS (SELECT FROM samples x WHERE x.medium = sum(s.small))",
+        "NOT EXISTS (SELECT FROM depots x WHERE x.depot_id = count(s.id) AND x.fee = max(s.small))",
+        "count(*) > (SELECT count(*) FROM depots) OR avg(<integer>) > ALL (SELECT fee FROM depots)",
+        "sum(<decimal>) > (SELECT avg(price) FROM samples)",
+    )
+]
+# count_call returns the number of its calls in the transaction. No plan may change that number.
+VOLATILE_QUERIES = [
+    f"WITH result AS MATERIALIZED ({query})"
+    " SELECT result::text FROM result UNION ALL SELECT count_call()::text"
+    for query in [
+        "SELECT <aggregate> FROM samples s JOIN generate_series(count_call(), 9) n"
+        " ON s.depot_id = n",
+        "SELECT <aggregate> FROM samples s JOIN generate_series(count_call(), 200) n"
+        " ON s.depot_id = n % 2",
+        "SELECT id, n FROM samples s JOIN (VALUES (count_call()), (7)) v (n) ON s.depot_id = n"
+        " ORDER BY small + <integer>, id, n LIMIT 9",
+        "SELECT sum((SELECT count_call()) * small) FROM <source> WHERE <boolean> AND <boolean>",
+        "SELECT sum(CASE WHEN <boolean> AND id < 9 THEN (SELECT count_call()) END) FROM <source>",
+        "SELECT max(coalesce(<integer>, (SELECT count_call()))) FROM samples s WHERE id < 4",
+        "SELECT sum((SELECT count_call())) FILTER (WHERE <boolean>) FROM samples s WHERE id < 3",
+        "SELECT count(*) FILTER (WHERE <boolean> OR small > (SELECT count_call())) FROM samples s"
+        " WHERE id < 3",
+        "SELECT id FROM samples s"
+        " WHERE CASE WHEN id < 3 AND <boolean> THEN small < (SELECT count_call()) END",
+        "SELECT id FROM samples s WHERE id < 4 AND <boolean>"
+        " ORDER BY small * (SELECT count_call()), id LIMIT 2",
+        "SELECT count(*), sum(count_call()) FROM <source> WHERE <boolean>",
+        "SELECT count(*) * (count_call() * 0), count(*) * (count_call() * 0) FROM <source>"
+        " WHERE <boolean> GROUP BY ROLLUP (flag)",
+        "SELECT small FROM <source> WHERE <boolean> GROUP BY 1 HAVING count_call() + count(*) > 0",
+        "SELECT small FROM samples s WHERE id < 3 AND <boolean> GROUP BY 1"
+        " HAVING count(*) >= (SELECT count_call())",
+        "SELECT id, count_call() FROM samples s WHERE <boolean> ORDER BY id LIMIT 5 OFFSET 2",
+    ]
+]
+COMPOSITE_QUERIES = {
+    "recursive": RECURSIVE_QUERIES,
+    "outer_reference": OUTER_REFERENCE_QUERIES,
+    "aggregate_subquery": AGGREGATE_SUBQUERY_QUERIES,
+    "volatile": VOLATILE_QUERIES,
+}
 
 
 class QueryGenerator:
@@ -210,6 +298,24 @@ class QueryGenerator:
         keys = ", ".join(f"{key} {self.random.choice(orders)}" for key in sort_keys)
         limit, offset = self.random.randint(1, 30), self.random.randint(0, 2)
         return f" ORDER BY {keys} LIMIT {limit} OFFSET {offset}"
+
+    def generate_composite_query(self, kind):
+        template = self.random.choice(COMPOSITE_QUERIES[kind])
+        template = template.replace("<source>", self.random.choice(SOURCES))
+        template = template.replace("<aggregate>", self.random.choice(AGGREGATES))
+        return self.expand_template(template, 2)
+
+    def generate_policy(self):
+        """Returns a condition on `samples` that hides some of its rows."""
+        restriction = self.random.choice(
+            ["id % 3 <> 0", "label ~ '^[ad]'", "depot_id IN (SELECT depot_id FROM depots)"]
+        )
+        condition = self.expand_template("<boolean> IS NOT FALSE", 1)
+        return f"{restriction} AND {condition.replace('s.depot_id', 'depot_id')}"
+
+    def generate_query(self, index):
+        """Returns a row query for every third index, and otherwise an aggregate query."""
+        return self.generate_row_query() if index % 3 == 0 else self.generate_aggregate_query()
 
     def generate_row_query(self):
         value = self.generate_expression(self.random.choice(VALUE_KINDS), 2)

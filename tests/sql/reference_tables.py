@@ -18,6 +18,11 @@ SAMPLE_COLUMNS = """
     wide numeric(30,6), label text, code varchar(8), payload bytea, token uuid, day date,
     local_time timestamp, started timestamptz, finished timestamptz, depot_id integer"""
 
+COUNT_CALL_DEFINITION = """
+    CREATE FUNCTION count_call() RETURNS integer LANGUAGE plpgsql AS $$
+    DECLARE call_count integer := nullif(current_setting('test.call_count', true), '');
+    BEGIN RETURN set_config('test.call_count', (coalesce(call_count, 0) + 1)::text, true); END $$"""
+
 LABELS = ["", "a", "A", "ab", "a_b", "a%b", "a\\b", "delivered", "Zebra", "é", "éa", "日本", " b "]
 # The Kelvin sign and the dotted I have ASCII letters as their lower case.
 LABELS += ["\u212a\u0130", "ki", "Éa"]
@@ -137,6 +142,7 @@ class ReferenceTables:
             "tariff_id integer PRIMARY KEY, depot_id integer, tariff_code text, country text",
             tariffs,
         )
+        self.connection.execute(COUNT_CALL_DEFINITION)
 
     @contextmanager
     def use_setting(self, name, value):
@@ -168,9 +174,9 @@ class ReferenceTables:
         with self.use_setting("search_path", f"pg_temp, {self.schema}"):
             return self.get_outcome(query)
 
-    def assert_same_outcome(self, query):
+    def assert_same_outcome(self, query, expected=None):
         """Compares the order of the rows too if `query` ends with a LIMIT. Returns the outcome."""
-        expected = self.get_expected_outcome(query)
+        expected = expected or self.get_expected_outcome(query)
         actual = self.get_outcome(query)
         if isinstance(expected, str) or isinstance(actual, str):
             assert actual == expected, f"{query}: {actual!s:.200}, expected {expected!s:.200}"

@@ -4,8 +4,9 @@ import os
 from collections import Counter
 
 import pytest
-from sql.query_generator import QueryGenerator
+from sql.query_generator import COMPOSITE_QUERIES, QueryGenerator
 from sql.reference_tables import TIME_ZONES
+from sql.test_read_scans import use_new_role
 
 SEED_COUNT = int(os.environ.get("NYALA_QUERY_SEEDS", len(TIME_ZONES)))
 QUERY_COUNT = 100
@@ -17,15 +18,51 @@ def test_generated_queries_agree_with_heap_tables(sample_tables, seed):
     executions = Counter()
     with sample_tables.use_setting("timezone", TIME_ZONES[seed % len(TIME_ZONES)]):
         for index in range(QUERY_COUNT):
-            is_row_query = index % 3 == 0
-            query = (
-                generator.generate_row_query()
-                if is_row_query
-                else generator.generate_aggregate_query()
-            )
+            query = generator.generate_query(index)
             # Whether a failing expression is reached depends on the plan, in PostgreSQL too.
             if isinstance(sample_tables.get_expected_outcome(query), str):
                 continue
             sample_tables.assert_same_outcome(query)
             executions[sample_tables.classify_execution(query)] += 1
     assert executions["pushed"] + executions["regrouped"] > QUERY_COUNT / 2, executions
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 2))
+@pytest.mark.parametrize("kind", COMPOSITE_QUERIES)
+def test_generated_composite_queries_agree_with_heap_tables(sample_tables, kind, seed):
+    generator = QueryGenerator(seed)
+    compared_count = 0
+    for _ in range(QUERY_COUNT // 2):
+        query = generator.generate_composite_query(kind)
+        expected = sample_tables.get_expected_outcome(query)
+        if not isinstance(expected, str):
+            sample_tables.assert_same_outcome(query, expected)
+            compared_count += 1
+    assert compared_count > QUERY_COUNT / 4
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_generated_queries_obey_a_policy(sample_tables, seed):
+    generator = QueryGenerator(seed)
+    policy = generator.generate_policy()
+    visible_rows = f"(SELECT * FROM samples WHERE {policy} OFFSET 0) s"
+    queries = [generator.generate_query(index) for index in range(QUERY_COUNT // 4)]
+    outcomes = [
+        sample_tables.get_expected_outcome(query.replace("samples s", visible_rows))
+        for query in queries
+    ]
+    try:
+        with use_new_role(
+            sample_tables,
+            "GRANT SELECT ON samples, depots, tariffs TO {role}",
+            "ALTER TABLE samples ENABLE ROW LEVEL SECURITY",
+            f"CREATE POLICY generated ON samples USING ({policy})",
+        ):
+            for query, expected in zip(queries, outcomes, strict=True):
+                if not isinstance(expected, str):
+                    sample_tables.assert_same_outcome(query, expected)
+    finally:
+        sample_tables.connection.execute(
+            "DROP POLICY IF EXISTS generated ON samples;"
+            " ALTER TABLE samples DISABLE ROW LEVEL SECURITY"
+        )

@@ -105,11 +105,16 @@ std::optional<ScanPlan> AggregateScan::make_plan() try {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   TranslatedJoins joins = translate_joined_inputs(node_, description_, translator, kMaxCopyCount);
+  remote_.set_copy_count(joins.copy_count);
   std::vector<Expression> conjuncts;
   foreach_ptr(Node, filter, description_.filters) {
     const Expression& conjunct =
         conjuncts.emplace_back(translator.translate_expression(filter).value);
+    translator.add_guard(ExpressionTranslator::GuardKind::kTrue, conjunct);
     if (is_constant(conjunct) && conjunct != make_boolean(true)) break;
+  }
+  for (const Expression& filter : joins.filters) {
+    translator.add_guard(ExpressionTranslator::GuardKind::kTrue, filter);
   }
   std::ranges::move(joins.filters, std::back_inserter(conjuncts));
   ScanPlan plan{.is_aggregation = true, .copy_count = joins.copy_count};

@@ -1,10 +1,11 @@
 #include "gateway/read/aggregate_paths.h"
 
-#include <utility>
+#include <optional>
 
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/regrouping.h"
+#include "gateway/read/table_conditions.h"
 
 extern "C" {
 #include <catalog/pg_constraint.h>
@@ -84,38 +85,23 @@ bool plan_final_groups(PlannerInfo* root, const Grouping& grouping, const Pushdo
   return true;
 }
 
-int compare_security_levels(const ListCell* left, const ListCell* right) {
-  return static_cast<int>(lfirst_node(RestrictInfo, left)->security_level) -
-         static_cast<int>(lfirst_node(RestrictInfo, right)->security_level);
+List* get_clauses(List* conditions) {
+  List* clauses = NIL;
+  foreach_node(RestrictInfo, condition, conditions) clauses = lappend(clauses, condition->clause);
+  return clauses;
 }
 
-/// Sets the filters and joins of `scan`, and returns the conditions that cannot be pushed, with
-/// the security conditions first.
-List* describe_source(const ScanSource& source, ScanPath& scan) {
-  ScanDescription& description = scan.description;
-  description.relation_index = source.scope.relation_index;
-  // As in PostgreSQL, conditions without columns come first and may keep others from failing.
-  int constant_count = 0;
-  List* unpushed = NIL;
-  List* local_conditions = NIL;
-  for (List* conditions : {source.table->baserestrictinfo, source.conditions}) {
-    foreach_node(RestrictInfo, condition, conditions) {
-      if (!source.scope.can_push_expression(condition->clause)) {
-        unpushed = lappend(unpushed, condition);
-      } else if (condition->pseudoconstant) {
-        description.filters =
-            list_insert_nth(description.filters, constant_count++, condition->clause);
-      } else {
-        description.filters = lappend(description.filters, condition->clause);
-      }
-    }
-    list_sort(unpushed, compare_security_levels);
-    foreach_node(RestrictInfo, condition, std::exchange(unpushed, NIL)) {
-      local_conditions = lappend(local_conditions, condition->clause);
-    }
-  }
+/// Sets the filters and joins of `scan`, and returns the conditions that are not pushed. Returns
+/// nothing if the servers would aggregate hidden rows, whose groups EXPLAIN ANALYZE would count.
+std::optional<List*> describe_source(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
+  const DividedConditions divided =
+      divide_conditions(root, source.table, source.scope,
+                        list_concat_copy(source.table->baserestrictinfo, source.conditions));
+  if (divided.has_local_security_condition) return std::nullopt;
+  scan.description.relation_index = source.scope.relation_index;
+  scan.description.filters = get_clauses(divided.pushed);
   add_joined_inputs(source, scan);
-  return local_conditions;
+  return get_clauses(divided.local);
 }
 
 /// A MinMaxAggPath is unsuitable: its plan makes the planner replace the Aggrefs of all plans.
@@ -146,7 +132,9 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
   parent->consider_parallel = false;
   ScanPath* scan = make_scan_path(kAggregatePathMethods, parent, grouping.target);
   scan->base.custom_paths = lappend(NIL, grouping.fallback);
-  List* local_conditions = describe_source(*source, *scan);
+  const std::optional<List*> unpushed_conditions = describe_source(root, *source, *scan);
+  if (!unpushed_conditions) return;
+  List* local_conditions = *unpushed_conditions;
   const bool needs_regrouping =
       local_conditions != NIL || root->parse->groupingSets != NIL || search.has_grouping_function;
   if ((needs_regrouping || !plan_final_groups(root, grouping, source->scope, *scan)) &&

@@ -95,6 +95,12 @@ class CallRewrite {
     if (exprType(argument_) == FLOAT4OID) argument_ = make_cast(argument_, FLOAT8OID);
     Node* sum = make_sum();
     if (type == NUMERICOID) return make_call(F_NUMERIC_DIV, sum, count_values());
+    if (type == FLOAT8OID) {
+      // PostgreSQL starts this sum at 0, so it is never -0.
+      sum = make_call(F_FLOAT8PL, sum,
+                      reinterpret_cast<Node*>(makeConst(FLOAT8OID, -1, InvalidOid, sizeof(double),
+                                                        Float8GetDatum(0), false, true)));
+    }
     return make_call(type == INTERVALOID ? F_INTERVAL_DIV : F_FLOAT8DIV, sum,
                      make_cast(count_values(), FLOAT8OID));
   }
@@ -209,7 +215,12 @@ Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
 Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite) {
   if (expression == nullptr) return nullptr;
   if (IsA(expression, Aggref)) return rewrite_call(*castNode(Aggref, expression), *rewrite);
-  return expression_tree_mutator(expression, rewrite_aggregates, rewrite);
+  const int call_count = rewrite->second_level_call_count;
+  Node* result = expression_tree_mutator(expression, rewrite_aggregates, rewrite);
+  // The planner keeps one alternative, and the executor crashes on a gap in the call numbers.
+  rewrite->has_failed |=
+      IsA(expression, AlternativeSubPlan) && rewrite->second_level_call_count != call_count;
+  return result;
 }
 
 }  // namespace nyala

@@ -145,7 +145,8 @@ Datum make_sum_datum(const OutputColumn& output, const ColumnBatch& batch, size_
 /// Divides as the final functions of PostgreSQL's avg do.
 Datum make_average_datum(Oid type, Datum sum, int64_t count) {
   const auto divisor = static_cast<double>(count);
-  if (type == FLOAT8OID) return Float8GetDatum(DatumGetFloat8(sum) / divisor);
+  // PostgreSQL starts this sum at 0, so it is never -0.
+  if (type == FLOAT8OID) return Float8GetDatum((0.0 + DatumGetFloat8(sum)) / divisor);
   if (type == INTERVALOID) return DirectFunctionCall2(interval_div, sum, Float8GetDatum(divisor));
   return DirectFunctionCall2(numeric_div, sum, NumericGetDatum(int64_to_numeric(count)));
 }
@@ -191,6 +192,8 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
     output.value_index = add_plan_aggregate(plan, {AggregateKind::kCount, {}, std::move(filter)});
     return output;
   }
+  const ExpressionTranslator::GuardScope guards(translator);
+  if (filter) translator.add_guard(ExpressionTranslator::GuardKind::kTrue, *filter);
   Operand argument = translator.translate_expression(linitial_node(TargetEntry, call.args)->expr);
   const bool is_distinct = call.aggdistinct != NIL;
   AggregateKind kind = AggregateKind::kCount;
@@ -226,6 +229,12 @@ std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& trans
   if (description.is_grouped && plan.projections.empty()) {
     plan.projections.push_back(make_boolean(true));
   }
+  for (OutputColumn& output : outputs) {
+    // The servers return 0 as the key of a group of -0. The minimum is one of the group's values.
+    const Expression& key = plan.projections[output.value_index];
+    if (is_float(key.type))
+      output.value_index = add_plan_aggregate(plan, {AggregateKind::kMin, key});
+  }
   foreach_node(Aggref, call, description.aggregates) {
     outputs.push_back(add_aggregate(plan, translator, *call));
   }
@@ -245,6 +254,7 @@ Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator tra
   std::vector<Expression> conjuncts;
   foreach_ptr(Node, condition, description.group_filters) {
     conjuncts.push_back(translator.translate_expression(condition).value);
+    translator.add_guard(ExpressionTranslator::GuardKind::kTrue, conjuncts.back());
   }
   return combine_predicates(ExpressionKind::kAnd, std::move(conjuncts));
 }

@@ -1,6 +1,7 @@
 #include "gateway/read/expression_algebra.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <limits>
 
@@ -48,7 +49,25 @@ ErrorRisk get_operation_risk(const Expression& expression) {
   }
 }
 
+/// Requires equal expressions.
+bool has_same_signs(const Expression& left, const Expression& right) {
+  const auto is_negative_float = [](const Value& value) {
+    const auto* number = std::get_if<double>(&value);
+    return number != nullptr && std::signbit(*number);
+  };
+  return std::ranges::equal(left.values, right.values, {}, is_negative_float, is_negative_float) &&
+         std::ranges::equal(left.arguments, right.arguments, has_same_signs);
+}
+
 }  // namespace
+
+bool is_identical(const Expression& left, const Expression& right) {
+  return left == right && has_same_signs(left, right);
+}
+
+bool is_identical(const Aggregate& left, const Aggregate& right) {
+  return left == right && (!left.argument || has_same_signs(*left.argument, *right.argument));
+}
 
 int get_integer_digit_count(Type type) {
   switch (type.kind) {

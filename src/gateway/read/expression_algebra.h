@@ -81,10 +81,16 @@ bool is_lossless_cast(Type source, Type target);
 /// Inserts a kCast, unless the type is already `type` or the cast of a constant can be folded.
 Expression cast_expression(Expression operand, Type type);
 
+/// Unlike ==, tells the constant -0 from 0.
+bool is_identical(const Expression& left, const Expression& right);
+bool is_identical(const Aggregate& left, const Aggregate& right);
+
 /// Returns the index of `element`, which is appended if it is absent.
 template <class T>
 uint32_t add_distinct_element(std::vector<T>& elements, T element) {
-  const auto index = std::ranges::find(elements, element) - elements.begin();
+  const auto index =
+      std::ranges::find_if(elements, [&](const T& other) { return is_identical(other, element); }) -
+      elements.begin();
   if (index == std::ssize(elements)) elements.push_back(std::move(element));
   return index;
 }

@@ -77,6 +77,36 @@ void ExpressionTranslator::add_group_output(const Node* node, std::optional<Oper
   group_outputs_.emplace_back(node, std::move(value));
 }
 
+void ExpressionTranslator::add_guard(GuardKind kind, const Expression& expression) {
+  if (!probe_) return;
+  std::optional<Expression>& guard = guards_.emplace_back();
+  if (!group_outputs_.empty()) return;
+  switch (kind) {
+    case GuardKind::kTrue:
+      guard = expression;
+      break;
+    case GuardKind::kNotTrue:
+      guard = replace_null_predicate(negate_predicate(expression), true);
+      break;
+    case GuardKind::kNotFalse:
+      guard = replace_null_predicate(expression, true);
+      break;
+    case GuardKind::kNull:
+      guard = make_null_test(expression);
+      break;
+  }
+}
+
+bool ExpressionTranslator::is_reached(int runtime_value_index) const {
+  if (!probe_ || !probe_->is_pending(runtime_value_index)) return true;
+  std::vector<Expression> conditions;
+  for (const std::optional<Expression>& guard : guards_) {
+    if (!guard) throw UnsupportedExpression{};
+    conditions.push_back(*guard);
+  }
+  return probe_->has_matching_row(std::move(conditions));
+}
+
 Operand ExpressionTranslator::translate_expression(const void* expression) {
   Operand operand = translate_operand(expression);
   require_support(measure_depth(operand.value) <= kMaxDepth &&
@@ -93,6 +123,7 @@ std::optional<TypedDatum> ExpressionTranslator::find_constant(const void* expres
   const int index = get_placeholder_index(node);
   if (index < 0) return std::nullopt;
   const Oid type = get_node<Param>(node).paramtype;
+  if (!is_reached(index)) return TypedDatum{type, {.value = 0, .isnull = true}};
   return read_runtime_value_ ? TypedDatum{type, read_runtime_value_(index)}
                              : make_sample_constant(type);
 }
@@ -215,11 +246,17 @@ Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
     return translate_value(condition);
   };
   const Expr* default_result = selection.defresult;
+  const GuardScope guards(*this);
   foreach_node(CaseWhen, branch, selection.args) {
     Expression condition = translate_condition(branch->expr);
     if (!is_known(condition)) {
+      {
+        const GuardScope branch_guards(*this);
+        add_guard(GuardKind::kTrue, condition);
+        results.push_back(translate_operand(branch->result));
+      }
+      add_guard(GuardKind::kNotTrue, condition);
       conditions.push_back(std::move(condition));
-      results.push_back(translate_operand(branch->result));
     } else if (condition == make_boolean(true)) {
       default_result = branch->result;
       break;
@@ -231,9 +268,11 @@ Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
 
 Operand ExpressionTranslator::translate_coalesce(const CoalesceExpr& selection) {
   std::vector<Operand> arguments;
+  const GuardScope guards(*this);
   foreach_ptr(Node, argument, selection.args) {
     const Expression& value = arguments.emplace_back(translate_operand(argument)).value;
     if (is_known(value) && !is_null_constant(value)) break;
+    add_guard(GuardKind::kNull, value);
   }
   return make_coalesce(std::move(arguments));
 }

@@ -37,6 +37,33 @@ class ExpressionTranslator {
   ExpressionTranslator(int relation_index, ValueSource read_runtime_value)
       : relation_index_(relation_index), read_runtime_value_(std::move(read_runtime_value)) {}
 
+  struct SubqueryProbe {
+    /// True if reading the runtime value with the given index would run a subquery.
+    std::function<bool(int)> is_pending;
+    /// True if a row of the table satisfies all of the given conditions.
+    std::function<bool(std::vector<Expression>)> has_matching_row;
+  };
+
+  /// Removes the guards that are added while it exists.
+  class GuardScope {
+   public:
+    explicit GuardScope(ExpressionTranslator& translator)
+        : guards_(translator.guards_), initial_count_(guards_.size()) {}
+    ~GuardScope() { guards_.resize(initial_count_); }
+
+   private:
+    std::vector<std::optional<Expression>>& guards_;
+    size_t initial_count_;
+  };
+
+  /// What a guard's expression must be for a row to reach the later expressions.
+  enum class GuardKind : uint8_t { kTrue, kNotTrue, kNotFalse, kNull };
+
+  /// With a probe, a subquery that no row reaches is not run, and NULL stands for its value.
+  void set_subquery_probe(SubqueryProbe probe) { probe_ = std::move(probe); }
+  /// Declares that the expressions translated from now on are evaluated only for some rows.
+  void add_guard(GuardKind kind, const Expression& expression);
+
   /// Defines a column of a joined input as an expression over the scanned relation.
   void add_joined_column(const Var& column, Expression lookup);
 
@@ -57,6 +84,7 @@ class ExpressionTranslator {
     Expression lookup;
   };
 
+  bool is_reached(int runtime_value_index) const;
   Operand translate_operand(const void* expression);
   Expression translate_value(const void* expression) { return translate_operand(expression).value; }
   std::vector<Operand> translate_operands(const List* expressions);
@@ -97,6 +125,9 @@ class ExpressionTranslator {
 
   int relation_index_;
   ValueSource read_runtime_value_;
+  std::optional<SubqueryProbe> probe_;
+  /// Kept only with a probe. A condition on groups cannot be probed, and has no value.
+  std::vector<std::optional<Expression>> guards_;
   std::vector<JoinedColumn> joined_columns_;
   /// An output without a value is not supported.
   std::vector<std::pair<const Node*, std::optional<Operand>>> group_outputs_;

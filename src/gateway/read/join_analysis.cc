@@ -6,18 +6,43 @@
 #include "gateway/read/table_paths.h"
 
 extern "C" {
+#include <optimizer/clauses.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/pathnode.h>
 #include <parser/parsetree.h>
 }
 
 namespace nyala {
 namespace {
 
-/// The input appears twice in the plan, in the pushed join and in its fallback, and the planner
-/// cannot turn a subquery's paths into two plans.
-bool can_plan_twice(PlannerInfo* root, const RelOptInfo* input) {
+/// A subplan may call a volatile function, which contain_volatile_functions does not see.
+bool is_repeatable(void* expression) {
+  auto* node = static_cast<Node*>(expression);
+  return !contain_volatile_functions(node) && !contain_subplans(node);
+}
+
+/// The input appears twice in the plan: in the pushed join, and in its fallback or below its limit.
+/// So a second read must give the same rows and have no effect.
+bool can_read_twice(PlannerInfo* root, const RelOptInfo* input) {
   for (int index = -1; (index = bms_next_member(input->relids, index)) >= 0;) {
-    const RTEKind kind = planner_rt_fetch(index, root)->rtekind;
-    if (kind == RTE_SUBQUERY || kind == RTE_TABLEFUNC) return false;
+    const RelOptInfo* relation = find_base_rel_ignore_join(root, index);
+    if (relation == nullptr) continue;
+    const RangeTblEntry* entry = planner_rt_fetch(index, root);
+    // The planner cannot turn a subquery's paths into two plans.
+    if (entry->rtekind == RTE_SUBQUERY || entry->rtekind == RTE_TABLEFUNC) return false;
+    // The scans of a recursive query's work table share one read position.
+    if (entry->self_reference || entry->tablesample != nullptr) return false;
+    if (!is_repeatable(entry->functions) || !is_repeatable(entry->values_lists) ||
+        !is_repeatable(relation->reltarget->exprs)) {
+      return false;
+    }
+    foreach_node(RestrictInfo, condition,
+                 list_concat_copy(relation->baserestrictinfo, relation->joininfo)) {
+      if (bms_is_subset(condition->required_relids, input->relids) &&
+          !is_repeatable(condition->clause)) {
+        return false;
+      }
+    }
   }
   return true;
 }
@@ -80,7 +105,7 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
   if (!can_benefit || join->reloptkind != RELOPT_JOINREL ||
       !(has_columns || type == JOIN_SEMI || type == JOIN_ANTI) ||
       inner->lateral_relids != nullptr || inner->rows > kMaxJoinedRowCount ||
-      !can_plan_twice(root, inner)) {
+      !can_read_twice(root, inner)) {
     return;
   }
   const ScanSource* outer_source = find_scan_source(root, outer);

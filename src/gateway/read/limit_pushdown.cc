@@ -6,6 +6,7 @@
 
 extern "C" {
 #include <optimizer/optimizer.h>
+#include <parser/parsetree.h>
 }
 
 namespace nyala {
@@ -82,8 +83,11 @@ bool add_sort_keys(PlannerInfo* root, const PushdownScope& scope, ScanPath& scan
 
 /// Makes `scan` select the rows that the join above it would keep.
 bool add_join(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
-  // The joined inputs are read twice, and must give the same rows.
-  if (contain_volatile_functions(reinterpret_cast<Node*>(root->parse))) return false;
+  // The inputs are read to their end. PostgreSQL computes only the rows of a WITH query that the
+  // limit needs, and there may be no end.
+  for (int index = -1; (index = bms_next_member(source.scope.relations, index)) >= 0;) {
+    if (planner_rt_fetch(index, root)->rtekind == RTE_CTE) return false;
+  }
   foreach_node(RestrictInfo, condition, source.conditions) {
     if (!source.scope.can_push_expression(condition->clause)) return false;
     scan.description.join_filters = lappend(scan.description.join_filters, condition->clause);

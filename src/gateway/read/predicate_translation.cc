@@ -90,9 +90,11 @@ Expression ExpressionTranslator::translate_boolean_operation(const BoolExpr& ope
     return negate_predicate(translate_value(linitial(operation.args)));
   std::vector<Expression> predicates;
   const Expression deciding_value = make_boolean(operation.boolop == OR_EXPR);
+  const GuardScope guards(*this);
   foreach_ptr(Node, argument, operation.args) {
     const Expression& predicate = predicates.emplace_back(translate_value(argument));
     if (is_known(predicate) && predicate == deciding_value) break;
+    add_guard(operation.boolop == OR_EXPR ? GuardKind::kNotTrue : GuardKind::kNotFalse, predicate);
   }
   return combine_predicates(operation.boolop == AND_EXPR ? kAnd : kOr, std::move(predicates));
 }

@@ -18,6 +18,7 @@ namespace {
 constexpr int kMaxSearchDepth = 32;
 
 struct KeySearch {
+  PlannerInfo* root = nullptr;
   const PushdownScope* scope = nullptr;
   List* keys = NIL;
   /// Timestamp Vars whose least value in a group stands for all, as calendar_buckets.h explains.
@@ -34,7 +35,10 @@ bool is_suitable_argument(const Node* node) {
 }
 
 bool add_pushable_key(Node* node, KeySearch* search) {
-  if (!search->scope->can_push_group_key(node)) return false;
+  // A condition that only the second level evaluates may keep a subquery from running.
+  if (contains_subquery_result(node, search->root) || !search->scope->can_push_group_key(node)) {
+    return false;
+  }
   search->keys = list_append_unique(search->keys, node);
   return true;
 }
@@ -76,6 +80,10 @@ bool find_first_level_keys(List* compared, List* computed, KeySearch& search) {
     if (find_argument_keys(key, &search)) return false;
   }
   return !find_argument_keys(reinterpret_cast<Node*>(computed), &search);
+}
+
+bool has_group_input(Node* expression) {
+  return pull_var_clause(expression, PVC_INCLUDE_AGGREGATES | PVC_INCLUDE_PLACEHOLDERS) != NIL;
 }
 
 Plan* create_group_plan(PlannerInfo* /*root*/, RelOptInfo* /*parent*/, CustomPath* path,
@@ -137,12 +145,21 @@ Path* make_second_level(PlannerInfo* root, const Grouping& grouping, Path* input
 
 bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const PushdownScope& scope,
                      List* local_conditions, ScanPath& scan) {
-  if (root->parse->groupingSets != NIL && !IsA(grouping.fallback, GroupingSetsPath)) return false;
+  if (root->parse->groupingSets != NIL) {
+    if (!IsA(grouping.fallback, GroupingSetsPath)) return false;
+    // An output without columns is computed above the second level, where no set makes it NULL.
+    foreach_ptr(Node, key, grouping.keys) {
+      if (!has_group_input(key)) return false;
+    }
+  }
   AggregateRewrite rewrite{.scope = &scope};
   PathTarget* target = create_empty_pathtarget();
   foreach_ptr(Node, output, grouping.target->exprs) {
     // The planner would take a runtime value that equals such an output from the scan tuple.
-    if (pull_var_clause(output, PVC_INCLUDE_AGGREGATES | PVC_INCLUDE_PLACEHOLDERS) == NIL) continue;
+    if (!has_group_input(output)) continue;
+    // Equal outputs become one column, but each must be evaluated.
+    if (list_member(scan.scan_expressions, output) && contain_volatile_functions(output))
+      return false;
     scan.scan_expressions = lappend(scan.scan_expressions, output);
     add_column_to_pathtarget(
         target, reinterpret_cast<Expr*>(rewrite_aggregates(output, &rewrite)),
@@ -150,8 +167,8 @@ bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const Pushdown
   }
   List* having_conditions = castNode(
       List, rewrite_aggregates(reinterpret_cast<Node*>(grouping.having_conditions), &rewrite));
-  KeySearch search{.scope = &scope};
-  if (rewrite.has_failed ||
+  KeySearch search{.root = root, .scope = &scope};
+  if (rewrite.has_failed || contains_subquery_result(rewrite.pushed_calls, root) ||
       !find_first_level_keys(list_concat_copy(grouping.keys, rewrite.local_arguments),
                              list_concat_copy(grouping.other_columns, local_conditions), search)) {
     return false;

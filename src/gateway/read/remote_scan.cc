@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exec/key_selection.h"
+#include "exec/plan_validation.h"
 #include "gateway/backend_client.h"
 #include "gateway/read/snapshot.h"
 #include "gateway/relation_table.h"
@@ -41,32 +42,56 @@ bool is_key_list(const Expression& predicate, const Schema& schema) {
                              [&](const Expression& term) { return is_key_equality(term, schema); });
 }
 
+bool uses_copy_index(const Expression& expression) {
+  return expression.kind == ExpressionKind::kCopyIndex ||
+         std::ranges::any_of(expression.arguments, uses_copy_index);
+}
+
 }  // namespace
 
 RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_values)
     : node_(node),
       relation_(relation),
       local_table_(get_relation_table(relation)),
-      table_(open_table_for_scan(relation)) {
+      table_(open_table_for_scan(relation)),
+      runtime_values_(node.ss.ps, runtime_values) {
   PlanState& state = node.ss.ps;
-  runtime_expressions_ = pg_call([&] { return ExecInitExprList(runtime_values, &state); });
   if (table_) register_scan(state.state, table_, state.plan->allParam != nullptr);
 }
 
 ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
-  runtime_values_.assign(list_length(runtime_expressions_), std::nullopt);
-  const auto read_runtime_value = [this](int index) {
-    if (!runtime_values_[index]) {
-      runtime_values_[index] = pg_call([&] {
-        NullableDatum result{};
-        result.value = ExecEvalExpr(list_nth_node(ExprState, runtime_expressions_, index),
-                                    node_.ss.ps.ps_ExprContext, &result.isnull);
-        return result;
-      });
-    }
-    return *runtime_values_[index];
-  };
-  return {description.relation_index, read_runtime_value};
+  runtime_values_.clear_values();
+  unmatched_conditions_.reset();
+  ExpressionTranslator translator(description.relation_index,
+                                  [this](int index) { return runtime_values_.read_value(index); });
+  if (runtime_values_.has_pending_subquery()) {
+    translator.set_subquery_probe(
+        {.is_pending = [this](int index) { return runtime_values_.has_pending_subquery(index); },
+         .has_matching_row = std::bind_front(&RemoteScan::probe_for_row, this)});
+  }
+  return translator;
+}
+
+bool RemoteScan::probe_for_row(std::vector<Expression> conditions) {
+  if (conditions.empty() && is_known_nonempty_) return true;
+  if (conditions == unmatched_conditions_) return false;
+  ScanPlan plan{.limit = 1};
+  if (std::ranges::any_of(conditions, uses_copy_index)) {
+    // Only an aggregation has copies. It has one group if a row matches, and otherwise none.
+    plan = {.projections = {make_boolean(true)}, .is_aggregation = true, .copy_count = copy_count_};
+  }
+  set_filter(plan, conditions, get_schema());
+  require_support(validate_scan_plan(plan).has_value());
+  const uint64_t row_count = received_row_count_;
+  start_scan(std::move(plan));
+  Result<std::optional<ColumnBatch>> batch = read_batch();
+  stop_scan();
+  received_row_count_ = row_count;
+  require_support(batch || !is_evaluation_error(batch.error()));
+  const bool has_row = get_or_throw(std::move(batch)).has_value();
+  is_known_nonempty_ |= has_row;
+  if (!has_row) unmatched_conditions_ = std::move(conditions);
+  return has_row;
 }
 
 void RemoteScan::start_scan(ScanPlan plan) {

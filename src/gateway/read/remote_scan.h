@@ -8,6 +8,7 @@
 
 #include "client/scan.h"
 #include "gateway/read/expression_translator.h"
+#include "gateway/read/runtime_values.h"
 #include "gateway/read/scan_description.h"
 #include "gateway/transaction/pending_scan.h"
 
@@ -25,6 +26,9 @@ class RemoteScan {
   /// memory is reset, which must be the current memory context.
   ExpressionTranslator make_translator(const ScanDescription& description);
 
+  /// Declares the ScanPlan::copy_count of the joins, which the translator's guards may refer to.
+  void set_copy_count(uint32_t copy_count) { copy_count_ = copy_count; }
+
   /// Ends the previous scan.
   void start_scan(ScanPlan plan);
   /// Returns nothing at the end of the scan, and when none was started.
@@ -32,13 +36,19 @@ class RemoteScan {
   void stop_scan();
 
  private:
+  /// Ends the previous scan. Throws UnsupportedExpression if the conditions fail on a row.
+  bool probe_for_row(std::vector<Expression> conditions);
+
   CustomScanState& node_;
   Relation relation_;
   std::shared_ptr<const RelationTable> local_table_;
   /// Null if this transaction created or truncated the table.
   TableHandle table_;
-  List* runtime_expressions_ = NIL;
-  std::vector<std::optional<NullableDatum>> runtime_values_;
+  RuntimeValues runtime_values_;
+  /// The last probe of this execution that found no row.
+  std::optional<std::vector<Expression>> unmatched_conditions_;
+  bool is_known_nonempty_ = false;
+  uint32_t copy_count_ = 1;
   /// At most one is set.
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;

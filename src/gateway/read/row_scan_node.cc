@@ -94,6 +94,7 @@ void RowScan::start_scan() {
 RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_speculation) {
   RowRequest request;
   std::vector<Expression> conjuncts;
+  const ExpressionTranslator::GuardScope guards(translator);
   foreach_ptr(Node, filter, description_.filters) {
     try {
       Expression conjunct = translator.translate_expression(filter).value;
@@ -105,9 +106,15 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
         require_support(allows_speculation);
         request.is_speculative = true;
       }
+      translator.add_guard(ExpressionTranslator::GuardKind::kTrue, conjunct);
       conjuncts.push_back(std::move(conjunct));
     } catch (const UnsupportedExpression&) {
       request.has_all_filters = false;
+      if (description_.has_security_order) {
+        // The filter may be a security condition, without which the others would test hidden rows.
+        conjuncts.clear();
+        break;
+      }
     }
   }
   const bool needs_all_conditions = !request.has_all_filters || !allows_speculation;
@@ -120,14 +127,18 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
 /// Changes nothing if a part of the limit cannot be pushed.
 void RowScan::add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
                         RowRequest& request) const {
-  const std::optional<uint64_t> limit = find_row_limit(description_, translator);
-  if (!limit) return;
+  std::optional<uint64_t> limit;
   std::vector<Expression> join_filters;
   std::vector<Expression> sort_keys;
   try {
+    limit = find_row_limit(description_, translator);
+    if (!limit) return;
     join_filters = translate_joined_inputs(node_, description_, translator, 1).filters;
     foreach_ptr(Node, filter, description_.join_filters) {
       join_filters.push_back(translator.translate_expression(filter).value);
+    }
+    for (const Expression& filter : join_filters) {
+      translator.add_guard(ExpressionTranslator::GuardKind::kTrue, filter);
     }
     foreach_ptr(Node, key, description_.sort_keys) {
       sort_keys.push_back(translator.translate_expression(key).value);

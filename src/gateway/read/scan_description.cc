@@ -16,9 +16,9 @@ namespace {
 constexpr ParamKind kPlaceholderKind = PARAM_SUBLINK;
 
 constexpr std::array kIntegerFields = {
-    &ScanDescription::relation_index, &ScanDescription::first_relation_index,
+    &ScanDescription::relation_index,       &ScanDescription::first_relation_index,
     &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
-    &ScanDescription::is_regrouped};
+    &ScanDescription::is_regrouped,         &ScanDescription::has_security_order};
 constexpr std::array kExpressionFields = {
     &ScanDescription::filters,      &ScanDescription::group_keys,   &ScanDescription::aggregates,
     &ScanDescription::join_keys,    &ScanDescription::limits,       &ScanDescription::sort_keys,
@@ -178,6 +178,20 @@ bool is_runtime_value(Node* expression, const Bitmapset* scanned) {
 Node* extract_runtime_values(Node* expression, const Bitmapset* scanned, List** runtime_values) {
   ExtractionContext context{.scanned = scanned, .runtime_values = runtime_values};
   return replace_runtime_values(expression, &context);
+}
+
+bool contains_subquery_result(void* expression, PlannerInfo* root) {
+  auto* node = static_cast<Node*>(expression);
+  if (node == nullptr) return false;
+  if (!IsA(node, Param)) return expression_tree_walker(node, contains_subquery_result, root);
+  const Param* parameter = castNode(Param, node);
+  if (parameter->paramkind != PARAM_EXEC) return false;
+  for (; root != nullptr; root = root->parent_root) {
+    foreach_node(SubPlan, subquery, root->init_plans) {
+      if (list_member_int(subquery->setParam, parameter->paramid)) return true;
+    }
+  }
+  return false;
 }
 
 int get_placeholder_index(const Node* node) {

@@ -5,6 +5,7 @@
 
 extern "C" {
 #include <commands/explain_state.h>
+#include <nodes/pathnodes.h>
 }
 
 namespace nyala {
@@ -24,6 +25,8 @@ struct ScanDescription {
   /// The number of leading filters that PostgreSQL would evaluate before every condition that is
   /// not pushed, and that no security condition precedes. Only their errors may reach the user.
   int ordered_filter_count = 0;
+  /// Nonzero if some filters may be security conditions, so that all or none must be applied.
+  int has_security_order = 0;
 
   /// A row scan's attribute numbers.
   List* columns = NIL;
@@ -64,6 +67,9 @@ bool is_runtime_value(Node* expression, const Bitmapset* scanned);
 /// Returns a copy of `expression` in which each largest runtime value that is not a Const is
 /// replaced by a placeholder, and appends those values to `runtime_values`.
 Node* extract_runtime_values(Node* expression, const Bitmapset* scanned, List** runtime_values);
+
+/// True if `expression` uses the result of an uncorrelated subquery of this or an outer query.
+bool contains_subquery_result(void* expression, PlannerInfo* root);
 
 /// Returns the index in the runtime values if `node` is a placeholder, and otherwise -1.
 int get_placeholder_index(const Node* node);

@@ -7,6 +7,7 @@
 #include "gateway/read/pushdown_scope.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/scan_path.h"
+#include "gateway/read/table_conditions.h"
 #include "gateway/relation_table.h"
 
 extern "C" {
@@ -16,6 +17,7 @@ extern "C" {
 #include <optimizer/pathnode.h>
 #include <optimizer/paths.h>
 #include <optimizer/restrictinfo.h>
+#include <parser/parse_relation.h>
 #include <parser/parsetree.h>
 }
 
@@ -49,13 +51,6 @@ Bitmapset* get_key_attributes(const IndexOptInfo& key, int column_count) {
   return attributes;
 }
 
-bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table) {
-  const IndexOptInfo* key = find_primary_key(table);
-  const Bitmapset* attributes = find_attributes(condition->clause, table);
-  return key != nullptr && attributes != nullptr &&
-         bms_is_subset(attributes, get_key_attributes(*key, key->nkeycolumns));
-}
-
 /// Returns the fraction of the table that the servers examine for `conditions`.
 Selectivity estimate_key_selectivity(PlannerInfo* root, RelOptInfo* table, List* conditions) {
   List* key_conditions = NIL;
@@ -71,6 +66,13 @@ Selectivity estimate_key_selectivity(PlannerInfo* root, RelOptInfo* table, List*
                                 nullptr);
 }
 
+/// Returns the columns that the statement names, offset as by find_attributes.
+const Bitmapset* get_selected_columns(PlannerInfo* root, const RelOptInfo* table) {
+  RangeTblEntry* entry = planner_rt_fetch(table->relid, root);
+  if (entry->perminfoindex == 0) return nullptr;
+  return getRTEPermissionInfo(root->parse->rteperminfos, entry)->selectedCols;
+}
+
 /// Returns the attribute numbers that the nodes above the scan read.
 List* find_output_columns(PlannerInfo* root, RelOptInfo* table) {
   const Bitmapset* attributes = find_attributes(table->reltarget->exprs, table);
@@ -80,7 +82,9 @@ List* find_output_columns(PlannerInfo* root, RelOptInfo* table) {
     // The planner itself adds the ctid of tables that are joined to the target of an UPDATE.
     if (attribute >= 0) {
       columns = lappend_int(columns, attribute);
-    } else if (attribute != TableOidAttributeNumber && root->rowMarks == NIL) {
+    } else if (attribute != TableOidAttributeNumber &&
+               (root->rowMarks == NIL ||
+                bms_is_member(member, get_selected_columns(root, table)))) {
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
               errmsg("a Nyala table has no system column other than tableoid"));
     }
@@ -102,18 +106,19 @@ void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids re
   path.param_info = get_baserel_parampathinfo(root, table, required_outer);
   path.rows = path.param_info != nullptr ? path.param_info->ppi_rows : table->rows;
 
-  List* pushed = NIL;
+  List* conditions = NIL;
   foreach_node(RestrictInfo, condition,
                list_concat_copy(table->baserestrictinfo,
                                 path.param_info != nullptr ? path.param_info->ppi_clauses : NIL)) {
-    if (condition->pseudoconstant) continue;
-    if (is_pushdown_enabled && make_table_scope(table).can_push_expression(condition->clause)) {
-      pushed = lappend(pushed, condition);
-      scan->description.filters = lappend(scan->description.filters, condition->clause);
-    } else {
-      scan->local_conditions = lappend(scan->local_conditions, condition->clause);
-    }
+    if (!condition->pseudoconstant) conditions = lappend(conditions, condition);
   }
+  const DividedConditions divided =
+      is_pushdown_enabled ? divide_conditions(root, table, make_table_scope(table), conditions)
+                          : DividedConditions{.local = conditions};
+  List* const pushed = divided.pushed;
+  scan->description.filters = extract_actual_clauses(pushed, false);
+  scan->description.has_security_order = divided.has_security_order;
+  scan->local_conditions = extract_actual_clauses(divided.local, false);
   const double received_rows =
       scan->local_conditions == NIL
           ? path.rows
@@ -167,7 +172,8 @@ Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path
                       List* conditions, List* children) {
   const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
   ScanDescription description = scan.description;
-  List* const pushable = std::exchange(description.filters, NIL);
+  List* const pushable = description.filters;
+  if (!description.has_security_order) description.filters = NIL;
   CustomScan* plan = makeNode(CustomScan);
   List* all_conditions = NIL;
   foreach_node(RestrictInfo, condition, conditions) {
@@ -177,12 +183,9 @@ Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path
       plan->scan.plan.qual = lappend(plan->scan.plan.qual, condition->clause);
       continue;
     }
+    if (description.has_security_order) continue;
     description.filters = lappend(description.filters, condition->clause);
-    if (plan->scan.plan.qual == NIL &&
-        condition->security_level <= table->baserestrict_min_security &&
-        description.ordered_filter_count == list_length(description.filters) - 1) {
-      ++description.ordered_filter_count;
-    }
+    if (plan->scan.plan.qual == NIL) ++description.ordered_filter_count;
   }
   List* runtime_values = NIL;
   plan->scan.plan.targetlist = target_list;
@@ -199,6 +202,13 @@ Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path
 
 const CustomPathMethods kRowPathMethods = {.CustomName = "NyalaScan",
                                            .PlanCustomPath = create_row_plan};
+
+bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table) {
+  const IndexOptInfo* key = find_primary_key(table);
+  const Bitmapset* attributes = find_attributes(condition->clause, table);
+  return key != nullptr && attributes != nullptr &&
+         bms_is_subset(attributes, get_key_attributes(*key, key->nkeycolumns));
+}
 
 bool is_nyala_table(PlannerInfo* root, RelOptInfo* relation) {
   if (!IS_SIMPLE_REL(relation) || relation->rtekind != RTE_RELATION) return false;

@@ -19,4 +19,7 @@ void set_table_estimates(Oid relation_id, RelOptInfo* table);
 /// Replaces all paths by a NyalaScan and by its variants that look up keys of outer rows.
 void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_enabled);
 
+/// True if the columns of `table` in `condition` are some of its primary key.
+bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table);
+
 }  // namespace nyala

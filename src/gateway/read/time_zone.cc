@@ -7,6 +7,7 @@
 
 #include "gateway/error_bridge.h"
 #include "gateway/read/expression_algebra.h"
+#include "gateway/read/recoverable_call.h"
 
 extern "C" {
 #include <pgtime.h>
@@ -81,13 +82,15 @@ const TimeZoneRules& get_session_zone_rules() { return get_zone_rules(session_ti
 
 const TimeZoneRules& get_named_zone_rules(std::string_view name) {
   const std::string truncated_name(name.substr(0, TZ_STRLEN_MAX));
-  return get_zone_rules(pg_call([&]() -> pg_tz* {
+  pg_tz* zone = nullptr;
+  // PostgreSQL reports an unknown name only if a row reaches the expression.
+  require_support(try_in_subtransaction([&] {
     int offset = 0;
-    pg_tz* zone = nullptr;
     const int kind = DecodeTimezoneName(truncated_name.c_str(), &offset, &zone);
-    if (kind == TZNAME_FIXED_OFFSET) return pg_tzset_offset(-offset);
-    return kind == TZNAME_ZONE ? zone : nullptr;
+    if (kind != TZNAME_ZONE)
+      zone = kind == TZNAME_FIXED_OFFSET ? pg_tzset_offset(-offset) : nullptr;
   }));
+  return get_zone_rules(zone);
 }
 
 void append_offset_range(std::vector<OffsetRange>& ranges, OffsetRange range) {

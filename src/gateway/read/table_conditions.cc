@@ -1,0 +1,83 @@
+#include "gateway/read/table_conditions.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "gateway/read/table_paths.h"
+
+extern "C" {
+#include <optimizer/clauses.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The planner does not link a subquery to its range table entry until it has been planned. So
+/// this is also true beside a security-barrier view that will be planned later.
+bool may_be_in_barrier_view(const PlannerInfo* root) {
+  while ((root = root->parent_root) != nullptr) {
+    for (int index = 1; index < root->simple_rel_array_size; ++index) {
+      const RelOptInfo* relation = root->simple_rel_array[index];
+      if (relation != nullptr && root->simple_rte_array[index]->security_barrier &&
+          relation->subroot == nullptr) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool is_leakproof(const RestrictInfo* condition) {
+  return !contain_leaked_vars(reinterpret_cast<Node*>(condition->clause));
+}
+
+/// Conditions without columns come first, as in PostgreSQL, and may keep others from failing.
+Index get_rank(const RestrictInfo* condition) {
+  return condition->pseudoconstant ? 0 : condition->security_level + 1;
+}
+
+/// The sort is stable.
+List* insert_by_rank(List* conditions, RestrictInfo* condition) {
+  int index = list_length(conditions);
+  while (index > 0 &&
+         get_rank(list_nth_node(RestrictInfo, conditions, index - 1)) > get_rank(condition)) {
+    --index;
+  }
+  return list_insert_nth(conditions, index, condition);
+}
+
+}  // namespace
+
+DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
+                                    const PushdownScope& scope, List* conditions) {
+  // The planner moves leakproof conditions into a barrier view, among the view's own.
+  const bool is_in_barrier_view = may_be_in_barrier_view(root);
+  DividedConditions divided;
+  List* pushable = NIL;
+  Index min_local_level = std::numeric_limits<Index>::max();
+  foreach_node(RestrictInfo, condition, conditions) {
+    const bool may_be_security_condition =
+        is_in_barrier_view || condition->security_level < root->qual_security_level;
+    divided.has_security_order |= may_be_security_condition;
+    if (scope.can_push_expression(condition->clause)) {
+      pushable = lappend(pushable, condition);
+      continue;
+    }
+    divided.local = insert_by_rank(divided.local, condition);
+    divided.has_local_security_condition |= may_be_security_condition;
+    min_local_level = std::min(min_local_level, condition->security_level);
+  }
+  foreach_node(RestrictInfo, condition, pushable) {
+    const bool must_wait =
+        divided.has_local_security_condition &&
+        (is_leakproof(condition)
+             ? !is_key_condition(condition, table) &&
+                   (is_in_barrier_view || condition->security_level > min_local_level)
+             : condition->security_level > min_local_level);
+    List*& destination = must_wait ? divided.local : divided.pushed;
+    destination = insert_by_rank(destination, condition);
+  }
+  return divided;
+}
+
+}  // namespace nyala
