@@ -149,7 +149,7 @@ def list_plan_counters(tables, query):
     [
         "owner = current_user",
         "owner ~ '^mine'",
-        "id IN (SELECT source FROM edges)",
+        "(id IN (SELECT source FROM edges)) IS TRUE",
         "id < 5 OR amount > (SELECT 'NaN'::numeric)",
     ],
 )
