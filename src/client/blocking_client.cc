@@ -94,7 +94,9 @@ class BlockingClient::Impl {
       if (!environment) {
         return std::make_unique<client_internal::RenewedLease>(get_context(), std::move(lease));
       }
-      lease_thread_.emplace(*std::move(environment), options_.client);
+      ClientOptions thread_options = options_.client;
+      thread_options.get_gateway_generation = nullptr;
+      lease_thread_.emplace(*std::move(environment), std::move(thread_options));
     }
     return lease_thread_->start_lease(std::move(lease));
   }

@@ -106,6 +106,7 @@ void Client::cancel_operation(OperationId operation) {
 ClientStatistics Client::get_statistics() const {
   ClientStatistics statistics = context_->statistics;
   statistics.call_count = context_->servers.get_call_count();
+  statistics.last_confirmed_call = context_->servers.get_last_confirmed_call().value;
   return statistics;
 }
 
@@ -191,6 +192,33 @@ OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
         return std::make_shared<client_internal::LatestSnapshotOperation>(*context_, targets,
                                                                           std::move(on_done));
       });
+}
+
+OperationId Client::confirm_generation(const TableHandle& table, size_t tablet_index,
+                                       Callback<void> on_result) {
+  return context_->operations.start_operation(std::move(on_result), [&](Callback<void> on_done) {
+    const client_internal::RoutesHandle& routes = context_->router.resolve_table(table);
+    client_internal::TabletSet tablets{{routes}};
+    if (!routes->tablets.empty()) {
+      tablets.tablets.push_back(routes->tablets[tablet_index % routes->tablets.size()].get());
+    }
+    auto confirmation = std::make_shared<client_internal::LeaderConfirmation>(
+        *context_, std::move(tablets), context_->options.default_timeout);
+    confirmation->start_calls(std::move(on_done));
+    return confirmation;
+  });
+}
+
+OperationId Client::check_generation(const Address& address, Callback<void> on_result) {
+  return context_->operations.start_operation(std::move(on_result), [&](Callback<void> on_done) {
+    context_->servers.send_call(
+        context_->servers.get_server(address), kLatestSnapshotMethod,
+        encode_message(LatestSnapshotRequest{.timeout = context_->options.default_timeout}),
+        [on_done = std::move(on_done)](const Result<SharedBytes>& response) mutable {
+          on_done(response.transform([](const SharedBytes&) {}));
+        });
+    return nullptr;
+  });
 }
 
 std::unique_ptr<Scanner> Client::open_scanner(TableHandle table, ScanPlan plan,

@@ -51,12 +51,17 @@ struct ClientOptions {
   /// invalid value makes SQL reads fail. Turn it on only for values that come from PostgreSQL or
   /// from a backup. See journal/sql-rules.md.
   bool trusts_sql_values = false;
+  /// For a SQL gateway: returns the RpcFence::generation of each call to a tablet server.
+  std::function<uint64_t()> get_gateway_generation;
 };
 
 /// Totals since the client was created.
 struct ClientStatistics {
   /// Calls to tablet servers, of any kind.
   uint64_t call_count = 0;
+  /// The number, counted like call_count, of the latest read for which a leader confirmed with its
+  /// majority that the generation was not fenced.
+  uint64_t last_confirmed_call = 0;
   /// Writes to one tablet that had to be attempted again.
   uint64_t write_retry_count = 0;
   /// Attempts to commit a transaction that were aborted and repeated.
@@ -115,6 +120,12 @@ class Client {
   /// not confirm a range that the client has yet to learn of; see Snapshot::confirmed_tablets.
   OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                   Callback<Snapshot> on_result);
+  /// Has the leader of one tablet of `table` confirm the gateway's generation. `tablet_index` is
+  /// taken modulo the number of tablets. Errors: kStaleCatalog, and those of a read.
+  OperationId confirm_generation(const TableHandle& table, size_t tablet_index,
+                                 Callback<void> on_result);
+  /// Succeeds if the tablet server at `address` does not refuse the gateway's generation.
+  OperationId check_generation(const Address& address, Callback<void> on_result);
   /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
   /// Runs a scan to its end and returns all rows.

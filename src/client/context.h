@@ -84,7 +84,9 @@ struct Context {
         start_lease([this](LeaseDescription lease) {
           return std::make_unique<RenewedLease>(*this, std::move(lease));
         }),
-        operations(environment.get_loop()) {}
+        operations(environment.get_loop()) {
+    servers.set_generation_source(options.get_gateway_generation);
+  }
   ~Context() { is_closing = true; }
 
   Environment& environment;

@@ -124,6 +124,10 @@ void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
   if (!failures && unserved_count_ != previous_unserved_count) {
     return finish_fan_out(std::unexpected(failures.error()));
   }
+  if (unserved_count_ != previous_unserved_count &&
+      (options_.method == kLatestSnapshotMethod || options_.routing == Routing::kLeaderOnce)) {
+    context_.servers.record_confirmed_call(call.rpc_id);
+  }
   Result<void> result = account_for_tablets(call_id, call, failures);
   if (!result || unserved_count_ == 0) return finish_fan_out(std::move(result));
   if (!median_latency_ && unserved_count_ * 2 <= progress_.size()) {

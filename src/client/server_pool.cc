@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/transaction_protocol.h"
+
 namespace nyala::client_internal {
 namespace {
 
@@ -29,19 +31,31 @@ RemoteServer& ServerPool::get_server(const Address& address) {
   return *server;
 }
 
+RpcFence ServerPool::make_fence(RpcMethod method) const {
+  if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod) return {};
+  return {get_generation_(),
+          method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod};
+}
+
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                                 RpcCallback on_response) {
   ++call_count_;
+  const RpcFence fence = make_fence(method);
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
-      [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+      [this, &server, fence,
+       on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
         if (response) {
           server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
           avoid_server(server);
+        } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
+                   get_generation_() != fence.generation) {
+          response.error().code = ErrorCode::kUnavailable;  // The next attempt has a later one.
         }
         on_response(std::move(response));
-      });
+      },
+      fence);
 }
 
 void ServerPool::check_server(RemoteServer& server) {

@@ -46,6 +46,15 @@ class ServerPool {
   size_t get_server_count() const { return servers_.size(); }
   uint64_t get_call_count() const { return call_count_; }
 
+  /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
+  void set_generation_source(std::function<uint64_t()> source) {
+    get_generation_ = std::move(source);
+  }
+  void record_confirmed_call(RpcCallId id) {
+    last_confirmed_call_ = std::max(last_confirmed_call_, id);
+  }
+  RpcCallId get_last_confirmed_call() const { return last_confirmed_call_; }
+
   RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                       RpcCallback on_response);
   /// See RpcClient::cancel_call.
@@ -80,6 +89,7 @@ class ServerPool {
   static constexpr int kFanOutsPerHedge = 20;
   static constexpr int kMaxHedgeBurst = 8;
 
+  RpcFence make_fence(RpcMethod method) const;
   /// Makes other replicas preferable for a while.
   void avoid_server(RemoteServer& server);
   void enforce_silence_limit(RemoteServer& server);
@@ -89,6 +99,8 @@ class ServerPool {
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;
+  std::function<uint64_t()> get_generation_;
+  RpcCallId last_confirmed_call_;
   int hedge_debt_ = 0;
   RpcClient rpc_client_;
 };

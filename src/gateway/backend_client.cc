@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "common/machine_resources.h"
+#include "gateway/catalog_check.h"
 #include "gateway/data_directory.h"
 
 extern "C" {
@@ -21,6 +22,7 @@ ConnectOptions make_connect_options() {
   options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
   options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
   options.client.trusts_sql_values = true;
+  options.client.get_gateway_generation = get_statement_generation;
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }

@@ -1,5 +1,6 @@
 // The entry point of the extension, which the postmaster preloads.
 #include "gateway/backend_client.h"
+#include "gateway/catalog_check.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/utility_hook.h"
@@ -28,6 +29,7 @@ void _PG_init() {
   nyala::install_utility_hooks();
   nyala::install_transaction_callbacks(nyala::get_pending_ddl());
   nyala::register_catalog_worker();
+  nyala::install_catalog_check_hooks();
   MarkGUCPrefixReserved("nyala");
 }
 

@@ -1,5 +1,7 @@
 #include "gateway/shared_state.h"
 
+#include <sys/mman.h>
+
 #include <new>
 #include <utility>
 
@@ -17,6 +19,7 @@ constexpr char kName[] = "nyala";
 shmem_request_hook_type previous_request_hook = nullptr;
 shmem_startup_hook_type previous_startup_hook = nullptr;
 SharedState* shared_state = nullptr;
+Registration* registration = nullptr;
 
 void request_shared_memory() {
   if (previous_request_hook != nullptr) previous_request_hook();
@@ -38,10 +41,15 @@ void initialize_shared_memory() {
 }  // namespace
 
 void install_shared_state_hooks() {
+  void* memory = mmap(nullptr, sizeof(Registration), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) ereport(FATAL, errmsg("could not map shared memory: %m"));
+  registration = new (memory) Registration{};
   previous_request_hook = std::exchange(shmem_request_hook, request_shared_memory);
   previous_startup_hook = std::exchange(shmem_startup_hook, initialize_shared_memory);
 }
 
 SharedState& get_shared_state() { return *shared_state; }
+Registration& get_registration() { return *registration; }
 
 }  // namespace nyala

@@ -1,4 +1,4 @@
-// The shared memory of one gateway. PostgreSQL resets it when a backend crashes.
+// The shared memory of one gateway.
 #pragma once
 
 #include <array>
@@ -8,8 +8,36 @@
 #include "common/ids.h"
 #include "gateway/postgres.h"
 
+extern "C" {
+#include <datatype/timestamp.h>
+}
+
 namespace nyala {
 
+/// The gateway's standing with the masters, which outlasts the crash of a backend. See
+/// master/gateway_registry.h.
+struct Registration {
+  void record_definitions(uint64_t entry_position) {
+    uint64_t known = definition_position;
+    while (known < entry_position &&
+           !definition_position.compare_exchange_weak(known, entry_position)) {
+    }
+  }
+
+  /// The SharedState::reader_id under which `generation` was granted.
+  std::atomic<uint64_t> reader_id;
+  /// The catalog version at the registration. It changes before `generation` does.
+  std::atomic<uint64_t> position;
+  /// When the local catalog had reached `position`.
+  std::atomic<TimestampTz> start_time;
+  std::atomic<uint64_t> generation;
+  /// The latest definitions that were committed locally. A crash can lose them.
+  std::atomic<uint64_t> definition_position;
+  /// Some tables with tablets, or 0, through which a statement can confirm the generation.
+  std::array<std::atomic<uint64_t>, 17> probe_table_ids;
+};
+
+/// PostgreSQL resets it when a backend crashes.
 struct SharedState {
   /// Tables whose IDs are congruent share a slot, which costs only accuracy and cache reloads.
   struct TableSlot {
@@ -24,7 +52,9 @@ struct SharedState {
   uint64_t reader_id = 0;
   /// The local catalog includes at least this position of the DDL log.
   std::atomic<uint64_t> applied_position;
-  /// The backend that is committing DDL, or 0. It holds the DDL lock until its tablets are ready.
+  /// The local catalog is complete enough for Registration::generation.
+  std::atomic<bool> is_serving;
+  /// The backend that is committing DDL, or 0. It holds the DDL lock until its entry is in force.
   std::atomic<int> committing_pid;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
@@ -33,5 +63,6 @@ struct SharedState {
 
 void install_shared_state_hooks();
 SharedState& get_shared_state();
+Registration& get_registration();
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #include "gateway/table_cache.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 
 #include <filesystem>
 #include <fstream>
@@ -23,29 +24,33 @@ struct CachedTable {
 
 absl::flat_hash_map<TableId, CachedTable> cached_tables;
 
-std::string get_cache_path(TableId id) {
-  return fmt::format("{}/{}", gateway_files::kTableCacheDirectory, id);
+constexpr char kServerFileName[] = "servers";
+
+std::string get_cache_path(const auto& name) {
+  return fmt::format("{}/{}", gateway_files::kTableCacheDirectory, name);
 }
 
-std::string read_cache_file(TableId id) {
+std::string read_cache_file(const auto& name) {
   std::ostringstream contents;
-  contents << std::ifstream(get_cache_path(id), std::ios::binary).rdbuf();
+  contents << std::ifstream(get_cache_path(name), std::ios::binary).rdbuf();
   return std::move(contents).str();
 }
 
 /// A failure leaves the old file, which costs a call to the masters at worst.
+void replace_cache_file(const std::string& path, const std::string& contents) {
+  std::error_code error;
+  std::filesystem::create_directory(gateway_files::kTableCacheDirectory, error);
+  if (!(std::ofstream(path + ".new", std::ios::binary) << contents).flush()) return;
+  std::filesystem::rename(path + ".new", path, error);
+}
+
 void write_cache_file(const Table& table) {
   const std::string encoded = encode_table(table);
   const std::string old_encoded = read_cache_file(table.id);
   if (encoded == old_encoded) return;
   const Result<TableHandle> old_table = decode_table(old_encoded);
   if (old_table && (*old_table)->schema.version > table.schema.version) return;
-
-  const std::string path = get_cache_path(table.id);
-  std::error_code error;
-  std::filesystem::create_directory(gateway_files::kTableCacheDirectory, error);
-  if (!(std::ofstream(path + ".new", std::ios::binary) << encoded).flush()) return;
-  std::filesystem::rename(path + ".new", path, error);
+  replace_cache_file(get_cache_path(table.id), encoded);
   ++get_shared_state().get_table_slot(table.id).generation;
 }
 
@@ -86,6 +91,24 @@ void remove_cached_table(TableId id) {
   std::error_code error;
   std::filesystem::remove(get_cache_path(id), error);
   cached_tables.erase(id);
+}
+
+Result<void> fetch_server_addresses(Duration timeout) {
+  ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
+                   call_master(get_backend_client(), kGetClusterStatusMethod,
+                               pb::GetClusterStatusRequest(), timeout));
+  std::string lines;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (!server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING) {
+      lines += server.address() + '\n';
+    }
+  }
+  replace_cache_file(get_cache_path(kServerFileName), lines);
+  return {};
+}
+
+std::vector<Address> list_cached_server_addresses() {
+  return absl::StrSplit(read_cache_file(kServerFileName), '\n', absl::SkipEmpty());
 }
 
 }  // namespace nyala

@@ -20,4 +20,8 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
 
 void remove_cached_table(TableId id);
 
+/// The addresses of the tablet servers, for a gateway that knows no tablet.
+Result<void> fetch_server_addresses(Duration timeout);
+std::vector<Address> list_cached_server_addresses();
+
 }  // namespace nyala

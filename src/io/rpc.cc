@@ -24,6 +24,12 @@ Error make_size_error(size_t size) {
       .error();
 }
 
+Result<void> check_generation(uint64_t generation, uint64_t fence) {
+  if (generation == 0 || generation >= fence) return {};
+  return make_error(ErrorCode::kStaleCatalog,
+                    "this gateway may have missed DDL: generation={} fence={}", generation, fence);
+}
+
 }  // namespace
 
 class RpcClient::Impl {
@@ -39,7 +45,7 @@ class RpcClient::Impl {
   }
 
   RpcCallId send_call(const Address& address, RpcMethod method, std::string_view request,
-                      Duration timeout, RpcCallback on_response) {
+                      Duration timeout, RpcCallback on_response, RpcFence fence) {
     if (request.size() > kMaxMessageBytes) {
       post_failure(std::move(on_response), make_size_error(request.size()));
       return {};
@@ -52,7 +58,10 @@ class RpcClient::Impl {
                                channel.address, timeout / std::chrono::milliseconds(1)));
     });
     channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
-    send_rpc_frame(*channel.connection, {FrameKind::kRequest, method.value, call_id}, request);
+    send_rpc_frame(*channel.connection,
+                   {FrameKind::kRequest, method.value, call_id,
+                    2 * fence.generation + fence.is_checked_at_response},
+                   request);
     return {call_id};
   }
 
@@ -209,8 +218,8 @@ RpcClient::RpcClient(Environment& environment) : impl_(std::make_unique<Impl>(en
 RpcClient::~RpcClient() = default;
 
 RpcCallId RpcClient::send_call(const Address& address, RpcMethod method, std::string_view request,
-                               Duration timeout, RpcCallback on_response) {
-  return impl_->send_call(address, method, request, timeout, std::move(on_response));
+                               Duration timeout, RpcCallback on_response, RpcFence fence) {
+  return impl_->send_call(address, method, request, timeout, std::move(on_response), fence);
 }
 
 void RpcClient::cancel_call(const Address& address, RpcCallId call_id) {
@@ -253,6 +262,8 @@ class RpcSession {
   bool is_relayed = false;
   /// If set, it takes every frame.
   std::unique_ptr<RpcRelay> relay;
+  /// That of the server, which owns the session.
+  const uint64_t* fence = nullptr;
   /// The owners of the tokens from track_call, by call ID.
   absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
   bool is_admitted = true;
@@ -269,6 +280,9 @@ void RpcResponder::send_response(std::string_view response) const {
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
   if (response.size() > kMaxMessageBytes) return send_error(make_size_error(response.size()));
+  if (const Result<void> current = check_generation(generation_, *session->fence); !current) {
+    return send_error(current.error());
+  }
   send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_}, response);
 }
 
@@ -309,6 +323,7 @@ class RpcServer::Impl {
           *(sessions_[session_id] = std::make_shared<RpcSession>(std::move(connection)));
       session.is_admitted = !session.connection->exceeds_client_limit();
       if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
+      session.fence = &fence;
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
@@ -319,6 +334,7 @@ class RpcServer::Impl {
   }
 
   absl::flat_hash_map<RpcMethod, Registration> registrations;
+  uint64_t fence = 0;
 
  private:
   void close_unless_admitted(uint64_t session_id, Duration delay) {
@@ -361,7 +377,8 @@ class RpcServer::Impl {
 
   void handle_request(uint64_t session_id, FrameHeader header, SharedBytes frame) {
     const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
-    RpcResponder responder(session, header.call_id);
+    const uint64_t generation = header.fence / 2;
+    RpcResponder responder(session, header.call_id, header.fence % 2 == 1 ? generation : 0);
     const RpcMethod method{header.method};
     const auto found = registrations.find(method);
     if (found == registrations.end()) {
@@ -375,6 +392,8 @@ class RpcServer::Impl {
       responder.send_error({ErrorCode::kUnavailable,
                             "the server has too many connections for its descriptor limit"});
       close_unless_admitted(session_id, kRefusalCloseDelay);
+    } else if (const Result<void> current = check_generation(generation, fence); !current) {
+      responder.send_error(current.error());
     } else {
       session->is_admitted = true;
       const auto handler = found->second.handler;
@@ -394,6 +413,10 @@ class RpcServer::Impl {
 
 RpcServer::RpcServer(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
 RpcServer::~RpcServer() = default;
+
+void RpcServer::raise_fence(uint64_t fence) { impl_->fence = std::max(impl_->fence, fence); }
+
+uint64_t RpcServer::get_fence() const { return impl_->fence; }
 
 void RpcServer::register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler) {
   impl_->registrations[method] = {required_role, std::make_shared<RpcHandler>(std::move(handler))};

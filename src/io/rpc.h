@@ -23,6 +23,15 @@ using RpcCallId = TaggedInteger<struct RpcCallIdTag, uint64_t>;
 /// Returns the servers that may be able to relay a connection to `target`.
 using RelayFinder = std::function<std::vector<Address>(const Address& target)>;
 
+/// Makes a call fail with kStaleCatalog if the server's fence is above `generation`. Gateways use
+/// it; see master/gateway_registry.h.
+struct RpcFence {
+  /// 0 is never refused.
+  uint64_t generation = 0;
+  /// Also refuses the call if the fence has risen when it is answered. For calls without effect.
+  bool is_checked_at_response = false;
+};
+
 /// Keeps one connection per address, opened on demand. Use a second RpcClient for bulk traffic.
 class RpcClient {
  public:
@@ -30,7 +39,7 @@ class RpcClient {
   ~RpcClient();
 
   RpcCallId send_call(const Address& address, RpcMethod method, std::string_view request,
-                      Duration timeout, RpcCallback on_response);
+                      Duration timeout, RpcCallback on_response, RpcFence fence = {});
   /// Drops the callback of a pending call and tells the server, which may then stop its work. A
   /// call that has already failed still reports its error.
   void cancel_call(const Address& address, RpcCallId call_id);
@@ -60,8 +69,8 @@ class RpcSession;
 class RpcResponder {
  public:
   RpcResponder() = default;
-  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id)
-      : session_(std::move(session)), call_id_(call_id) {}
+  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id, uint64_t generation)
+      : session_(std::move(session)), call_id_(call_id), generation_(generation) {}
 
   void send_response(std::string_view response) const;
   void send_error(const Error& error) const;
@@ -73,6 +82,8 @@ class RpcResponder {
  private:
   std::weak_ptr<RpcSession> session_;
   uint64_t call_id_ = 0;
+  /// To check at the response, or 0.
+  uint64_t generation_ = 0;
 };
 
 using RpcHandler = std::function<void(SharedBytes request, RpcResponder responder)>;
@@ -82,6 +93,10 @@ class RpcServer {
  public:
   explicit RpcServer(Environment& environment);
   ~RpcServer();
+
+  /// See RpcFence. A lower value changes nothing.
+  void raise_fence(uint64_t fence);
+  uint64_t get_fence() const;
 
   /// Callers below `required_role` get kPermissionDenied. Replaces an earlier handler.
   void register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler);

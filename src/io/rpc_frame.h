@@ -24,8 +24,10 @@ struct [[gnu::packed]] FrameHeader {
   FrameKind kind;
   uint16_t method = 0;
   uint64_t call_id = 0;  ///< 0 for a one-way message.
+  /// Of a request: twice RpcFence::generation, plus is_checked_at_response.
+  uint64_t fence = 0;
 };
-static_assert(sizeof(FrameHeader) == 11);
+static_assert(sizeof(FrameHeader) == 19);
 
 inline void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
   connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);

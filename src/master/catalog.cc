@@ -188,7 +188,8 @@ class Catalog::Transaction {
 Catalog::Catalog(const pb::CatalogState& state)
     : cluster_id_{state.cluster_id()},
       next_id_(state.next_id()),
-      is_bootstrapped_(state.is_bootstrapped()) {
+      is_bootstrapped_(state.is_bootstrapped()),
+      gateways_(state.gateways()) {
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
     tables_[table_id] = table;
@@ -225,6 +226,7 @@ pb::CatalogState Catalog::make_state() const {
   pb::CatalogState state = make_initial_state(cluster_id_);
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
+  *state.mutable_gateways() = gateways_;
   for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
@@ -257,6 +259,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return update_sequence(entry.update_sequence());
     case pb::CatalogEntry::kAbortTransaction:
       abort_transaction(convert_from_message(entry.abort_transaction()));
+      return {};
+    case pb::CatalogEntry::kUpdateGateways:
+      update_gateways(entry.update_gateways());
       return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
@@ -295,6 +300,26 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
   }
   sequence_values_[expected.sequence_id()] = request.new_value();
   return {};
+}
+
+void Catalog::update_gateways(const pb::UpdateGateways& update) {
+  using Gateway = pb::GatewayRecords::Gateway;
+  auto& gateways = *gateways_.mutable_gateways();
+  const auto removed = std::ranges::remove_if(gateways, [&](const Gateway& gateway) {
+    return std::ranges::contains(update.removed_ids(), gateway.reader_id());
+  });
+  gateways.erase(removed.begin(), removed.end());
+  if (update.registered_id() != 0 &&
+      !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
+    Gateway& gateway = *gateways.Add();
+    gateway.set_reader_id(update.registered_id());
+    gateway.set_position(get_version());
+  }
+  gateways_.set_fenced_eviction_count(
+      std::max(gateways_.fenced_eviction_count(), update.fenced_eviction_count()));
+  // Masters that were recovered from old disks adopt the tablet servers' count.
+  gateways_.set_eviction_count(std::max(gateways_.eviction_count() + update.is_eviction(),
+                                        gateways_.fenced_eviction_count()));
 }
 
 Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {

@@ -52,6 +52,7 @@ class Catalog {
   const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
+  const pb::GatewayRecords& get_gateways() const { return gateways_; }
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
 
@@ -82,6 +83,7 @@ class Catalog {
   void store_table(TableId table_id, pb::TableRecord* table);
   void compact_ddl_log();
   Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
+  void update_gateways(const pb::UpdateGateways& update);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
   void place_range(const pb::CatalogEntry::PlaceRange& placement);
   void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
@@ -100,6 +102,7 @@ class Catalog {
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
   std::map<uint64_t, int64_t> sequence_values_;
   std::set<TransactionId> aborted_transactions_;
+  pb::GatewayRecords gateways_;
 
   // Derived from the above.
   std::map<std::string, TableId> table_ids_;

@@ -47,6 +47,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.open_scans = request.open_scans();
   server.incarnation = request.incarnation();
   server.sequence = request.sequence();
+  server.gateway_fence = request.gateway_fence();
   server.wal_position = std::max(server.wal_position, request.durable_wal_position());
   if (!request.metrics().empty()) server.metrics = request.metrics();
   timestamp_ = std::max(timestamp_, Timestamp{request.timestamp()});

@@ -75,6 +75,7 @@ struct ServerView {
   bool has_full_report = false;
   bool is_disk_full = false;
   std::set<TabletId> tablet_ids;
+  uint64_t gateway_fence = 0;
   google::protobuf::RepeatedPtrField<pb::Metric> metrics;
 };
 
@@ -100,6 +101,10 @@ class ClusterView {
   void forget_membership(TabletId tablet_id) { tablets_[tablet_id].newest_membership.Clear(); }
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.
   void remove_dropped_replicas(TabletId tablet_id);
+
+  /// The fence that heartbeat responses announce, if it is not yet in force. See GatewayRegistry.
+  void set_gateway_fence(uint64_t fence) { gateway_fence_ = fence; }
+  uint64_t get_gateway_fence() const { return gateway_fence_; }
 
   /// These return an empty view for an unknown ID.
   const ServerView& get_server(ServerId server_id) const;
@@ -145,6 +150,7 @@ class ClusterView {
   MonotonicTime arrival_time_;
   MonotonicTime heartbeat_time_;
   Timestamp timestamp_;
+  uint64_t gateway_fence_ = 0;
   std::map<ServerId, ServerView> servers_;
   std::map<TabletId, TabletView> tablets_;
   std::map<std::string, GatewayView> gateways_;

@@ -80,7 +80,7 @@ class MasterServer final : public Server {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
         : gate(core, replica),
           master_group(core, gate, replica),
-          table_service(gate, replica, coordinator),
+          table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
 
     LeaderGate gate;

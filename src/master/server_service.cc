@@ -125,6 +125,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
+  response.set_gateway_fence(
+      std::max(view.get_gateway_fence(), catalog.get_gateways().fenced_eviction_count() + 1));
   response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&

@@ -4,6 +4,7 @@
 
 #include "master/cluster_report.h"
 #include "master/placement.h"
+#include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
@@ -12,8 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxWait = 60s;
-/// How long a reader may take to apply a response and poll again.
-constexpr Duration kReaderTimeout = 3s;
 constexpr size_t kMaxDdlResponseBytes = 4 << 20;
 constexpr size_t kMaxChangeRequestBytes = 8 << 20;
 /// A restore carries the DDL log of its backup.
@@ -32,8 +31,9 @@ uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
 
 }  // namespace
 
-TableService::TableService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator)
-    : replica_(replica), coordinator_(coordinator) {
+TableService::TableService(Environment& environment, LeaderGate& gate, CatalogReplica& replica,
+                           Coordinator& coordinator)
+    : replica_(replica), coordinator_(coordinator), gateways_(environment, replica, coordinator) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kResolveTransactionMethod, kLeader, *this,
@@ -82,6 +82,7 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
 void TableService::reply_to_change(const pb::ChangeCatalogRequest& request,
                                    Reply<pb::ChangeCatalogResponse> reply) {
   const pb::DdlEntry& entry = *replica_.get_catalog().find_ddl_entry(request.request_id());
+  if (changes_definitions(entry)) gateways_.require_position(entry.position());
   if (!request.has_transaction_id() && !entry.is_staging()) {
     return reply_when_visible(entry, request.reader_id(), std::move(reply));
   }
@@ -131,13 +132,27 @@ void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_re
                                       Reply<pb::ChangeCatalogResponse> reply) {
   auto response = std::make_shared<pb::ChangeCatalogResponse>();
   *response->mutable_entry() = entry;
-  coordinator_.wait_until([=, this] { return is_entry_visible(response->entry(), own_reader_id); },
-                          kChangeCatalogMethod.max_server_wait,
-                          [=, this](const Result<void>&) {
-                            reply(check_removed_rows_are_fenced(response->entry()).transform([&] {
-                              return *response;
-                            }));
-                          });
+  coordinator_.wait_until(
+      [=, this] { return is_entry_visible(response->entry(), own_reader_id); },
+      kChangeCatalogMethod.max_server_wait,
+      [=, this](const Result<void>&) {
+        reply(check_removed_rows_are_fenced(response->entry())
+                  .and_then(
+                      [&] { return check_gateways_have_entry(response->entry(), own_reader_id); })
+                  .transform([&] { return *response; }));
+      });
+}
+
+Result<void> TableService::check_gateways_have_entry(const pb::DdlEntry& entry,
+                                                     uint64_t own_reader_id) {
+  if (!changes_definitions(entry) ||
+      (replica_.is_leader() && gateways_.is_position_in_force(entry.position(), own_reader_id))) {
+    return {};
+  }
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "the change is committed, and takes effect once every gateway has applied it, "
+                    "or every tablet refuses those that have not: position={}",
+                    entry.position());
 }
 
 Result<void> TableService::check_removed_rows_are_fenced(const pb::DdlEntry& entry) const {
@@ -157,12 +172,7 @@ Result<void> TableService::check_removed_rows_are_fenced(const pb::DdlEntry& ent
 bool TableService::is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id) {
   const Catalog& catalog = replica_.get_catalog();
   const ClusterView& view = coordinator_.get_view();
-  for (const auto& [reader_id, reader] : readers_) {
-    if (reader_id != own_reader_id && reader.position < entry.position() &&
-        reader.expiry_time > view.get_time()) {
-      return false;
-    }
-  }
+  if (!check_gateways_have_entry(entry, own_reader_id)) return false;
   return std::ranges::all_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& change) {
     const TableId table_id{change.table().table_id()};
     const Result<const pb::TableRecord*> table = catalog.find_table(table_id, {});
@@ -195,27 +205,33 @@ void TableService::list_tables(const pb::ListTablesRequest& request,
 
 void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
                                 Reply<pb::ReadDdlLogResponse> reply) {
-  const Duration wait_duration = get_wait_duration(request.wait_ms());
-  update_reader(request, wait_duration + kReaderTimeout);
-  coordinator_.check_waiters();
-  coordinator_.wait_until(
-      [this, position = request.after_position()] {
-        return replica_.get_catalog().get_version() != position;
-      },
-      wait_duration,
-      [this, request, reply](const Result<void>& waited) {
-        if (!waited) return reply(std::unexpected(waited.error()));
-        update_reader(request, kReaderTimeout);
-        const auto& ddl_log = replica_.get_catalog().get_ddl_log();
-        pb::ReadDdlLogResponse response;
-        response.set_last_position(ddl_log.size());
-        size_t size_bytes = 0;
-        for (uint64_t index = request.after_position();
-             index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {
-          size_bytes += (*response.add_entries() = ddl_log[index]).ByteSizeLong();
-        }
-        reply(response);
-      });
+  gateways_.handle_poll(request, [this, request, reply](const Result<void>& recorded) {
+    if (!recorded) return reply(std::unexpected(recorded.error()));
+    if (request.reader_id() != 0) coordinator_.check_waiters();
+    coordinator_.wait_until(
+        [this, request] {
+          return replica_.get_catalog().get_version() != request.after_position() ||
+                 gateways_.is_generation_outdated(request);
+        },
+        get_wait_duration(request.wait_ms()),
+        [this, request, reply](const Result<void>& waited) {
+          waited ? reply_with_entries(request, reply) : reply(std::unexpected(waited.error()));
+        });
+  });
+}
+
+void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
+                                      const Reply<pb::ReadDdlLogResponse>& reply) {
+  const auto& ddl_log = replica_.get_catalog().get_ddl_log();
+  pb::ReadDdlLogResponse response;
+  response.set_last_position(ddl_log.size());
+  gateways_.describe_registration(request.reader_id(), response);
+  size_t size_bytes = 0;
+  for (uint64_t index = request.after_position();
+       index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {
+    size_bytes += (*response.add_entries() = ddl_log[index]).ByteSizeLong();
+  }
+  reply(response);
 }
 
 void TableService::update_sequence(const pb::UpdateSequenceRequest& request,
@@ -247,14 +263,6 @@ void TableService::read_sequences(const pb::ReadSequencesRequest& request,
     }
   }
   reply(response);
-}
-
-void TableService::update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime) {
-  const MonotonicTime now = coordinator_.get_view().get_time();
-  std::erase_if(readers_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
-  if (request.reader_id() == 0) return;
-  Reader& reader = readers_[request.reader_id()];
-  reader = {std::max(reader.position, request.after_position()), now + lifetime};
 }
 
 }  // namespace nyala

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "master/coordinator.h"
+#include "master/gateway_registry.h"
 #include "master/leader_gate.h"
 
 namespace nyala {
@@ -10,16 +11,10 @@ namespace nyala {
 class TableService {
  public:
   /// Registers the handlers. The references must outlive this object.
-  TableService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator);
+  TableService(Environment& environment, LeaderGate& gate, CatalogReplica& replica,
+               Coordinator& coordinator);
 
  private:
-  /// A gateway that follows the DDL log.
-  struct Reader {
-    uint64_t position = 0;
-    /// It is considered gone after this time.
-    MonotonicTime expiry_time;
-  };
-
   void change_catalog(const pb::ChangeCatalogRequest& request,
                       Reply<pb::ChangeCatalogResponse> reply);
   void resolve_transaction(const pb::ResolveTransactionRequest& request,
@@ -41,12 +36,14 @@ class TableService {
   /// Until then the old tablets could return removed rows, or acknowledge writes that are then
   /// lost.
   Result<void> check_removed_rows_are_fenced(const pb::DdlEntry& entry) const;
+  Result<void> check_gateways_have_entry(const pb::DdlEntry& entry, uint64_t own_reader_id);
   bool is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id);
-  void update_reader(const pb::ReadDdlLogRequest& request, Duration lifetime);
+  void reply_with_entries(const pb::ReadDdlLogRequest& request,
+                          const Reply<pb::ReadDdlLogResponse>& reply);
 
   CatalogReplica& replica_;
   Coordinator& coordinator_;
-  std::map<uint64_t, Reader> readers_;
+  GatewayRegistry gateways_;
 };
 
 }  // namespace nyala

@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 2;
+constexpr uint8_t kFrameFormatVersion = 3;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
@@ -47,6 +47,7 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
+  uint64_t gateway_fence;
   ClockSample clock_sample;
 };
 
@@ -78,6 +79,7 @@ std::vector<Address> PeerTransport::list_relay_addresses() const {
 void PeerTransport::start_transport(RpcServer& rpc_server) {
   rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
                               [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
+  rpc_server_ = &rpc_server;
   is_started_ = true;
   for (auto& [server_id, peer] : peers_) open_frame(peer);
 }
@@ -153,6 +155,7 @@ void PeerTransport::send_frame(Peer& peer) {
                            .target = peer.server_id.value,
                            .wal_position = wal_.get_durable_position().value,
                            .timestamp = clock_.get_last_timestamp().value,
+                           .gateway_fence = rpc_server_->get_fence(),
                            .clock_sample = peer.clock.make_sample(clock_.read_clocks(), boot_id_)};
   std::memcpy(peer.frame.data(), &header, sizeof header);
   rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
@@ -175,6 +178,7 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
       (!is_ping && find_peer(sender) == nullptr)) {
     return;
   }
+  rpc_server_->raise_fence(header.gateway_fence);
   Peer& peer = get_or_add_peer(sender);
   if (is_ping) {
     peer.address = reader.read_raw(reader.get_remaining().size());

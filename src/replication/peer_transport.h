@@ -147,6 +147,8 @@ class PeerTransport {
   const WriteAheadLog& wal_;
   Handler& handler_;
   RpcClient rpc_client_;
+  /// Set by start_transport. Every frame passes on its fence.
+  RpcServer* rpc_server_ = nullptr;
   const uint64_t boot_id_;
   bool is_started_ = false;
   MonotonicTime last_tick_time_;

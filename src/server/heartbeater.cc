@@ -39,7 +39,9 @@ Heartbeater::Heartbeater(ServerCore& core, MasterClient& master_client, TabletSe
       loop_(core.get_environment().get_loop()),
       master_client_(master_client),
       service_(service),
-      on_needs_registration_(std::move(on_needs_registration)) {}
+      on_needs_registration_(std::move(on_needs_registration)),
+      fence_file_(core.get_environment(), core.get_rpc_server(),
+                  core.get_directory().get_path() + "/gateway-fence") {}
 
 void Heartbeater::start_heartbeats() {
   needs_full_report_ = true;
@@ -80,6 +82,7 @@ void Heartbeater::send_heartbeat() {
   request.set_timestamp(host.get_last_timestamp().value);
   request.set_catalog_version(core_.get_witness().get_catalog_version());
   *request.mutable_master_positions() = core_.get_witness().get_master_positions();
+  request.set_gateway_fence(fence_file_.get_durable_fence());
   request.set_is_full_report(std::exchange(needs_full_report_, false));
   if (request.is_full_report()) {
     led_tablets_.clear();
@@ -184,6 +187,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   if (response->needs_registration()) return on_needs_registration_();
 
   core_.get_host().observe_server_timestamp({response->timestamp()});
+  fence_file_.raise_fence(response->gateway_fence());
   Witness& witness = core_.get_witness();
   witness.observe_catalog_version(response->catalog_version());
   witness.observe_master_positions(response->master_positions());

@@ -6,6 +6,7 @@
 
 #include "protocol/master_client.h"
 #include "server/cluster_member.h"
+#include "server/fence_file.h"
 #include "server/metrics_summary.h"
 #include "server/server_core.h"
 
@@ -39,6 +40,7 @@ class Heartbeater {
   MasterClient& master_client_;
   TabletService& service_;
   const std::function<void()> on_needs_registration_;
+  FenceFile fence_file_;
 
   /// Absent while heartbeats are stopped or one is in flight.
   TimerId timer_;

@@ -151,6 +151,7 @@ TEST_F(TableTest, a_change_waits_for_the_readers_of_the_ddl_log) {
   start_cluster(1, 3);
   pb::ReadDdlLogRequest poll;
   poll.set_reader_id(7);
+  poll.set_gateway_generation(1);
   poll.set_wait_ms(10'000);
   std::optional<Result<pb::ReadDdlLogResponse>> polled;
   MasterClient& masters = client_->get_master_client();

@@ -101,15 +101,17 @@ def test_ddl_on_one_gateway_meets_sessions_on_another(create_cluster):
         second.execute("COMMIT")
         assert fetch_rows(first, "TABLE t") == [(2, "x")]
 
-        first.execute("BEGIN; CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (3)")
-        second.execute("CREATE TABLE u (id text PRIMARY KEY)")
-        assert observe_statement(first, "COMMIT") == "40001"
+        # DDL ends the idle transactions that keep another gateway from applying it.
+        with cluster.open_connection("gateway-0") as idle:
+            idle.execute("BEGIN; CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (3)")
+            second.execute("CREATE TABLE u (id text PRIMARY KEY)")
+            assert observe_statement(idle, "COMMIT") == "40001"
         first.execute("COMMENT ON TABLE u IS 'text key'; INSERT INTO u VALUES ('a')")
 
-        second.execute("BEGIN; INSERT INTO u VALUES ('b')")
-        first.execute("DROP TABLE u; CREATE TABLE u (id text PRIMARY KEY)")
-        assert observe_statement(second, "COMMIT") == "42P01"
-        second.execute("CREATE VIEW barrier AS SELECT")
+        with cluster.open_connection("gateway-1") as idle:
+            idle.execute("BEGIN; INSERT INTO u VALUES ('b')")
+            first.execute("DROP TABLE u; CREATE TABLE u (id text PRIMARY KEY)")
+            assert observe_statement(idle, "COMMIT") == "40001"
         assert fetch_rows(second, "SELECT id::text FROM t UNION ALL TABLE u") == [("2",)]
 
 

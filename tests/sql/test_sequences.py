@@ -145,7 +145,6 @@ def test_values_are_unique_across_gateways_and_failures(create_cluster):
         cluster.open_connection("gateway-1") as second,
     ):
         first.execute("SELECT setval('numbers', 5000000)")
-        second.execute("CREATE VIEW barrier AS SELECT")
         assert list_next_values(second, 1) == [5_000_001]
         cluster.kill_nodes(*cluster.list_node_names("master"))
         assert list_next_values(second, 1) == [5_000_002]

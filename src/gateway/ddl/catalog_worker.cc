@@ -4,6 +4,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <map>
 #include <sstream>
@@ -11,7 +12,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
-#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/log_follower.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/read/snapshot_statements.h"
@@ -19,7 +20,6 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
-#include "protocol/ddl_entry.h"
 
 extern "C" {
 #include <catalog/pg_database_d.h>
@@ -66,7 +66,6 @@ UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'pos
 
 bool is_worker_process = false;
 bool is_bootstrap_running = false;
-bool are_sql_rules_reconciled = false;
 ClientAuthentication_hook_type previous_authentication_hook = nullptr;
 
 std::string get_library_path() { return fmt::format("{}/{}", DataDir, gateway_files::kExtension); }
@@ -83,30 +82,27 @@ void bootstrap_database() {
   is_bootstrap_running = false;
 }
 
-/// Applies the entries that arrive within `wait_time`, and returns true if no more exist.
-Result<bool> follow_ddl_log(std::chrono::milliseconds wait_time) {
-  SharedState& shared_state = get_shared_state();
-  pb::ReadDdlLogRequest request;
-  request.set_reader_id(shared_state.reader_id);
-  request.set_after_position(shared_state.applied_position);
-  request.set_wait_ms(wait_time.count());
-  ASSIGN_OR_RETURN(
-      const pb::ReadDdlLogResponse response,
-      call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
-  for (const pb::DdlEntry& entry : response.entries()) {
-    // Each replay is a transaction, which for other entries would only record the position.
-    if (!changes_definitions(entry) && &entry != &*response.entries().rbegin()) continue;
-    replay_entry(entry);
-    if (!entry.restored_entries().empty()) are_sql_rules_reconciled = false;
-    shared_state.applied_position = entry.position();
-  }
-  return shared_state.applied_position >= response.last_position();
-}
-
-/// Fetches every new or changed table, and the routes of a few others.
+/// Keeps the table cache current.
 class TableCacheRefresher {
  public:
-  Result<void> refresh_tables() {
+  void refresh_changed_tables(const std::set<TableId>& ids) {
+    for (const TableId id : ids) {
+      const Result<TableHandle> table = fetch_table(id, kMasterTimeout);
+      if (table) {
+        tables_[id] = {encode_schema((*table)->schema), Clock::now()};
+        if (!(*table)->tablets.empty()) get_probe_slot(id) = id.value;
+      } else if (table.error().code == ErrorCode::kNotFound) {
+        remove_table(id);
+      } else if (table.error().code == ErrorCode::kTimedOut) {
+        return;
+      }
+    }
+  }
+
+  /// Fetches every new or changed table, and the routes of a few others. This costs time for each
+  /// table, so it does not follow every entry.
+  Result<void> refresh_all_tables() {
+    if (Clock::now() < next_refresh_time_) return {};
     ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
                      call_master(get_backend_client(), kListTablesMethod, pb::ListTablesRequest(),
                                  kMasterTimeout));
@@ -123,8 +119,15 @@ class TableCacheRefresher {
       if (needs_fetch && fetch_table(id, kMasterTimeout)) {
         table = {entry.table().schema(), Clock::now()};
       }
+      if (entry.health().tablet_count() > 0 && entry.health().unavailable_count() == 0) {
+        get_probe_slot(id) = id.value;
+      }
     }
-    for (const auto& [id, dropped_table] : old_tables) remove_cached_table(id);
+    for (const auto& [id, dropped_table] : old_tables) remove_table(id);
+    if (std::ranges::all_of(get_registration().probe_table_ids, std::logical_not())) {
+      RETURN_IF_ERROR(fetch_server_addresses(kMasterTimeout));
+    }
+    next_refresh_time_ = Clock::now() + kPollInterval / 2;
     return {};
   }
 
@@ -134,35 +137,58 @@ class TableCacheRefresher {
     Clock::time_point fetch_time;
   };
 
+  static std::atomic<uint64_t>& get_probe_slot(TableId id) {
+    auto& slots = get_registration().probe_table_ids;
+    return slots[id.value % slots.size()];
+  }
+
+  static void remove_table(TableId id) {
+    remove_cached_table(id);
+    if (get_probe_slot(id) == id.value) get_probe_slot(id) = 0;
+  }
+
   std::map<TableId, FetchedTable> tables_;
+  Clock::time_point next_refresh_time_;
 };
 
 bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }
 
+void leave_cluster(int, Datum) {
+  // The request to exit would interrupt the call.
+  ProcDiePending = false;
+  cpp_call(LogFollower::leave_cluster);
+}
+
 [[noreturn]] void run_worker() {
-  run_transaction([] {
-    bootstrap_database();
-    get_shared_state().applied_position = read_applied_position();
-  });
+  run_transaction(bootstrap_database);
+  LogFollower follower;
+  get_backend_client();
+  pg_call([] { before_shmem_exit(leave_cluster, 0); });
   TableCacheRefresher refresher;
+  bool are_sql_rules_reconciled = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
-    const Result<bool> is_current = follow_ddl_log(is_ready ? kPollInterval : 0s);
-    if (is_current.value_or(false) && !are_sql_rules_reconciled)
-      are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
-    if (is_current.value_or(false) && refresher.refresh_tables() && !is_ready) {
-      std::ofstream marker(gateway_files::kReadyMarker);
+    const Result<LogProgress> progress = follower.follow_log(is_ready ? kPollInterval : 0s);
+    if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
+    if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
+    if (progress && progress->is_current) {
+      if (!are_sql_rules_reconciled) {
+        are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
+      }
+      if (refresher.refresh_all_tables() && !is_ready && get_shared_state().is_serving) {
+        std::ofstream marker(gateway_files::kReadyMarker);
+      }
     }
     pg_call([&] {
       CHECK_FOR_INTERRUPTS();
       if (!PostmasterIsAlive()) proc_exit(1);
-      if (is_current) return;
+      if (progress) return;
       if (!has_logged_failure) {
-        ereport(LOG, errmsg("could not read the DDL log: %s", is_current.error().message.c_str()));
+        ereport(LOG, errmsg("could not read the DDL log: %s", progress.error().message.c_str()));
       }
       pg_usleep(100'000);
     });
-    has_logged_failure = !is_current;
+    has_logged_failure = !progress;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <optional>
 #include <ranges>
 
 #include "gateway/ddl/ddl_transaction.h"
@@ -17,6 +18,7 @@ extern "C" {
 #include <storage/latch.h>
 #include <storage/proc.h>
 #include <storage/procarray.h>
+#include <storage/procsignal.h>
 #include <utils/timeout.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
@@ -26,8 +28,10 @@ namespace nyala {
 namespace {
 
 constexpr int kLockTimeoutMs = 200;
-constexpr int kRetryDelayMs = 800;
-constexpr auto kTerminationDelay = std::chrono::seconds(30);
+constexpr int kRetryDelayMs = 200;
+/// The DDL waits meanwhile, and the masters evict a gateway that takes much longer.
+constexpr auto kConflictDelay = std::chrono::seconds(3);
+constexpr auto kTerminationDelay = std::chrono::seconds(6);
 
 /// Written by a signal handler: the lock for which the cancelled attempt was waiting.
 LOCKTAG awaited_lock;
@@ -41,7 +45,9 @@ void cancel_lock_wait() {
   kill(MyProcPid, SIGINT);
 }
 
-void terminate_lock_holders() {
+/// As on a hot standby, a running statement fails with SQLSTATE 40001, and an idle session ends
+/// with it. A backend that waits for the cluster notices only the termination.
+void cancel_lock_holders(bool terminates) {
   for (const VirtualTransactionId* holder =
            GetLockConflicts(&awaited_lock, awaited_lock_mode, nullptr);
        VirtualTransactionIdIsValid(*holder); ++holder) {
@@ -49,8 +55,14 @@ void terminate_lock_holders() {
     if (process == nullptr || process->vxid.lxid != holder->localTransactionId) continue;
     // Its own timeouts bound the wait for a session whose entry is already in the log.
     if (process->pid == get_shared_state().committing_pid) continue;
-    ereport(LOG, errmsg("terminating process %d, which blocks the DDL log", process->pid));
-    if (const int pid = process->pid; pid > 0) kill(pid, SIGTERM);
+    const int pid = process->pid;
+    if (pid <= 0) continue;
+    ereport(LOG, errmsg("ending the transaction of process %d, which blocks the DDL log", pid));
+    if (terminates) {
+      kill(pid, SIGTERM);
+    } else {
+      SendProcSignal(pid, PROCSIG_RECOVERY_CONFLICT_LOCK, holder->procNumber);
+    }
   }
 }
 
@@ -138,29 +150,38 @@ void run_transaction(const std::function<void()>& function) {
   pg_call([] { CommitTransactionCommand(); });
 }
 
-void replay_entry(const pb::DdlEntry& entry) {
-  const auto termination_time = std::chrono::steady_clock::now() + kTerminationDelay;
-  while (ErrorData* error = pg_call([&] { return try_entry(entry); })) {
-    const bool is_blocked = awaited_lock_mode != NoLock;
-    const bool has_dependents = error->sqlerrcode == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
-    pg_call([&] {
-      ereport(LOG,
-              errmsg("could not apply DDL log position " UINT64_FORMAT ": %s", entry.position(),
-                     is_blocked ? "a transaction holds a conflicting lock" : error->message));
-      FreeErrorData(error);
-    });
-    if (std::chrono::steady_clock::now() > termination_time) {
-      run_transaction([&] {
-        if (is_blocked) pg_call([] { terminate_lock_holders(); });
-        if (has_dependents) terminate_temporary_schema_owners();
-      });
-    }
-    pg_call([] {
-      ResetLatch(MyLatch);
-      WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kRetryDelayMs, PG_WAIT_EXTENSION);
-      CHECK_FOR_INTERRUPTS();
+bool replay_entry(const pb::DdlEntry& entry) {
+  static std::optional<std::chrono::steady_clock::time_point> first_failure_time;
+  ErrorData* error = pg_call([&] { return try_entry(entry); });
+  if (error == nullptr) {
+    first_failure_time.reset();
+    return true;
+  }
+  const bool is_blocked = awaited_lock_mode != NoLock;
+  const bool has_dependents = error->sqlerrcode == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
+  const bool is_own_entry = is_blocked && get_shared_state().committing_pid != 0;
+  const auto now = std::chrono::steady_clock::now();
+  // The time in which the gateway commits DDL itself is not held against the other sessions.
+  if (is_own_entry || !first_failure_time) first_failure_time = now;
+  pg_call([&] {
+    ereport(is_own_entry ? DEBUG1 : LOG,
+            errmsg("could not apply DDL log position " UINT64_FORMAT ": %s", entry.position(),
+                   is_blocked ? "a transaction holds a conflicting lock" : error->message));
+    FreeErrorData(error);
+  });
+  if (is_own_entry) return false;
+  if (const auto delay = now - *first_failure_time; delay > kConflictDelay) {
+    run_transaction([&] {
+      if (is_blocked) pg_call([&] { cancel_lock_holders(delay > kTerminationDelay); });
+      if (has_dependents) terminate_temporary_schema_owners();
     });
   }
+  pg_call([] {
+    ResetLatch(MyLatch);
+    WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kRetryDelayMs, PG_WAIT_EXTENSION);
+    CHECK_FOR_INTERRUPTS();
+  });
+  return false;
 }
 
 }  // namespace nyala

@@ -12,11 +12,11 @@ class DdlEntry;
 /// Runs `function` in a transaction of its own.
 void run_transaction(const std::function<void()>& function);
 
-/// Returns once the local catalog includes `entry`, retrying after a transient error.
+/// Makes one attempt, and returns true if the local catalog includes `entry`. Otherwise it has
+/// paused briefly, and must be called again.
 ///
-/// Queries queue behind a waiting lock request, so each attempt waits only briefly. After 30 s, the
-/// sessions that still block the entry are terminated, as on a PostgreSQL standby. That bounds how
-/// long a gateway keeps, for example, a revoked privilege.
-void replay_entry(const pb::DdlEntry& entry);
+/// Queries queue behind a waiting lock request, so each attempt waits only briefly. After 3 s, the
+/// transactions that still block the entry are ended, as on a PostgreSQL standby.
+bool replay_entry(const pb::DdlEntry& entry);
 
 }  // namespace nyala

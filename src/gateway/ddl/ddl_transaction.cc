@@ -12,6 +12,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
+#include "protocol/ddl_entry.h"
 
 extern "C" {
 #include <catalog/pg_am_d.h>
@@ -59,9 +60,9 @@ ObjectAddress get_catalog_address() {
   return {AccessMethodRelationId, get_table_am_oid(kAccessMethodName, false), 0};
 }
 
-uint64_t fetch_last_position(uint64_t applied_position) {
+uint64_t fetch_last_position() {
   pb::ReadDdlLogRequest request;
-  request.set_after_position(applied_position);
+  request.set_after_position(UINT64_MAX);
   return get_or_throw(call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout))
       .last_position();
 }
@@ -165,7 +166,7 @@ void begin_ddl() {
   while (true) {
     acquire_ddl_lock();
     const uint64_t applied_position = read_applied_position();
-    const uint64_t last_position = fetch_last_position(applied_position);
+    const uint64_t last_position = fetch_last_position();
     if (last_position <= applied_position) return;
     release_idle_ddl_lock();
     wait_for_replay(last_position);
@@ -261,7 +262,9 @@ uint64_t read_applied_position() {
     const ObjectAddress address = get_catalog_address();
     return GetSecurityLabel(&address, kAccessMethodName);
   });
-  return label == nullptr ? 0 : std::strtoull(label, nullptr, 10);
+  // The worker passes entries that change no definition without a transaction.
+  return std::max<uint64_t>(label == nullptr ? 0 : std::strtoull(label, nullptr, 10),
+                            get_shared_state().applied_position);
 }
 
 }  // namespace nyala

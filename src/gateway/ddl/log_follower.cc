@@ -1,0 +1,96 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/log_follower.h"
+
+#include "gateway/backend_client.h"
+#include "gateway/ddl/ddl_replay.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/shared_state.h"
+#include "protocol/ddl_entry.h"
+
+extern "C" {
+#include <utils/timestamp.h>
+}
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kMasterTimeout = 3s;
+constexpr auto kLeaveTimeout = 300ms;
+
+/// After a failure, the next DDL waits until the masters have evicted the reader.
+void remove_reader(uint64_t reader_id) {
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(reader_id);
+  request.set_after_position(UINT64_MAX);
+  request.set_is_leaving(true);
+  std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kLeaveTimeout);
+}
+
+}  // namespace
+
+LogFollower::LogFollower() {
+  SharedState& shared_state = get_shared_state();
+  run_transaction([&] { shared_state.applied_position = read_applied_position(); });
+  const Registration& registration = get_registration();
+  shared_state.is_serving = registration.generation != 0 &&
+                            shared_state.applied_position >= registration.definition_position;
+}
+
+Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time) {
+  SharedState& shared_state = get_shared_state();
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(shared_state.reader_id);
+  request.set_after_position(shared_state.applied_position);
+  request.set_gateway_generation(received_generation_);
+  request.set_wait_ms(wait_time.count());
+  ASSIGN_OR_RETURN(
+      const pb::ReadDdlLogResponse response,
+      call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
+  received_generation_ = response.gateway_generation();
+  LogProgress progress;
+  for (const pb::DdlEntry& entry : response.entries()) {
+    if (changes_definitions(entry)) {
+      if (!replay_entry(entry)) break;
+      get_registration().record_definitions(entry.position());
+      progress.has_restored_entries |= !entry.restored_entries().empty();
+      for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+        progress.changed_tables.insert({applied.table().table_id()});
+      }
+    }
+    shared_state.applied_position = entry.position();
+  }
+  publish_generation(response);
+  progress.is_current = shared_state.applied_position >= response.last_position();
+  return progress;
+}
+
+void LogFollower::publish_generation(const pb::ReadDdlLogResponse& response) {
+  SharedState& shared_state = get_shared_state();
+  if (response.gateway_generation() == 0 ||
+      shared_state.applied_position < response.registration_position()) {
+    return;
+  }
+  Registration& registration = get_registration();
+  if (registration.position != response.registration_position()) {
+    registration.start_time = GetCurrentTimestamp();
+    registration.position = response.registration_position();
+  }
+  registration.generation = response.gateway_generation();
+  shared_state.is_serving = true;
+  const uint64_t crashed_reader_id = registration.reader_id.exchange(shared_state.reader_id);
+  if (crashed_reader_id != 0 && crashed_reader_id != shared_state.reader_id) {
+    remove_reader(crashed_reader_id);
+  }
+}
+
+void LogFollower::leave_cluster() {
+  get_shared_state().is_serving = false;
+  // A restarted worker must not resume this registration.
+  get_registration().definition_position = UINT64_MAX;
+  remove_reader(get_shared_state().reader_id);
+}
+
+}  // namespace nyala

@@ -1,0 +1,229 @@
+#include "master/gateway_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 250ms;
+/// A running gateway polls at least every second, also while a lock blocks its replay.
+constexpr Duration kSilenceTimeout = 4s;
+/// A gateway ends the transactions that block its replay long before this.
+constexpr Duration kStallTimeout = 15s;
+/// The silence of a gateway after which its staged tables are dropped.
+constexpr Duration kStagingTimeout = 10s;
+constexpr int kMaxGatewayCount = 4096;
+
+/// A majority with the fence passes it to every later leader with its votes, and to an earlier one
+/// with its confirmations. Only the leader of the latest term could still commit a write.
+bool is_tablet_fenced(const pb::TabletRecord& tablet, const ClusterView& view, uint64_t fence) {
+  const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
+  size_t voter_count = 0;
+  size_t fenced_count = 0;
+  for (const pb::Member& member : tablet.membership().members()) {
+    voter_count += !member.is_learner();
+    fenced_count += !member.is_learner() && has_fence(member.server_id());
+  }
+  if (fenced_count == voter_count) return true;
+  const TabletView& tablet_view = view.get_tablet({tablet.tablet_id()});
+  const ReplicaView* leader = view.find_leader(tablet_view);
+  return 2 * fenced_count > voter_count && leader != nullptr &&
+         has_fence(leader->server_id.value) &&
+         leader->term ==
+             std::ranges::max_element(tablet_view.replicas, {}, &ReplicaView::term)->term;
+}
+
+}  // namespace
+
+bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence) {
+  size_t server_count = 0;
+  size_t fenced_count = 0;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (server.is_replaced() || server.mode() == pb::SERVER_MODE_DECOMMISSIONING) continue;
+    ++server_count;
+    fenced_count += view.get_server(server_id).gateway_fence >= fence;
+  }
+  // For a gateway that knows no tablet, and so asks every server.
+  if (server_count > 0 && 2 * fenced_count <= server_count) return false;
+  return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
+    return is_tablet_fenced(tablet, view, fence);
+  });
+}
+
+GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& replica,
+                                 Coordinator& coordinator)
+    : environment_(environment),
+      loop_(environment.get_loop()),
+      replica_(replica),
+      coordinator_(coordinator) {
+  loop_.start_timer(kTickInterval, [this] { handle_tick(); });
+}
+
+const pb::GatewayRecords::Gateway* GatewayRegistry::find_gateway(uint64_t reader_id) const {
+  const auto& gateways = get_records().gateways();
+  const auto found =
+      std::ranges::find(gateways, reader_id, &pb::GatewayRecords::Gateway::reader_id);
+  return found == gateways.end() ? nullptr : &*found;
+}
+
+void GatewayRegistry::check_term() {
+  const Term term = replica_.get_replica().get_status().term;
+  if (std::exchange(term_, term) == term) return;
+  progress_.clear();
+  required_position_ = 0;
+}
+
+GatewayRegistry::Progress& GatewayRegistry::get_progress(uint64_t reader_id) {
+  return progress_.try_emplace(reader_id, Progress{.contact_time = loop_.get_monotonic_time()})
+      .first->second;
+}
+
+void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
+                                  CompletionCallback on_done) {
+  if (request.reader_id() == 0) return on_done({});
+  check_term();
+  pb::UpdateGateways update;
+  if (request.is_leaving()) {
+    update.add_removed_ids(request.reader_id());
+    return propose_update(update, std::move(on_done));
+  }
+  Progress& progress = get_progress(request.reader_id());
+  if (request.after_position() > progress.position) progress.stall_start_time.reset();
+  progress.position = std::max(progress.position, request.after_position());
+  progress.generation = std::max(progress.generation, request.gateway_generation());
+  progress.contact_time = loop_.get_monotonic_time();
+  if (find_gateway(request.reader_id()) != nullptr) return on_done({});
+  if (get_records().gateways_size() >= kMaxGatewayCount) {
+    progress_.erase(request.reader_id());
+    return on_done(make_error(ErrorCode::kResourceExhausted, "{} gateways are registered already",
+                              kMaxGatewayCount));
+  }
+  progress.stall_start_time.reset();
+  update.set_registered_id(request.reader_id());
+  propose_update(update, std::move(on_done));
+}
+
+bool GatewayRegistry::is_generation_outdated(const pb::ReadDdlLogRequest& request) const {
+  return request.reader_id() != 0 && request.gateway_generation() < get_generation();
+}
+
+void GatewayRegistry::describe_registration(uint64_t reader_id, pb::ReadDdlLogResponse& response) {
+  response.set_gateway_fence(get_records().fenced_eviction_count() + 1);
+  const pb::GatewayRecords::Gateway* gateway = find_gateway(reader_id);
+  if (gateway == nullptr) return;
+  get_progress(reader_id).contact_time = loop_.get_monotonic_time();
+  response.set_gateway_generation(get_generation());
+  response.set_registration_position(gateway->position());
+}
+
+void GatewayRegistry::require_position(uint64_t position) {
+  check_term();
+  required_position_ = std::max(required_position_, position);
+}
+
+bool GatewayRegistry::is_position_in_force(uint64_t position, uint64_t own_reader_id) {
+  return get_records().fenced_eviction_count() == get_records().eviction_count() &&
+         std::ranges::all_of(get_records().gateways(), [&](const auto& gateway) {
+           return gateway.reader_id() == own_reader_id || gateway.position() >= position ||
+                  get_progress(gateway.reader_id()).position >= position;
+         });
+}
+
+void GatewayRegistry::handle_tick() {
+  loop_.start_timer(kTickInterval, [this] { handle_tick(); });
+  if (!replica_.is_leader() || is_tick_proposal_pending_) return;
+  check_term();
+  pb::UpdateGateways update;
+  evict_late_gateways(update);
+  if (!update.is_eviction()) advance_fence(update);
+  if (!update.is_eviction() && update.fenced_eviction_count() == 0) return drop_abandoned_tables();
+  is_tick_proposal_pending_ = true;
+  propose_update(update, [this](const Result<void>&) { is_tick_proposal_pending_ = false; });
+}
+
+// A silent gateway that has missed nothing stays registered, and so goes on serving.
+void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const pb::GatewayRecords& records = get_records();
+  const bool is_fencing = records.fenced_eviction_count() < records.eviction_count();
+  for (const pb::GatewayRecords::Gateway& gateway : records.gateways()) {
+    Progress& progress = get_progress(gateway.reader_id());
+    const bool is_behind = std::max(progress.position, gateway.position()) < required_position_ ||
+                           (is_fencing && progress.generation < get_generation());
+    if (!is_behind) {
+      progress.stall_start_time.reset();
+    } else if (!progress.stall_start_time) {
+      progress.stall_start_time = now;
+    }
+    const bool is_silent = now - progress.contact_time > kSilenceTimeout;
+    if ((is_silent && (is_behind || records.gateways_size() >= kMaxGatewayCount)) ||
+        now - progress.stall_start_time.value_or(now) > kStallTimeout) {
+      spdlog::warn("evicting a gateway: reader_id={:016x} position={} required_position={}",
+                   gateway.reader_id(), progress.position, required_position_);
+      update.add_removed_ids(gateway.reader_id());
+      update.set_is_eviction(true);
+    }
+  }
+  std::erase_if(progress_, [&](const auto& entry) {
+    return now - entry.second.contact_time > 2 * kStagingTimeout && !find_gateway(entry.first);
+  });
+}
+
+void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
+  const Catalog& catalog = replica_.get_catalog();
+  ClusterView& view = coordinator_.get_view();
+  for (const ServerId server_id : catalog.get_servers() | std::views::keys) {
+    if (const uint64_t fence = view.get_server(server_id).gateway_fence; fence > get_generation()) {
+      return update.set_fenced_eviction_count(fence - 1);
+    }
+  }
+  if (get_records().fenced_eviction_count() == get_records().eviction_count()) return;
+  // An earlier fence would refuse the gateways that are still registered.
+  for (const pb::GatewayRecords::Gateway& gateway : get_records().gateways()) {
+    if (get_progress(gateway.reader_id()).generation < get_generation()) return;
+  }
+  view.set_gateway_fence(get_generation());
+  if (is_fence_in_force(catalog, view, get_generation())) {
+    update.set_fenced_eviction_count(get_records().eviction_count());
+  }
+}
+
+// If the owner is still running, its commit fails and has no effect.
+void GatewayRegistry::drop_abandoned_tables() {
+  const Catalog& catalog = replica_.get_catalog();
+  pb::CatalogEntry entry;
+  pb::ChangeCatalogRequest& request = *entry.mutable_change_tables()->mutable_request();
+  for (const TableId table_id : catalog.get_staged_table_ids()) {
+    const uint64_t owner_id = catalog.get_tables().at(table_id).owner_id();
+    if (owner_id != 0 &&
+        loop_.get_monotonic_time() - get_progress(owner_id).contact_time > kStagingTimeout) {
+      request.add_abandoned_table_ids(table_id.value);
+    }
+  }
+  if (request.abandoned_table_ids().empty()) return;
+  request.set_request_id(environment_.get_random().draw_uint64() | 1);
+  is_tick_proposal_pending_ = true;
+  replica_.propose_entry(entry, [this](const Result<void>&) {
+    is_tick_proposal_pending_ = false;
+    if (replica_.is_leader()) coordinator_.schedule_pass();
+  });
+}
+
+void GatewayRegistry::propose_update(const pb::UpdateGateways& update, CompletionCallback on_done) {
+  pb::CatalogEntry entry;
+  *entry.mutable_update_gateways() = update;
+  replica_.propose_entry(
+      entry, [this, on_done = std::move(on_done)](const Result<void>& applied) mutable {
+        if (!replica_.is_leader()) {
+          return on_done(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+        }
+        coordinator_.check_waiters();
+        on_done(applied);
+      });
+}
+
+}  // namespace nyala

@@ -1,0 +1,30 @@
+// Makes a tablet server's gateway fence durable. See master/gateway_registry.h.
+#pragma once
+
+#include <string>
+
+#include "io/rpc.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class FenceFile {
+ public:
+  /// Raises the fence of `rpc_server` to the one stored at `path`, blocking. Without an intact
+  /// file, the server learns it again from its peers or the masters.
+  FenceFile(Environment& environment, RpcServer& rpc_server, std::string path);
+
+  /// Raises the server's fence at once, and saves it in the background.
+  void raise_fence(uint64_t fence);
+  uint64_t get_durable_fence() const { return durable_fence_; }
+
+ private:
+  Environment& environment_;
+  RpcServer& rpc_server_;
+  const std::string path_;
+  /// No gateway has a generation below 1.
+  uint64_t durable_fence_ = 1;
+  bool is_saving_ = false;
+};
+
+}  // namespace nyala

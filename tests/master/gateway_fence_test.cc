@@ -1,0 +1,166 @@
+// Acknowledged DDL is in force on every gateway: the masters wait for one, or have it refused.
+#include "master/master_fixture.h"
+
+namespace nyala {
+namespace {
+
+class GatewayFenceTest : public MasterTest {
+ protected:
+  /// A gateway's catalog worker, without a catalog.
+  struct Gateway {
+    pb::ReadDdlLogRequest request;
+    bool is_polling = true;
+    bool applies_entries = true;
+  };
+
+  Gateway& start_gateway() {
+    Gateway& gateway = gateways_.emplace_back();
+    gateway.request.set_reader_id(gateways_.size());
+    gateway.request.set_wait_ms(200);
+    send_poll(gateway);
+    EXPECT_TRUE(wait_until([&] { return gateway.request.gateway_generation() != 0; }));
+    return gateway;
+  }
+
+  void send_poll(Gateway& gateway) {
+    client_->get_master_client().send_call(
+        kReadDdlLogMethod, gateway.request, 3s,
+        [this, &gateway](const Result<pb::ReadDdlLogResponse>& response) {
+          if (!gateway.is_polling) return;
+          if (response) gateway.request.set_gateway_generation(response->gateway_generation());
+          if (response && gateway.applies_entries) {
+            gateway.request.set_after_position(response->last_position());
+          }
+          send_poll(gateway);
+        });
+  }
+
+  Result<pb::ChangeCatalogResponse> run_ddl(Duration timeout = 60s) {
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(++last_request_id_);
+    request.set_sql_payload("REVOKE");
+    return run_call(kChangeCatalogMethod, request, timeout);
+  }
+
+  /// Returns the number of tablets of `table` whose leaders confirm `generation`.
+  size_t count_serving_tablets(const TableHandle& table, uint64_t generation) {
+    ClientOptions options{.master_addresses = client_->get_master_client().get_addresses(),
+                          .default_timeout = 10s,
+                          .get_gateway_generation = [generation] { return generation; }};
+    Client& client = clients_.emplace_back(
+        cluster_->create_client_environment(fmt::format("gateway{}", clients_.size())), options);
+    size_t answer_count = 0;
+    size_t serving_count = 0;
+    for (size_t index = 0; index < table->tablets.size(); ++index) {
+      client.confirm_generation(table, index, [&](const Result<void>& result) {
+        ++answer_count;
+        serving_count += result.has_value();
+      });
+    }
+    EXPECT_TRUE(wait_until([&] { return answer_count == table->tablets.size(); }));
+    return serving_count;
+  }
+
+  std::deque<Gateway> gateways_;
+  std::deque<Client> clients_;
+};
+
+TEST_F(GatewayFenceTest, a_silent_gateway_is_served_until_it_misses_ddl) {
+  start_cluster(3, 5);
+  const TableHandle table = create_table("events", 10);
+  const Gateway& running = start_gateway();
+  Gateway& silent = start_gateway();
+  silent.is_polling = false;
+  run_for(30s);
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 10);
+  ASSERT_TRUE(run_ddl());
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 10);
+  EXPECT_TRUE(run_ddl(1s));
+}
+
+TEST_F(GatewayFenceTest, a_gateway_that_polls_without_applying_is_refused) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 4);
+  Gateway& stalled = start_gateway();
+  const uint64_t generation = stalled.request.gateway_generation();
+  stalled.applies_entries = false;
+  ASSERT_TRUE(run_ddl());
+  EXPECT_EQ(count_serving_tablets(table, generation), 0);
+}
+
+TEST_F(GatewayFenceTest, a_new_leading_master_knows_the_gateways) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 4);
+  const Gateway& running = start_gateway();
+  Gateway& silent = start_gateway();
+  silent.is_polling = false;
+  find_leading_master().get_machine().cut_power();
+  ASSERT_TRUE(run_ddl());
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 4);
+}
+
+TEST_F(GatewayFenceTest, the_fence_outlasts_power_loss_without_the_masters) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 4);
+  const Gateway& running = start_gateway();
+  Gateway& silent = start_gateway();
+  silent.is_polling = false;
+  ASSERT_TRUE(run_ddl());
+  get_master(0).get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  run_for(10s);
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 4);
+}
+
+TEST_F(GatewayFenceTest, a_server_that_missed_the_fence_learns_it_from_its_peers) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 6);
+  const Gateway& running = start_gateway();
+  Gateway& silent = start_gateway();
+  silent.is_polling = false;
+  set_disconnected(get_tserver(0), cluster_->get_masters(), true);
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
+  ASSERT_TRUE(run_ddl());
+  get_master(0).get_machine().cut_power();
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), false);
+  run_for(10s);
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 6);
+}
+
+TEST_F(GatewayFenceTest, ddl_is_not_acknowledged_while_a_majority_could_serve_the_gateway) {
+  start_cluster(1, 3);
+  create_table("events", 4);
+  start_gateway().is_polling = false;
+  for (const size_t index : {0, 1}) {
+    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+    set_disconnected(get_tserver(2), cluster_->get_tservers(), true);
+  }
+  EXPECT_EQ(run_ddl(20s).error_or(Error{}).code, ErrorCode::kTimedOut);
+}
+
+TEST_F(GatewayFenceTest, the_staged_tables_of_a_silent_gateway_are_dropped) {
+  start_cluster(1, 3);
+  Gateway& owner = start_gateway();
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(++last_request_id_);
+  request.set_reader_id(owner.request.reader_id());
+  *request.add_changes() = make_create_table("events", 4);
+  request.add_staged_change_indexes(0);
+  ASSERT_TRUE(run_call(kChangeCatalogMethod, request));
+  run_for(60s);
+  EXPECT_EQ(get_status().health().tablet_count(), 4);
+  EXPECT_EQ(check_ok(run_call(kListTablesMethod)).tables_size(), 0);
+  owner.is_polling = false;
+  EXPECT_TRUE(wait_for_status([](const auto& status) {
+    return std::ranges::all_of(status.servers(), std::logical_not(),
+                               &pb::ServerStatus::replica_count);
+  }));
+}
+
+}  // namespace
+}  // namespace nyala
