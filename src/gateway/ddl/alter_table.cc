@@ -19,6 +19,7 @@ extern "C" {
 #include <catalog/pg_proc.h>
 #include <commands/tablecmds.h>
 #include <optimizer/optimizer.h>
+#include <parser/parse_coerce.h>
 #include <parser/parse_expr.h>
 #include <utils/fmgroids.h>
 }
@@ -106,6 +107,11 @@ bool is_mutable_function(Oid function_id, void*) {
 
 bool has_mutable_function(Node* node, void*) {
   if (node == nullptr) return false;
+  // A literal such as 'orders'::regclass holds an OID, which differs between gateways.
+  if (IsA(node, Const) && exprType(node) != OIDOID && exprType(node) != INT4OID &&
+      IsBinaryCoercible(exprType(node), OIDOID)) {
+    return true;
+  }
   return check_functions_in_node(node, is_mutable_function, nullptr) ||
          expression_tree_walker(node, has_mutable_function, nullptr);
 }

@@ -31,6 +31,18 @@ constexpr std::array kLoggedSettings = {"DateStyle",
                                         "timezone_abbreviations",
                                         "transform_null_equals"};
 
+/// More of them, which an entry has only if they differ from these values. Some change the result
+/// of a function that PostgreSQL calls immutable, and so the default of a new column.
+constexpr std::pair<const char*, const char*> kRarelyChangedSettings[] = {
+    {"allow_system_table_mods", "off"},
+    {"bytea_output", "hex"},
+    {"default_toast_compression", "pglz"},
+    {"extra_float_digits", "1"},
+    {"lc_monetary", "C"},
+    {"quote_all_identifiers", "off"},
+    {"xmlbinary", "base64"},
+    {"xmloption", "content"}};
+
 /// Token numbers, which parser/scanner.h documents as fixed.
 constexpr int kStringLiteralToken = 261;
 constexpr int kFirstKeywordToken = 275;
@@ -149,12 +161,17 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
     logged.settings.emplace_back(name,
                                  pg_call([&] { return GetConfigOption(name, false, false); }));
   }
+  for (const auto& [name, usual_value] : kRarelyChangedSettings) {
+    const char* value = pg_call([&] { return GetConfigOption(name, false, false); });
+    if (std::string_view(value) != usual_value) logged.settings.emplace_back(name, value);
+  }
   return logged;
 }
 
 void replay_statement(const LoggedStatement& statement) {
   const int setting_level = pg_call([&] {
     const int level = NewGUCNestLevel();
+    for (const auto& [name, value] : kRarelyChangedSettings) set_setting(name, value);
     for (const auto& [name, value] : statement.settings) set_setting(name.c_str(), value.c_str());
     set_setting("check_function_bodies", "off");
     if (statement.transaction_start_time != 0) {

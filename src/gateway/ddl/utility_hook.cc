@@ -4,6 +4,7 @@
 
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/statement_policy.h"
 #include "gateway/ddl/table_statements.h"
@@ -25,6 +26,7 @@ namespace nyala {
 namespace {
 
 ProcessUtility_hook_type next_utility_hook = nullptr;
+ExecutorCheckPerms_hook_type previous_permission_hook = nullptr;
 object_access_hook_type previous_object_access_hook = nullptr;
 
 /// The innermost running statement that has cluster scope, if any.
@@ -109,6 +111,7 @@ void run_subcommand(Node* statement, const RunStatement& run_statement) {
       (IsA(statement, IndexStmt) || IsA(statement, AlterTableStmt) || IsA(statement, CommentStmt));
   if (is_part_of_table) return run_statement();
   classify_statement(statement);
+  check_type_references(statement);
   run_cluster_statement(statement, run_statement);
 }
 
@@ -129,9 +132,11 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   }
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
   if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
+  check_type_references(statement);
   wait_for_table_users(statement);
   begin_ddl();
   LoggedStatement logged = capture_statement(planned, query_string);
+  if (!IsA(statement, CommentStmt)) check_oid_literals(logged.text);
   const bool restarts_sequences =
       IsA(statement, TruncateStmt) &&
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
@@ -194,15 +199,27 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              is_nyala_relation(object_id)) {
     cpp_call([&] { record_dropped_table(object_id); });
+  } else if (access == OAT_POST_CREATE && cluster_statement == nullptr && !is_catalog_worker() &&
+             !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {
+    cpp_call([&] { check_unlogged_object(class_id, object_id); });
   }
   if (refusal != nullptr) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("%s", refusal));
   }
 }
 
+bool check_permissions(List* range_table, List* permissions, bool reports_error) {
+  if (cluster_statement == nullptr && !is_catalog_worker()) {
+    cpp_call([&] { check_catalog_writes(permissions); });
+  }
+  return previous_permission_hook == nullptr ||
+         previous_permission_hook(range_table, permissions, reports_error);
+}
+
 }  // namespace
 
 void install_utility_hooks() {
+  previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
   if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
   previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
