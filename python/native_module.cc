@@ -9,6 +9,8 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <map>
+
 #include "common/machine_resources.h"
 #include "interchange/table_names.h"
 #include "shared_client.h"
@@ -218,6 +220,42 @@ struct NativeTable {
   }
 };
 
+struct NativeTransaction {
+  std::shared_ptr<SharedClient> client;
+  std::shared_ptr<Transaction> transaction;
+  std::map<TableId, std::string> table_names;
+
+  void add_writes(const NativeTable& target, const nb::object& row_table, uint8_t kind,
+                  std::optional<std::string> guard, Names increments) {
+    const auto rows = import_table(row_table);
+    const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
+    const std::vector<WriteBatch> batches =
+        run_without_gil([&] { return convert_rows(*target.table, *rows, options); });
+    table_names[target.table->id] = target.table->name;
+    call_client(*client, [&](BlockingClient& blocking) -> Result<void> {
+      for (const WriteBatch& batch : batches)
+        RETURN_IF_ERROR(blocking.add_writes(*transaction, target.table, batch));
+      return {};
+    });
+  }
+
+  /// Returns the outcome codes with their counts, the commit timestamp, and the outcome code and
+  /// table of a rejected row.
+  nb::tuple commit_writes() {
+    const CommitResult result = call_client(
+        *client, [&](BlockingClient& blocking) { return blocking.commit_writes(*transaction); });
+    std::vector<std::pair<int, uint64_t>> counts;
+    for (uint8_t code = 0; code < OutcomeCounts::kOutcomeLimit; ++code) {
+      if (const uint64_t count = result.outcome_counts.get_count(RowOutcome{code}); count > 0)
+        counts.emplace_back(code, count);
+    }
+    std::optional<std::pair<int, std::string>> rejection;
+    if (const auto& row = result.rejected_row)
+      rejection.emplace(std::to_underlying(row->outcome), table_names[row->table_id]);
+    return nb::make_tuple(counts, result.commit_timestamp.value, rejection);
+  }
+};
+
 std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& directory,
                                              Names masters, std::string credentials,
                                              double timeout_seconds, bool ignores_sql_rules) {
@@ -283,6 +321,13 @@ void define_client(nb::module_& module) {
                return NativeSession{client.adopt_object(blocking.create_session({client_id}))};
              });
            })
+      .def("create_transaction",
+           [](SharedClient& client) {
+             return call_client(client, [&](BlockingClient& blocking) -> Result<NativeTransaction> {
+               return NativeTransaction{client.shared_from_this(),
+                                        client.adopt_object(blocking.create_transaction())};
+             });
+           })
       .def("scan_part", [](SharedClient& client, const nb::bytes& part) {
         return open_scanner(client, get_or_raise(decode_scan_part({part.c_str(), part.size()})));
       });
@@ -298,6 +343,10 @@ NB_MODULE(_native, module) {
       .def("__arrow_c_stream__", &ExportedRows::export_stream,
            nb::arg("requested_schema") = nb::none());
   nb::class_<NativeScanner>(module, "Scanner").def("read_rows", &NativeScanner::read_rows);
+  nb::class_<NativeTransaction>(module, "Transaction")
+      .def("add_writes", &NativeTransaction::add_writes, nb::arg(), nb::arg(), nb::arg(),
+           nb::arg().none(), nb::arg())
+      .def("commit_writes", &NativeTransaction::commit_writes);
   nb::class_<NativeTable>(module, "Table")
       .def("get_empty_rows",
            [](const NativeTable& self) {

@@ -23,8 +23,8 @@ class SharedClient : public std::enable_shared_from_this<SharedClient> {
     return function(*client_);
   }
 
-  /// Takes a scanner, session or lease. The result keeps this client alive, and may be destroyed on
-  /// any thread without blocking.
+  /// Takes a scanner, session, transaction or lease. The result keeps this client alive, and may be
+  /// destroyed on any thread without blocking.
   template <class Object>
   std::shared_ptr<Object> adopt_object(std::unique_ptr<Object> object) {
     return {object.release(), [self = shared_from_this()](Object* released) {

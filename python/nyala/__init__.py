@@ -4,15 +4,18 @@ from nyala.client import Client, connect
 from nyala.errors import Error
 from nyala.scan import ScanReader
 from nyala.table import Snapshot, Table
+from nyala.transaction import CommitResult, Transaction
 from nyala.writer import RowOutcome, WriteError, Writer, WriteResult
 
 __all__ = [
     "Client",
+    "CommitResult",
     "Error",
     "RowOutcome",
     "ScanReader",
     "Snapshot",
     "Table",
+    "Transaction",
     "WriteError",
     "WriteResult",
     "Writer",

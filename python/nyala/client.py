@@ -9,6 +9,7 @@ from nyala import _native
 from nyala._arrow import Names, make_name_list
 from nyala.scan import ScanReader
 from nyala.table import Table
+from nyala.transaction import Transaction
 
 type Path = str | os.PathLike[str]
 
@@ -35,6 +36,9 @@ class Client:
 
     def drop_table(self, name: str) -> None:
         self._client.drop_table(name)
+
+    def create_transaction(self) -> Transaction:
+        return Transaction(self._client.create_transaction())
 
     def scan_part(self, part: bytes) -> ScanReader:
         """Streams one of the parts that Snapshot.split_scan returned."""

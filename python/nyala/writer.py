@@ -25,7 +25,7 @@ class RowOutcome(IntEnum):
     ROW_TOO_LARGE = 12
 
 
-class _OperationKind(IntEnum):
+class OperationKind(IntEnum):
     INSERT = 1
     UPSERT = 2
     UPDATE = 3
@@ -74,7 +74,7 @@ class Writer:
 
     def insert(self, rows: RowData, *, sequence: int | None = None) -> WriteResult:
         """Raises WriteError if a key exists."""
-        return self._write_rows(_OperationKind.INSERT, rows, None, (), sequence)
+        return self._write_rows(OperationKind.INSERT, rows, None, (), sequence)
 
     def upsert(
         self,
@@ -85,7 +85,7 @@ class Writer:
         sequence: int | None = None,
     ) -> WriteResult:
         """An existing row changes only if `guard` increases, and `increment` columns are added."""
-        return self._write_rows(_OperationKind.UPSERT, rows, guard, increment, sequence)
+        return self._write_rows(OperationKind.UPSERT, rows, guard, increment, sequence)
 
     def update(
         self,
@@ -96,14 +96,14 @@ class Writer:
         sequence: int | None = None,
     ) -> WriteResult:
         """Like upsert, except that an absent row is NOT_FOUND."""
-        return self._write_rows(_OperationKind.UPDATE, rows, guard, increment, sequence)
+        return self._write_rows(OperationKind.UPDATE, rows, guard, increment, sequence)
 
     def delete(self, keys: RowData, *, sequence: int | None = None) -> WriteResult:
-        return self._write_rows(_OperationKind.DELETE, keys, None, (), sequence)
+        return self._write_rows(OperationKind.DELETE, keys, None, (), sequence)
 
     def _write_rows(
         self,
-        kind: _OperationKind,
+        kind: OperationKind,
         rows: RowData,
         guard: str | None,
         increment: Names,

@@ -147,6 +147,7 @@ void add_import_command(CLI::App& app) {
                          ->delimiter(',')
                          ->allow_extra_args(false);
   key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
+  command.add_flag("--atomic", options->is_atomic, "Commit all rows at once, or none");
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
                    "Skip the columns that the table lacks");
   command.add_flag(kIgnoreRulesFlag,

@@ -21,7 +21,8 @@ Result<void> refuse_affected_write(const SqlRules& rules, const Schema& schema,
            });
   };
   for (const SqlRules::Check& check : rules.checks) {
-    if (!may_insert && std::ranges::none_of(check.columns, is_changed)) continue;
+    if (!may_insert && spec.program.empty() && std::ranges::none_of(check.columns, is_changed))
+      continue;
     return make_error(
         ErrorCode::kUnsupported,
         "the write is subject to CHECK constraint \"{}\", which only a SQL gateway can evaluate",

@@ -118,6 +118,11 @@ Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, cons
   std::vector<WriteBatch> normalized;
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     const WriteBatch& batch = batches[batch_index];
+    if (!batch.spec.program.empty() && !rules.column_types.empty()) {
+      return make_error(ErrorCode::kUnsupported,
+                        "only a SQL gateway can validate a row program for a table with type {}",
+                        rules.column_types[0].type_name);
+    }
     for (size_t index = 0; index < batch.rows.columns.size(); ++index) {
       const Column& values = batch.rows.columns[index];
       const ColumnSchema* column = find_stored_column(schema, batch.spec, index);

@@ -58,6 +58,8 @@ struct InputFile {
   std::shared_ptr<arrow::Schema> fields;
   /// The fields in which a JSON file has a string.
   std::set<int> string_field_indexes;
+  /// Of a Parquet file.
+  uint64_t row_count = 0;
   /// Of a CSV file.
   char delimiter = ',';
   /// Starts a pass over the file.

@@ -22,7 +22,6 @@ constexpr int64_t kMinParallelRowCount = 256;
 
 /// Returns the size of the longest value in the dictionary of a column chunk, or 0.
 int64_t find_max_dictionary_value_bytes(parquet::RowGroupReader& group, int column_index) {
-  const auto chunk = group.metadata()->ColumnChunk(column_index);
   const parquet::ColumnDescriptor& column = *group.metadata()->schema()->Column(column_index);
   if (column.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY) return column.type_length();
   if (column.physical_type() != parquet::Type::BYTE_ARRAY) return 0;
@@ -117,6 +116,7 @@ class ParquetBlockReader {
     return reader;
   }
 
+  int64_t get_total_row_count() const { return file_->parquet_reader()->metadata()->num_rows(); }
   int64_t get_read_row_count() const { return file_->properties().batch_size(); }
 
   arrow::Result<std::shared_ptr<arrow::Schema>> make_fields() const {
@@ -145,8 +145,7 @@ class ParquetBlockReader {
       ASSIGN_OR_RETURN(batch.rows, convert_result(arrow::ConcatenateRecordBatches(parts)));
       return batch;
     };
-    const double total_row_count = file_->parquet_reader()->metadata()->num_rows();
-    return InputBlock{join_parts, row_count_ / total_row_count};
+    return InputBlock{join_parts, static_cast<double>(row_count_) / get_total_row_count()};
   }
 
  private:
@@ -182,6 +181,7 @@ Result<InputFile> open_parquet_file(const std::string& path) {
                    convert_result(ParquetBlockReader::open_file(path, std::nullopt)));
   InputFile file{.path = path, .format = FileFormat::kParquet};
   ASSIGN_OR_RETURN(file.fields, convert_result(first_reader.make_fields()));
+  file.row_count = first_reader.get_total_row_count();
   file.open_reader = [path, row_count = first_reader.get_read_row_count()] -> Result<BlockReader> {
     ASSIGN_OR_RETURN(ParquetBlockReader reader,
                      convert_result(ParquetBlockReader::open_file(path, row_count)));

@@ -13,6 +13,14 @@
 namespace nyala {
 namespace {
 
+/// Each this many rows add a second to the timeout of an atomic import's commit.
+constexpr uint64_t kCommitRowsPerSecond = 50'000;
+
+struct InputSize {
+  uint64_t row_count = 0;
+  uint64_t size_bytes = 0;
+};
+
 struct ImportPlan {
   std::string table_name;
   /// Null if the table must be created with `schema`.
@@ -20,6 +28,7 @@ struct ImportPlan {
   Schema schema;
   std::vector<InputFile> files;
   std::vector<FileConverter> converters;
+  InputSize size;
 };
 
 Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
@@ -37,14 +46,36 @@ Result<InputFile> open_input_file(const std::string& path, const ImportOptions& 
                                         : open_json_lines_file({path, options.encoding}, observer);
 }
 
+Result<void> check_atomic_size(const ImportOptions& options, InputSize size) {
+  if (!options.is_atomic ||
+      (size.row_count <= kMaxTransactionRowCount && size.size_bytes <= kMaxTransactionBytes)) {
+    return {};
+  }
+  return make_error(ErrorCode::kLimitExceeded,
+                    "an atomic import holds at most {} rows and {} bytes. Import into a new table "
+                    "without --atomic and then rename it, or divide the input",
+                    kMaxTransactionRowCount, kMaxTransactionBytes);
+}
+
+/// Adds the size of `file` to `total_size`.
 Result<void> validate_file(const InputFile& file, const FileConverter& converter,
-                           const ProgressObserver& observer) {
-  return process_file(
-      file, "Checking " + file.path, observer,
-      [&](const InputBatch& batch) {
-        return converter.convert_batch(batch).transform([](auto&&) {});
-      },
-      [] -> Result<void> { return {}; });
+                           const ImportOptions& options, const ProgressObserver& observer,
+                           InputSize& total_size) {
+  const auto measure_batch = [&](const InputBatch& batch) -> Result<InputSize> {
+    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
+    InputSize size;
+    for (const WriteBatch& write : writes) {
+      size.row_count += write.rows.row_count;
+      size.size_bytes += get_size_bytes(write.rows);
+    }
+    return size;
+  };
+  const auto add_size = [&](InputSize size) {
+    total_size.row_count += size.row_count;
+    total_size.size_bytes += size.size_bytes;
+    return check_atomic_size(options, total_size);
+  };
+  return process_file(file, "Checking " + file.path, observer, measure_batch, add_size);
 }
 
 Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& options,
@@ -70,9 +101,12 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
     key_names = options.key_names;
   }
 
+  InputSize declared_size;
   for (const std::string& path : options.paths) {
     Result<InputFile> file = open_input_file(path, options, key_names, observer);
     if (!file) return add_context(file.error(), path);
+    declared_size.row_count += file->row_count;
+    RETURN_IF_ERROR(check_atomic_size(options, declared_size));
     // A JSON Lines file without rows has no fields to match.
     if (file->fields->num_fields() > 0) plan.files.push_back(*std::move(file));
   }
@@ -84,10 +118,31 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   for (const InputFile& file : plan.files) {
     auto converter = FileConverter::create_converter(file, target, options.conversion);
     if (!converter) return add_context(converter.error(), file.path);
-    RETURN_IF_ERROR(validate_file(file, *converter, observer));
+    RETURN_IF_ERROR(validate_file(file, *converter, options, observer, plan.size));
     plan.converters.push_back(*std::move(converter));
   }
   return plan;
+}
+
+Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
+                             const ProgressObserver& observer) {
+  const std::unique_ptr<Transaction> transaction = client.create_transaction();
+  const auto add_writes = [&](const std::vector<WriteBatch>& writes) -> Result<void> {
+    for (const WriteBatch& write : writes)
+      RETURN_IF_ERROR(client.add_writes(*transaction, plan.table, write));
+    return {};
+  };
+  for (const auto& [file, converter] : std::views::zip(plan.files, plan.converters)) {
+    RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer,
+                                 std::bind_front(&FileConverter::convert_batch, &converter),
+                                 add_writes));
+  }
+  const Duration timeout = client.get_options().client.default_timeout +
+                           std::chrono::seconds(plan.size.row_count / kCommitRowsPerSecond);
+  ASSIGN_OR_RETURN(const CommitResult result, client.commit_writes(*transaction, {timeout}));
+  if (!result.rejected_row) return {};
+  return make_error(ErrorCode::kConflict, "the table refused a row: outcome={}",
+                    result.rejected_row->outcome);
 }
 
 }  // namespace
@@ -122,6 +177,15 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
     ASSIGN_OR_RETURN(plan->table,
                      client.create_table({.name = plan->table_name, .schema = plan->schema}));
     summary.created_schema = plan->schema;
+  }
+  if (options.is_atomic) {
+    summary.row_count = plan->size.row_count;
+    const Result<void> loaded = load_atomically(client, *plan, observer);
+    if (loaded) return summary;
+    return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
+                      loaded.error().code == ErrorCode::kOutcomeUnknown
+                          ? "All rows or none were imported. Repeating the command is safe."
+                          : "Nothing was imported.");
   }
   for (size_t index = 0; index < plan->files.size(); ++index) {
     const Result<uint64_t> row_count = load_file(

@@ -18,6 +18,8 @@ struct ImportOptions {
   std::vector<std::string> key_names;
   /// See TextSource.
   std::string encoding;
+  /// Writes all rows in one transaction.
+  bool is_atomic = false;
   CsvOptions csv;
   ConversionOptions conversion;
 };

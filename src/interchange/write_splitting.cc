@@ -95,7 +95,7 @@ std::vector<WriteBatch> split_oversized_rows(WriteBatch batch, size_t key_column
       WriteBatch& update = batches.emplace_back(select_cells(
           batch, key_column_count, {&row, 1}, [&](size_t other) { return other == index; }));
       update.spec.kind = OperationKind::kUpdate;
-      // OVERSIZE
+      update.spec.allows_oversized_row = true;
     }
   }
   for (Column& column : values) {

@@ -246,6 +246,22 @@ def test_tables_without_rows_or_ranges_are_restored(cluster, connection, tmp_pat
         assert read_rows(connection, table) == []
 
 
+def test_a_row_beyond_the_size_limit_is_restored(cluster, connection, tmp_path):
+    name = create_table(connection, "id int PRIMARY KEY, a text NOT NULL, b bytea, token uuid")
+    connection.execute(
+        f"INSERT INTO {name} VALUES (2, '', NULL, NULL), "
+        "(1, repeat('a', 16770000), repeat('b', 16770000)::bytea, gen_random_uuid())"
+    )
+    connection.execute(f"ALTER TABLE {name} ADD c text DEFAULT repeat('c', 50000)")
+    query = f"SELECT id, md5(t::text) FROM {name} t ORDER BY id"
+    expected_rows = connection.execute(query).fetchall()
+    cluster.run_command("backup", tmp_path / "backup", name)
+    connection.execute(f"DROP TABLE {name}")
+    cluster.run_command("restore", tmp_path / "backup")
+    wait_until(lambda: list_tables(connection, name))
+    assert connection.execute(query).fetchall() == expected_rows
+
+
 def flip_middle_byte(path):
     contents = bytearray(path.read_bytes())
     contents[len(contents) // 2] ^= 1

@@ -1,0 +1,91 @@
+"""Atomic writes over any rows and tables."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from nyala import _native
+from nyala._arrow import Names, RowData, make_arrow_table, make_name_list
+from nyala.errors import Error
+from nyala.table import Table
+from nyala.writer import OperationKind, RowOutcome
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    """A scan at `commit_timestamp` sees every write. It is 0 for a transaction without rows."""
+
+    counts: dict[RowOutcome, int]
+    commit_timestamp: int
+
+
+class Transaction:
+    """Buffers writes, which take effect at one timestamp or not at all.
+
+    The writes are those of Writer. Those to one row apply in the order of the calls, and no read
+    sees them before the commit. A `with` block commits at its end unless it raises an exception.
+    After a commit, a rollback or a failed write, every call raises Error. Not thread-safe.
+    """
+
+    def __init__(self, transaction: _native.Transaction) -> None:
+        self._transaction: _native.Transaction | None = transaction
+        self._has_failed = False
+        self.result: CommitResult | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is not None:
+            self.rollback()
+        elif self._transaction is not None or self._has_failed:
+            self.commit()
+
+    def insert(self, table: Table, rows: RowData) -> None:
+        self._add_writes(table, OperationKind.INSERT, rows, None, ())
+
+    def upsert(
+        self, table: Table, rows: RowData, *, guard: str | None = None, increment: Names = ()
+    ) -> None:
+        self._add_writes(table, OperationKind.UPSERT, rows, guard, increment)
+
+    def update(
+        self, table: Table, rows: RowData, *, guard: str | None = None, increment: Names = ()
+    ) -> None:
+        self._add_writes(table, OperationKind.UPDATE, rows, guard, increment)
+
+    def delete(self, table: Table, keys: RowData) -> None:
+        self._add_writes(table, OperationKind.DELETE, keys, None, ())
+
+    def commit(self) -> CommitResult:
+        """Raises Error if a row is rejected. Only code OUTCOME_UNKNOWN may have had an effect."""
+        counts, timestamp, rejection = self._take_transaction().commit_writes()
+        if rejection is not None:
+            outcome, table_name = RowOutcome(rejection[0]), rejection[1]
+            raise Error(
+                outcome.name, f'table "{table_name}" rejected a row, so nothing was committed'
+            )
+        self.result = CommitResult({RowOutcome(code): count for code, count in counts}, timestamp)
+        return self.result
+
+    def rollback(self) -> None:
+        self._transaction = None
+        self._has_failed = False
+
+    def _take_transaction(self) -> _native.Transaction:
+        transaction, self._transaction = self._transaction, None
+        if transaction is None:
+            state = "had a failed write, and was rolled back" if self._has_failed else "has ended"
+            raise Error("INVALID_ARGUMENT", f"the transaction {state}")
+        return transaction
+
+    def _add_writes(
+        self, table: Table, kind: OperationKind, rows: RowData, guard: str | None, increment: Names
+    ) -> None:
+        transaction = self._take_transaction()
+        self._has_failed = True
+        arrow_table = make_arrow_table(rows)
+        if arrow_table.num_rows > 0:
+            transaction.add_writes(
+                table._table, arrow_table, kind, guard, make_name_list(increment)
+            )
+        self._transaction, self._has_failed = transaction, False
