@@ -84,3 +84,51 @@ strings cross between it, Arrow and libstdc++.
 
 Arrow's safe cast had rounded keys and filter operands too: `price > 1.006` compared with 1.01, and deleting the key 1.006
 removed the row 1.01. Those values now take the exact path of an import.
+
+## Values that import changed
+
+**Problem.** An independent check imported ordinary files with `--create`. Keys 1.1 and 1.10 became one row, 0901.21 became
+901.21, 00010203 a date in the year 1, and NO `false`. A column of lists such as "3,7" made 1.250 in another column 1250.
+The cause was one decision: inference asked whether the lenient parser could read a value, although that parser is meant
+for a column whose type the user has already declared.
+
+| Option | Result |
+|---|---|
+| More exceptions to "the parser accepts it" | 0.2.0 had five, and each new file needed another. Not tried |
+| Every created column is text | Changes nothing, and leaves no column to sum. Not tried |
+| **A separate, narrow grammar per type; separators and date order per column** | All those files keep their values. `1,234.5` and `(12)` now need `--decimal-separator` or an existing table, and a note says so |
+
+Trailing zeros are the hard case: prices 1.250 and 12.500 are numbers, versions 1.1 and 1.10 are not. A column of one
+scale is `numeric` and keeps its zeros, and mixed scales with trailing zeros stay text.
+
+**Quotes.** The section on Arrow above was wrong to trust its CSV parser: it accepts text after a closing quote, so one
+stray quote merged three rows into a value. It has no strict mode, and cannot read a quote after a space. A scanner of 90
+lines replaced it, together with the code that had recovered line numbers and padding from its output.
+
+**Exported TSV.** 1.234 between tabs was refused as ambiguous. Assuming a decimal point would misread a German
+spreadsheet's thousands, so export writes 1.2340 instead.
+
+**Parquet memory.** Block sizes came from encoded sizes, in which a repeated value takes a few bits; the check saw 900 MB
+for a file of 72 KB. The longest value of each dictionary page now bounds a read, and small reads are joined. A file of
+57 KB that decodes to 2 GB peaked at 139 MiB, with its long column read but not stored.
+
+**A scan that is read twice.** A Python iterator cannot fix this: pyarrow's reader drops the iterator at its end, and then
+reports the end forever. A C++ reader behind the C stream interface would turn `nyala.Error` into an Arrow exception.
+So `scan` returns its own class, whose first consumer claims it.
+
+## Whole restores
+
+**Problem.** Beyond 5,000 creations or 6 MiB of DDL log, a backup left out roles and views with exit status 0.
+
+| Option | Result |
+|---|---|
+| Restore the log in several entries | Gateways would serve historical roles and grants on the restored rows in between, and a killed restore could not start over. Not tried |
+| **One entry of up to 128 MiB, during which the gateway releases the locks of objects that nobody else can see** | Still atomic. Beyond 100 MiB the backup fails |
+
+The test, which creates and drops 5,100 tables, adds 9 MB of comments, backs up and restores, took 57 s on a loaded machine.
+My first design released a child resource owner after each entry. Reading the subtransaction code showed that the locks go
+to the transaction's owner instead, so the gateway lists its locks.
+
+A table that was restored alone lost its `serial` default, since the sequence existed only in the DDL log. Its rules now
+describe the sequences of its defaults. Updating them at each `ALTER SEQUENCE` would add a schema version to every
+`setval`, so the restore also skips the values in the column, and does not depend on a current sequence ID.

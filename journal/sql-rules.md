@@ -24,3 +24,19 @@ keeps the old version instead, so the tablet's refusal ends the write on the exi
 starts and after a restore, and corrects it. Doing so after every DDL statement would also catch `DROP FUNCTION ...
 CASCADE`, but two gateways that disagreed would then correct each other forever. An outdated copy of that kind only
 refuses too much.
+
+## Types that the servers do not know
+
+**Problem.** `jsonb`, `time` and six other types are stored as text. Native writes to them were refused, so Nyala could not
+import its own export. With `ignores_sql_rules` they were stored unchecked, and one invalid value made every SQL read of the
+column fail. So did a date outside PostgreSQL's range, and `timestamp(0)` kept its fractions.
+
+| Option | Result |
+|---|---|
+| Refuse these columns even with the option | Safe, and exports stay unreadable. Not tried |
+| Validate on the tablet servers | Costs the gateway's writes a second parse, and a backup with an old invalid value could not be restored. Not tried |
+| **The client converts each value to PostgreSQL's output form** | Tables without such columns pay one pass over their dates and timestamps |
+
+The client accepts every form that PostgreSQL prints and the common input forms, and refuses rarer ones. A test compares it
+with PostgreSQL on mutated values of each type. `trusts_sql_values` skips the work for the gateway, for a restore, and for
+import and Python, which have done it already so that their errors name the input's row.

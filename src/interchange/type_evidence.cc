@@ -51,6 +51,8 @@ bool TypeEvidence::observe_value(std::string_view text, const TextConventions& c
         absl::EqualsIgnoreCase(text, "true") || absl::EqualsIgnoreCase(text, "false");
     if (is_boolean || is_non_finite(text)) {
       properties_ |= is_boolean ? kBoolean : kNonFinite;
+      // In a CSV column without numbers, "Inf" may be a word.
+      if (!is_boolean && conventions.origin == TextOrigin::kTyped) properties_ |= kNumber;
       return true;
     }
   }

@@ -127,9 +127,9 @@ def test_encoding_option_decodes_every_block(cluster, connection, tmp_path, enco
 
 
 def test_json_accepts_numbers_that_are_not_finite(cluster, connection, write_file):
-    text = '{"id":1,"v":NaN,"s":"\\"NaN"}\n{"id":2,"v":-Infinity}\n{"id":3,"v":1.5}\n'
+    text = '{"id":1,"v":NaN,"s":"\\"NaN"}\n{"id":2,"v":-Infinity}\n{"id":3}\n'
     table = import_new_table(cluster, write_file("rows.jsonl", text))
-    assert read_column(connection, table, "v") == ("double precision", ["NaN", "-Infinity", "1.5"])
+    assert read_column(connection, table, "v") == ("double precision", ["NaN", "-Infinity", None])
     assert read_column(connection, table, "s") == ("text", ['"NaN', None, None])
 
 
