@@ -16,8 +16,8 @@ def client(cluster):
 def test_the_largest_row_is_stored_and_larger_ones_are_refused(client):
     schema = pa.schema(dict.fromkeys("kabc", pa.string()))
     table = client.create_table(make_table_name(), schema, "k", tablet_count=1)
-    largest_row = {"k": "k" * 16_000, "a": "a" * 16 * MIB, "b": "b" * 16 * MIB, "c": ""}
-    for excess in ({"k": "k" * 16_385}, {"a": "a" * (16 * MIB + 1), "b": ""}, {"c": "c"}):
+    largest_row = {"k": "k" * 16_000, "a": "a" * 16 * MIB, "b": "b" * 16 * MIB, "c": "c" * 16_384}
+    for excess in ({"k": "k" * 16_385}, {"a": "a" * (16 * MIB + 1), "b": ""}, {"c": "c" * 16_385}):
         with pytest.raises(nyala.Error) as raised:
             table.upsert([dict.fromkeys("kabc", "small"), largest_row | excess])
         assert raised.value.code == "LIMIT_EXCEEDED"
