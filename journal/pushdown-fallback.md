@@ -35,3 +35,26 @@ not pushed, such as a row security policy, might be what prevents the error.
 - The first 40,000 generated queries found no difference, but adding `ROLLUP` to the grammar found a
   planner error at once. Reading the code found an argument that was evaluated for rows that its
   `FILTER` excluded. The grammar's coverage limits that test, not its seed count.
+
+## Evaluating only what PostgreSQL evaluates
+
+**Problem.** An independent comparison found wrong results in 0.2.0: a recursive query counted 1 row instead of 15,
+`ROLLUP` of an outer reference had no NULL, a group of -0 showed 0, `Rows Received` revealed hidden rows, and one `HAVING
+EXISTS` crashed the gateway. The generator had none of these kinds of query.
+
+| Fault | Options | Choice |
+|---|---|---|
+| A joined input is in the plan twice | Share one materialized copy, or push only repeatable inputs | The second: the planner has no path that two parents can share. |
+| A column-free expression fails although no row reaches it | Document it; never push it; discard the error | Discard it, in a subtransaction, and leave the condition to the gateway. |
+| The same for a subquery | A subtransaction; never push it; probe | Probe for one row that reaches it. A subquery can have effects, and a failed one leaves its plan nodes with released resources. |
+| The key of a group of -0 | Group by bits and merge in the gateway; return the minimum | The minimum of the key, which is one more aggregate for floating-point keys only. |
+| Conditions after a policy that is not pushed | Hide the counters; push leakproof ones; push only leakproof key conditions | The last. `Rows Removed by Filter` leaks as much as `Rows Received`, and `secret < 'b'` is leakproof. |
+| An aggregate in both branches of an `AlternativeSubPlan` | Number equal calls alike; keep PostgreSQL's plan | PostgreSQL's plan, because the planner keeps one branch and any gap in the numbers crashes. |
+
+The extended generator found two more faults. The probe first ignored conditions on joins with several rows per key, and
+ran a subquery that no joined row reached. And `GROUP BY CUBE (1, 2)` of two equal expressions gave both the same NULLs;
+6 of 60 seeds showed it, and none of the first 5. Reading found that `avg` of -0 was -0, that `x * 0` and `x * -0` were
+merged into one aggregate, and that an unknown time zone failed during planning.
+
+A wrong guess: the test of hidden rows first required all counters to be equal. PostgreSQL itself evaluates leakproof
+conditions before a policy's subplan, so whether that subplan runs differs there too.

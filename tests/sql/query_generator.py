@@ -201,8 +201,8 @@ RECURSIVE_QUERIES = [
     ]
 ]
 OUTER_REFERENCE_QUERIES = [
-    f"SELECT keys.k, t.* FROM (VALUES (1), (2), (NULL)) keys (k), LATERAL (SELECT {first}, {second},"
-    f" <aggregate> FROM <source> WHERE <boolean> {condition}"
+    f"SELECT keys.k, t.* FROM (VALUES (1), (2), (NULL)) keys (k), LATERAL (SELECT {first},"
+    f" {second}, <aggregate> FROM <source> WHERE <boolean> {condition}"
     f" GROUP BY {grouping}) t"
     for first in ("k", "k + 1", "k + small", "(SELECT k)", "coalesce(k, 0)", "flag")
     for second in ("<boolean>", "k * 2")

@@ -16,7 +16,7 @@ FAILING_VALUES = [
 ]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def tables(sample_tables):
     rows = [(1, 1, 10, "-0", "-0"), (2, 1, 20, 1, 1), (3, 2, 30, 2, 2)]
     sample_tables.create_table("items", ITEM_COLUMNS, rows)
@@ -69,9 +69,10 @@ def test_returns_known_rows(tables, query, expected_rows):
         "SELECT reading, count(*) FROM items GROUP BY 1 HAVING reading < 2 ORDER BY 1 LIMIT 1",
         "SELECT DISTINCT reading, -reading, reading * 2 FROM items",
         "SELECT reading, count(*) FROM items GROUP BY ROLLUP (reading)",
+        "SELECT category, category, count(*) FROM items GROUP BY CUBE (1, 2)",
         "SELECT array_agg(DISTINCT reading) FROM items",
-        "SELECT sum(reading), avg(reading), avg(single), min(reading), max(single), stddev_pop(reading)"
-        " FROM items WHERE id = 1",
+        "SELECT sum(reading), avg(reading), avg(single), min(reading), max(single),"
+        " stddev_pop(reading) FROM items WHERE id = 1",
         "SELECT sum(reading), avg(reading) FROM items WHERE id = 1 GROUP BY ROLLUP (category)",
         "SELECT sum(reading * 0), sum(reading * '-0'::float8) FROM items WHERE id > 1",
         "SELECT abs(reading), floor(reading), ceil(reading - 1.5), trunc(reading - 1.5),"
@@ -166,7 +167,8 @@ def test_plans_do_not_depend_on_hidden_rows(tables, protection, visibility):
             f"CREATE POLICY visibility ON {name} USING ({visibility})",
         ],
         "view": [
-            f"CREATE VIEW {source} WITH (security_barrier) AS SELECT * FROM {name} WHERE {visibility}"
+            f"CREATE VIEW {source} WITH (security_barrier) AS"
+            f" SELECT * FROM {name} WHERE {visibility}"
         ],
     }
     queries = [

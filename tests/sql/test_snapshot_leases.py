@@ -86,6 +86,23 @@ def test_idle_cursors_hold_one_lease_and_little_memory(small_cluster, tmp_path):
         assert reader.execute(f"MOVE ALL c{cursor_count - 1}").rowcount == row_count - 1
 
 
+@pytest.mark.parametrize("last_amount", [1, 10**37])
+def test_cursor_does_not_buffer_the_rows_of_a_filter_that_may_overflow(session, last_amount):
+    row_count = 100_000
+    session.execute("CREATE TABLE notes (id int PRIMARY KEY, amount numeric(38), body text)")
+    session.execute(
+        f"INSERT INTO notes SELECT i, CASE WHEN i = {row_count} THEN {last_amount} ELSE 1 END,"
+        f" repeat(md5(i::text), 6) FROM generate_series(1, {row_count}) i"
+    )
+    query = "SELECT * FROM notes WHERE amount * amount > 0"
+    with session.transaction():
+        initial_bytes = get_private_bytes(session.info.backend_pid)
+        for index in range(50):
+            session.execute(f"DECLARE c{index} CURSOR FOR {query}; FETCH 1 c{index}")
+        assert get_private_bytes(session.info.backend_pid) - initial_bytes < 50 * 4 * 2**20
+        assert session.execute("MOVE ALL c0").rowcount == row_count - 1
+
+
 def test_cursor_past_the_lease_limit_names_it(small_cluster, tmp_path):
     cursor_count = 4100
     with small_cluster.open_connection() as reader, small_cluster.open_connection() as writer:

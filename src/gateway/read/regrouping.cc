@@ -147,6 +147,10 @@ bool plan_regrouping(PlannerInfo* root, const Grouping& grouping, const Pushdown
                      List* local_conditions, ScanPath& scan) {
   if (root->parse->groupingSets != NIL) {
     if (!IsA(grouping.fallback, GroupingSetsPath)) return false;
+    // Equal keys would become one output, although different sets make them NULL.
+    if (list_length(list_concat_unique(NIL, grouping.keys)) != list_length(grouping.keys)) {
+      return false;
+    }
     // An output without columns is computed above the second level, where no set makes it NULL.
     foreach_ptr(Node, key, grouping.keys) {
       if (!has_group_input(key)) return false;

@@ -99,6 +99,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
+  is_incremental_ = options.is_incremental;
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);

@@ -22,6 +22,9 @@ class RemoteScan {
   const Schema& get_schema() const { return local_table_->schema; }
   uint64_t get_received_row_count() const { return received_row_count_; }
 
+  /// True if the consumer of the last scan fetches some rows at a time, as a cursor does.
+  bool is_incremental() const { return is_incremental_; }
+
   /// The translator evaluates the runtime values anew. It is valid until the node's per-tuple
   /// memory is reset, which must be the current memory context.
   ExpressionTranslator make_translator(const ScanDescription& description);
@@ -53,6 +56,7 @@ class RemoteScan {
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;
   bool is_choosing_snapshot_ = false;
+  bool is_incremental_ = false;
   uint64_t received_row_count_ = 0;
 };
 

@@ -22,6 +22,11 @@ namespace {
 /// A speculative scan returns no row until it has ended, so that it can be discarded. It is also
 /// discarded if its result is larger than this.
 constexpr size_t kMaxSpeculativeBytes = 64 << 20;
+/// A cursor buffers only this much. It streams a larger result once its filter is known not to
+/// fail.
+constexpr size_t kMaxCursorSpeculativeBytes = 64 << 10;
+
+enum class BufferOutcome : uint8_t { kComplete, kTooLarge, kFailed };
 
 struct RowRequest {
   ScanPlan plan;
@@ -59,7 +64,9 @@ class RowScan {
                  RowRequest& request) const;
   void select_columns(List* local_conditions, ScanPlan& plan);
   void send_request(RowRequest request);
-  bool buffer_all_batches();
+  /// Returns false if the scan must be repeated without its speculative parts.
+  bool send_speculative_request(RowRequest request);
+  BufferOutcome buffer_all_batches(size_t max_bytes);
   List* get_all_conditions() const { return lsecond_node(List, plan_.custom_exprs); }
 
   CustomScanState& node_;
@@ -82,9 +89,8 @@ void RowScan::start_scan() {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   RowRequest request = make_request(translator, true);
-  const bool is_speculative = request.is_speculative;
-  send_request(std::move(request));
-  if (!is_speculative || buffer_all_batches()) return;
+  if (!request.is_speculative) return send_request(std::move(request));
+  if (send_speculative_request(std::move(request))) return;
   speculative_batches_.clear();
   RowRequest conservative_request = make_request(translator, false);
   conservative_request.has_all_filters = false;
@@ -202,13 +208,31 @@ void RowScan::send_request(RowRequest request) {
   remote_.start_scan(std::move(request.plan));
 }
 
-bool RowScan::buffer_all_batches() {
+bool RowScan::send_speculative_request(RowRequest request) {
+  ScanPlan plan = request.plan;
+  send_request(std::move(request));
+  if (!remote_.is_incremental() || plan.limit) {
+    return buffer_all_batches(kMaxSpeculativeBytes) == BufferOutcome::kComplete;
+  }
+  const BufferOutcome outcome = buffer_all_batches(kMaxCursorSpeculativeBytes);
+  if (outcome != BufferOutcome::kTooLarge) return outcome == BufferOutcome::kComplete;
+  remote_.start_scan({.keys = plan.keys,
+                      .filter = plan.filter,
+                      .aggregates = {Aggregate{AggregateKind::kCount}},
+                      .is_aggregation = true});
+  if (buffer_all_batches(kMaxSpeculativeBytes) != BufferOutcome::kComplete) return false;
+  speculative_batches_.clear();
+  remote_.start_scan(std::move(plan));
+  return true;
+}
+
+BufferOutcome RowScan::buffer_all_batches(size_t max_bytes) {
   for (size_t size_bytes = 0;;) {
     Result<std::optional<ColumnBatch>> result = remote_.read_batch();
-    if (!result && is_evaluation_error(result.error())) return false;
+    if (!result && is_evaluation_error(result.error())) return BufferOutcome::kFailed;
     std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
-    if (!batch) return true;
-    if (size_bytes > kMaxSpeculativeBytes) return false;
+    if (!batch) return BufferOutcome::kComplete;
+    if (size_bytes > max_bytes) return BufferOutcome::kTooLarge;
     size_bytes += get_size_bytes(*batch);
     speculative_batches_.push_back(*std::move(batch));
   }
