@@ -7,8 +7,9 @@
 #include "gateway/local_features.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
-#include "gateway/transaction/commit.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/write/autocommit.h"
 #include "gateway/write/planner_hook.h"
 
 extern "C" {
@@ -30,6 +31,7 @@ void _PG_init() {
   nyala::install_transaction_callbacks(nyala::get_pending_ddl());
   nyala::register_catalog_worker();
   nyala::install_catalog_check_hooks();
+  nyala::install_autocommit_hooks();
   MarkGUCPrefixReserved("nyala");
 }
 

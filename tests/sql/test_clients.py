@@ -69,17 +69,19 @@ def test_psql_cancels_a_write(orders, schema_dsn):
 
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
 def test_pgbench_executes_a_script(orders, schema_dsn, tmp_path, protocol):
-    (tmp_path / "script.sql").write_text(
-        "\\set id random(1, 10)\n"
+    upsert = (
         "INSERT INTO orders VALUES (:id, 'x', 1)"
         " ON CONFLICT (id) DO UPDATE SET total = orders.total + 1;\n"
-        "BEGIN;\nUPDATE orders SET total = total + 1 WHERE id = :id;\n"
-        "SELECT total FROM orders WHERE id = :id;\nEND;\n"
     )
-    run_program(
-        "pgbench", "-n", "-c4", "-t25", f"-M{protocol}", f"-f{tmp_path}/script.sql", schema_dsn
+    (tmp_path / "script.sql").write_text(
+        f"\\set id random(1, 10)\nBEGIN;\n{upsert}"
+        "UPDATE orders SET total = total + 1 WHERE id = :id;\n"
+        f"SELECT total FROM orders WHERE id = :id;\nEND;\n{upsert}"
     )
-    assert fetch_value(orders, "SELECT sum(total) FROM orders") == 212.5
+    # The block reads a row that it has written, and so can conflict. pgbench then repeats it.
+    options = ["-n", "-c4", "-t25", "--max-tries=1000", f"-M{protocol}"]
+    run_program("pgbench", *options, f"-f{tmp_path}/script.sql", schema_dsn)
+    assert fetch_value(orders, "SELECT sum(total) FROM orders") == 312.5
 
 
 def test_psycopg_reads_its_own_writes(orders, open_session):

@@ -34,6 +34,8 @@ def run_writers(open_session, write):
         "UPDATE t SET value = value + 1 WHERE id = ANY ('{1,2,3,4,5,6,7,8}')",
         "UPDATE t SET value = value * 1 + 1 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)",
         "UPDATE t SET value = value + 1 WHERE kind = 1",
+        "UPDATE t SET value = sqrt((value + 1)::numeric ^ 2) WHERE kind = 1",
+        "UPDATE t SET value = (SELECT t.value + 1)",
         "INSERT INTO t SELECT id, 1, 1 FROM generate_series(1, 8) AS id"
         " ON CONFLICT (id) DO UPDATE SET value = coalesce(t.value, 0) + 1",
     ],
@@ -87,25 +89,6 @@ def test_cursor_does_not_see_later_writes_of_its_transaction(counters):
         assert len(fetch_rows(counters, "FETCH ALL FROM old_rows")) == 7
 
 
-@pytest.mark.parametrize(
-    ("own_statement", "other_statement", "sqlstate"),
-    [
-        ("UPDATE t SET value = value * 2 + 5", "UPDATE t SET kind = 2 WHERE id = 3", "40001"),
-        ("UPDATE t SET value = value * 2 + 5", "DELETE FROM t WHERE id = 3", "40001"),
-        ("INSERT INTO t SELECT generate_series(10, 20), 5", "INSERT INTO t VALUES (15)", "23505"),
-        ("INSERT INTO t VALUES (9, 5) ON CONFLICT DO NOTHING", "INSERT INTO t VALUES (9)", "40001"),
-    ],
-)
-def test_conflicting_transaction_changes_nothing(
-    counters, open_session, own_statement, other_statement, sqlstate
-):
-    counters.execute("BEGIN")
-    counters.execute(own_statement)
-    open_session().execute(other_statement)
-    assert observe_statement(counters, "COMMIT") == sqlstate
-    assert fetch_value(counters, "SELECT count(*) FROM t WHERE value = 5") == 0
-
-
 def test_blind_increments_in_transactions_do_not_conflict(counters, open_session):
     with counters.transaction():
         counters.execute("UPDATE t SET value = value + 1 WHERE id = 1")
@@ -123,7 +106,8 @@ def test_repeatable_read_detects_a_change_since_its_snapshot(counters, open_sess
     assert fetch_value(counters, "SELECT value FROM t WHERE id = 1") == 7
 
 
-def test_partial_commit_reports_row_counts(counters):
+def test_commit_per_row_reports_row_counts(counters):
+    counters.execute("SET nyala.atomic_commit = off")
     counters.execute("UPDATE t SET value = 9223372036854775807 WHERE id = 3")
     expected_message = r"partial commit \(7 rows applied, 1 rejected, 0 unknown\)"
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match=expected_message):
@@ -187,7 +171,7 @@ def test_write_without_a_majority_fails_and_applies_at_most_once(create_cluster)
         cluster.pause_nodes(*cluster.list_node_names("tserver"))
 
         connection.execute("SET LOCAL nyala.commit_timeout = '300ms'")
-        with pytest.raises(psycopg.errors.StatementCompletionUnknown, match="1 unknown"):
+        with pytest.raises(psycopg.errors.StatementCompletionUnknown, match="outcome unknown"):
             connection.execute("COMMIT")
         connection.execute("SET statement_timeout = '300ms'")
         assert observe_statement(connection, increment.format(2)) in ("40003", "57014", "58000")

@@ -9,6 +9,10 @@ COLUMNS = """
     depot text, id bigint, version integer NOT NULL DEFAULT 0, amount numeric(20, 2) DEFAULT 1,
     note text CHECK (note <> 'n0'), PRIMARY KEY (depot, id)
 """
+COUNT_CALL = """
+    CREATE FUNCTION count_call() RETURNS int LANGUAGE plpgsql
+    AS 'BEGIN UPDATE calls SET total = total + 1 WHERE id = 1; RETURN 1; END'
+"""
 
 
 class StatementGenerator:
@@ -23,10 +27,14 @@ class StatementGenerator:
         number = self.random.randrange(0 if can_be_invalid else 1, 30)
         return self.random.choice(["NULL", f"'n{number}'"])
 
-    def make_rows(self, can_be_invalid):
+    def make_rows(self, defect):
+        """A statement has one `defect`, because the order of different errors is unspecified."""
+        keys = self.make_keys()
+        if defect == "key":
+            keys += self.random.choices(keys, k=self.random.choice([0, 0, 0, 1, 2]))
         return ", ".join(
-            f"({key}, {self.random.randrange(20)}, {self.make_note(can_be_invalid)})"
-            for key in self.make_keys()
+            f"({key}, {self.random.randrange(20)}, {self.make_note(defect == 'note')})"
+            for key in keys
         )
 
     def make_condition(self):
@@ -47,6 +55,8 @@ class StatementGenerator:
     def make_assignment(self):
         return self.random.choice(
             [
+                "amount = t.amount + count_call()",
+                f"amount = (SELECT sum(version) FROM t WHERE id = {self.random.randrange(8)})",
                 f"note = {self.make_note()}",
                 f"version = {self.random.randrange(20)}, amount = NULL",
                 f"version = t.version + 1, amount = t.amount - {self.random.randrange(999) / 200}",
@@ -59,16 +69,18 @@ class StatementGenerator:
             ["", "WHERE t.version < excluded.version", "WHERE t.note > excluded.note"]
         )
         conflict = "ON CONFLICT (depot, id) DO UPDATE SET"
-        clause = self.random.choice(
+        clause, defect = self.random.choice(
             [
-                "",
-                "ON CONFLICT DO NOTHING",
-                f"{conflict} version = excluded.version, note = excluded.note {guard}",
-                f"{conflict} {self.make_assignment()} {guard}",
+                ("", "key"),
+                ("ON CONFLICT DO NOTHING", "note"),
+                ("ON CONFLICT DO NOTHING", "key"),
+                (f"{conflict} version = excluded.version, note = excluded.note {guard}", "note"),
+                (f"{conflict} version = excluded.version, note = excluded.note {guard}", "key"),
+                (f"{conflict} {self.make_assignment()} {guard}", "note"),
+                (f"{conflict} amount = 100 / (excluded.version % 4) {guard}", None),
             ]
         )
-        # Which of a duplicate key and an invalid value is reported first is unspecified.
-        rows = self.make_rows(can_be_invalid=clause != "")
+        rows = self.make_rows(defect)
         return f"INSERT INTO t (depot, id, version, note) VALUES {rows} {clause}"
 
     def make_statement(self):
@@ -80,10 +92,18 @@ class StatementGenerator:
                 f"UPDATE t SET {self.make_assignment()} WHERE {self.make_condition()}{returning}",
                 f"DELETE FROM t WHERE {self.make_condition()}{returning}",
                 f"SELECT * FROM t WHERE {self.make_condition()}",
+                "SELECT * FROM calls",
                 "SELECT depot, count(*), sum(amount), max(note) FROM t GROUP BY depot",
                 "SELECT * FROM t ORDER BY version DESC, depot, id LIMIT 3",
             ]
         )
+
+
+def create_tables(comparison):
+    comparison.create_table("t", COLUMNS)
+    comparison.create_table("calls", "id int PRIMARY KEY, total int")
+    comparison.compare_statement("INSERT INTO calls VALUES (1, 0)")
+    comparison.connection.execute(COUNT_CALL)
 
 
 def compare_transaction(comparison, generator):
@@ -111,15 +131,16 @@ def compare_random_writes(comparison, seed, transaction_count):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_random_writes_match_postgresql(comparison, seed):
-    comparison.create_table("t", COLUMNS)
+    create_tables(comparison)
     compare_random_writes(comparison, seed, transaction_count=80)
 
 
-def test_random_writes_survive_a_crash_of_every_process(cluster, create_cluster):
+def test_random_writes_survive_a_crash_of_every_process(open_session, create_cluster):
     crashing_cluster = create_cluster()
-    with cluster.open_connection() as reference_connection:
+    with open_session() as reference_connection:
+        reference_connection.execute(COUNT_CALL)
         comparison = WriteComparison(crashing_cluster.open_connection(), reference_connection)
-        comparison.create_table("t", COLUMNS)
+        create_tables(comparison)
         for seed in (100, 101):
             compare_random_writes(comparison, seed, transaction_count=20)
             crashing_cluster.kill_nodes(*crashing_cluster.list_node_names())

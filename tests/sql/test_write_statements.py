@@ -50,6 +50,14 @@ BLIND_STATEMENTS = [
     UPSERT + "version = NULL",
     "INSERT INTO pairs VALUES (9, 'a', 1), (9, 'c', 1) ON CONFLICT (number, name)"
     " DO UPDATE SET value = excluded.value",
+    *(
+        f"INSERT INTO items (id, version) VALUES {rows} ON CONFLICT (id)"
+        f" DO UPDATE SET version = excluded.version{guard}"
+        for rows in ("(7, 1), (7, 3)", "(1, 11), (1, 5)", "(1, 5), (1, 6), (2, 21), (1, 11)")
+        for guard in ("", " WHERE items.version < excluded.version")
+    ),
+    "UPDATE items SET version = version + 1 FROM unnest('{1,1,2}'::int[], '{99,99,5}'::int[])"
+    " AS u (key, bound) WHERE id = key AND version < bound",
     "UPDATE items SET label = 'x', ratio = DEFAULT WHERE id = 1",
     "UPDATE items SET label = 'x' WHERE 9 = id",
     "UPDATE items SET label = 'x' WHERE id IN (1, 2, 2, 9, NULL)",
@@ -198,15 +206,6 @@ def test_refused_statements_change_nothing(tables):
         assert observe_statement(tables.connection, statement) == "0A000", statement
     tables.compare_statement("INSERT INTO items (id) VALUES (9) ON CONFLICT (label) DO NOTHING")
     tables.compare_tables()
-
-
-def test_blind_upsert_applies_repeated_keys_in_order(tables):
-    cursor = tables.connection.execute(
-        "INSERT INTO items (id, version) VALUES (7, 1), (7, 3), (7, 2) ON CONFLICT (id)"
-        " DO UPDATE SET version = excluded.version WHERE items.version < excluded.version"
-    )
-    assert cursor.rowcount == 2
-    assert fetch_value(tables.connection, "SELECT version FROM items WHERE id = 7") == 3
 
 
 def test_prepared_statements_use_current_parameters(tables):

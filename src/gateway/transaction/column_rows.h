@@ -1,29 +1,36 @@
-// Row selection on column batches.
+// Rows and keys of column batches.
 #pragma once
 
-#include <algorithm>
 #include <span>
+#include <vector>
 
 #include "common/column_batch.h"
+#include "common/key_encoding.h"
+#include "common/schema.h"
 
 namespace nyala {
 
-/// Copies `rows`, which must be ascending and distinct, of at most `column_count` leading columns.
-inline ColumnBatch select_rows(const ColumnBatch& batch, std::span<const uint32_t> rows,
-                               size_t column_count = SIZE_MAX) {
+/// Copies `rows`, which must be ascending and distinct.
+inline ColumnBatch select_rows(const ColumnBatch& batch, std::span<const uint32_t> rows) {
   ColumnBatch selection{.row_count = rows.size()};
-  selection.columns.reserve(std::min(column_count, batch.columns.size()));
-  for (const Column& source :
-       std::span(batch.columns).first(std::min(column_count, batch.columns.size()))) {
-    if (rows.size() == batch.row_count) {
-      selection.columns.push_back(source);
-      continue;
-    }
+  selection.columns.reserve(batch.columns.size());
+  for (const Column& source : batch.columns) {
     Column& target = selection.columns.emplace_back(source.get_type());
     target.reserve_rows(rows.size());
     for (const uint32_t row : rows) target.append_value(source.get_value(row));
   }
   return selection;
+}
+
+/// Returns the values of the key columns. Requires a well-formed `key`.
+inline std::vector<Value> decode_row_key(const Schema& schema, std::string_view key) {
+  std::vector<Value> values;
+  std::string scratch;
+  for (const ColumnId id : schema.key_columns) {
+    const PhysicalType type = get_physical_type(schema.find_column(id)->type);
+    values.push_back(copy_value(decode_key_column(split_key_column(key, type), type, scratch)));
+  }
+  return values;
 }
 
 }  // namespace nyala

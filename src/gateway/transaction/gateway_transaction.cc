@@ -4,7 +4,12 @@
 
 #include "gateway/error_bridge.h"
 #include "gateway/transaction/commit.h"
-#include "gateway/transaction/commit_check.h"
+#include "gateway/transaction/per_row_commit.h"
+#include "gateway/transaction/write_errors.h"
+
+extern "C" {
+#include <commands/tablecmds.h>
+}
 
 namespace nyala {
 namespace {
@@ -13,12 +18,12 @@ GatewayTransaction* backend_transaction = nullptr;
 
 void handle_transaction_event(XactEvent event, void*) {
   if (event == XACT_EVENT_PRE_COMMIT) {
-    cpp_call([] { get_transaction().commit_changes(); });
+    cpp_call([] { get_transaction().commit_transaction(); });
   } else if (event == XACT_EVENT_PRE_PREPARE) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("PREPARE TRANSACTION is not supported"));
   } else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
-    get_transaction().end_transaction();
+    get_transaction().end_transaction(event == XACT_EVENT_COMMIT);
   }
 }
 
@@ -32,23 +37,55 @@ void GatewayTransaction::report_table_use(Relation relation, CommandId command_i
   for (RunningWrite* write : running_writes_) write->report_table_use(relation, command_id);
 }
 
-void GatewayTransaction::commit_changes() {
-  check_for_conflicts(writes_);
-  const bool has_writes = !writes_.get_chunks().empty();
-  const bool has_ddl = ddl_.has_changes();
-  if (has_ddl) ddl_.prepare_commit();
-  try {
-    commit_writes(writes_);
-  } catch (SqlError& error) {
-    if (has_ddl) error.detail += " The transaction's DDL statements were committed.";
-    throw;
-  }
-  if (has_ddl || has_writes) ignore_cancellation();
-  if (has_ddl) ddl_.finish_commit();
+void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
+  is_retriable_ = true;
+  sole_write_ = sole_write;
+  has_conflict_ = false;
 }
 
-void GatewayTransaction::ignore_cancellation() {
-  if (!std::exchange(is_ignoring_cancellation_, true)) HOLD_CANCEL_INTERRUPTS();
+void GatewayTransaction::end_attempts() {
+  is_retriable_ = false;
+  sole_write_ = nullptr;
+  if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
+}
+
+std::optional<uint64_t> GatewayTransaction::send_changes() {
+  pg_call([] { CHECK_FOR_INTERRUPTS(); });
+  const bool has_ddl = ddl_.has_changes();
+  if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
+    return commit_per_row(writes_);
+  }
+  DdlCommit ddl = has_ddl ? ddl_.prepare_commit() : DdlCommit{};
+  if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
+  const bool can_retry = is_retriable_ && !has_ddl;
+  const std::optional<uint64_t> applied_count =
+      commit_atomically(writes_, std::move(ddl), can_retry);
+  has_conflict_ = has_reserved_keys_ = can_retry && !applied_count;
+  return applied_count;
+}
+
+std::optional<uint64_t> GatewayTransaction::commit_statement() {
+  if (ddl_.has_changes()) throw make_nested_write_error();
+  if (writes_.is_empty()) return 0;
+  const uint64_t operation_count = writes_.get_operation_count();
+  const std::optional<uint64_t> applied_count = send_changes();
+  writes_.clear_writes();
+  if (!applied_count) return std::nullopt;
+  guard_.guard_statement();
+  return operation_count - *applied_count;
+}
+
+void GatewayTransaction::commit_transaction() {
+  if (!has_changes()) {
+    if (guard_.is_active()) guard_.guard_local_commit();
+    return;
+  }
+  // PostgreSQL runs these after this callback, when their errors could no longer undo the writes.
+  pg_call([] { PreCommit_on_commit_actions(); });
+  const bool has_ddl = ddl_.has_changes();
+  if (!send_changes()) throw make_conflict_error();
+  guard_.guard_local_commit();
+  if (has_ddl) ddl_.finish_commit();
 }
 
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {
@@ -56,13 +93,15 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
   writes_.discard_subtransaction(subtransaction_id);
 }
 
-void GatewayTransaction::end_transaction() {
+void GatewayTransaction::end_transaction(bool is_committed) {
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
-  if (!std::exchange(is_ignoring_cancellation_, false)) return;
-  QueryCancelPending = false;
-  // An error has already reset the count.
-  if (QueryCancelHoldoffCount > 0) RESUME_CANCEL_INTERRUPTS();
+  is_retriable_ = false;
+  if (std::exchange(is_guard_extended_, false) && is_committed) {
+    guard_.guard_statement();
+  } else {
+    guard_.release_guard();
+  }
 }
 
 void install_transaction_callbacks(PendingDdl& ddl) {

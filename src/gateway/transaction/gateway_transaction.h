@@ -5,8 +5,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
 #include "gateway/transaction/write_buffer.h"
 
@@ -22,35 +24,55 @@ class RunningWrite {
   ~RunningWrite() = default;
 };
 
-/// One per backend. PostgreSQL's transaction and savepoint callbacks reset it. Only commit_changes
-/// raises errors.
+/// One per backend. PostgreSQL's transaction and savepoint callbacks reset it. The commit methods
+/// require C++ mode, and the others raise no error.
 class GatewayTransaction {
  public:
   explicit GatewayTransaction(PendingDdl& ddl) : ddl_(ddl) {}
 
   WriteBuffer& get_writes() { return writes_; }
   const PendingDdl& get_ddl() const { return ddl_; }
+  bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes(); }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
   void remove_running_write(RunningWrite& write) { std::erase(running_writes_, &write); }
   /// Forwards to every running write.
   void report_table_use(Relation relation, CommandId command_id);
 
-  /// Commits the writes and the DDL in the cluster. Requires C++ mode.
-  void commit_changes();
-  /// Ignores cancellation and statement_timeout until the transaction ends. Call it once the
-  /// cluster has all of the transaction's changes, when such an error would imply a rollback.
-  void ignore_cancellation();
+  /// Declares that the transaction is one statement, which runs again after a conflict.
+  /// `sole_write` is its plan, if nothing but that plan's own node can write.
+  void begin_attempt(const PlannedStmt* sole_write);
+  void end_attempts();
+  bool is_retriable() const { return is_retriable_; }
+  const PlannedStmt* get_sole_write() const { return sole_write_; }
+  /// True if the attempt's commit has failed because of a conflict, and had no DDL.
+  bool has_conflict() const { return has_conflict_; }
+
+  /// Commits the writes of an attempt before its statement ends. Returns the number of operations
+  /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
+  std::optional<uint64_t> commit_statement();
+  /// Commits the writes and the DDL as part of PostgreSQL's commit.
+  void commit_transaction();
+  /// Declares that the statement continues after PostgreSQL's next commit, but only to end.
+  void extend_commit_guard() { is_guard_extended_ = true; }
 
   /// Undoes what a subtransaction and all later ones did.
   void discard_subtransaction(SubTransactionId subtransaction_id);
-  void end_transaction();
+  void end_transaction(bool is_committed);
 
  private:
+  /// Returns the number of operations that changed a row, or nothing after a conflict.
+  std::optional<uint64_t> send_changes();
+
   PendingDdl& ddl_;
   WriteBuffer writes_;
   std::vector<RunningWrite*> running_writes_;
-  bool is_ignoring_cancellation_ = false;
+  bool is_retriable_ = false;
+  const PlannedStmt* sole_write_ = nullptr;
+  bool has_conflict_ = false;
+  bool has_reserved_keys_ = false;
+  CommitGuard guard_;
+  bool is_guard_extended_ = false;
 };
 
 /// Creates the backend's GatewayTransaction and registers its callbacks. `ddl` must outlive them.

@@ -26,7 +26,7 @@ struct PendingDefinition {
 struct DdlCommit {
   /// By relation, the tables that receive the buffered writes in place of open_table_for_scan's.
   std::map<Oid, TableHandle> write_targets;
-  /// See Transaction::add_participants.
+  /// See Transaction::remove_tablets.
   std::vector<TableHandle> participants;
   CatalogDecider decide_in_catalog;
 };

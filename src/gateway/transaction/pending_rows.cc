@@ -1,5 +1,7 @@
 #include "gateway/transaction/pending_rows.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -16,6 +18,8 @@ using PendingRows = absl::flat_hash_map<std::string, PendingRow>;
 
 /// Below this, looking up the keys costs about as much as testing their interval.
 constexpr size_t kMinKeysPerTablet = 64;
+/// A row gets an image whenever reading it has applied this many operations.
+constexpr size_t kOperationsPerImage = 16;
 
 size_t get_column_index(const Schema& schema, ColumnId id) {
   return schema.find_column(id) - schema.columns.data();
@@ -115,13 +119,13 @@ bool is_key_interval_empty(const TableHandle& table, const RowRequest& request) 
       .batches.empty();
 }
 
-/// Adds the stored rows to `rows`, and returns the timestamp at which they were read.
-Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
-                           PendingRows& rows) {
+/// Adds the stored rows to `rows`.
+void read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
+                      PendingRows& rows) {
   // A load of ascending keys, or into an empty table, then costs one seek per tablet.
   if (request.expects_absence && request.keys.size() >= kMinKeysPerTablet * table->tablets.size() &&
       is_key_interval_empty(table, request)) {
-    return {};
+    return;
   }
   ScanPlan plan{.keys = std::move(request.keys)};
   for (const ColumnId id : schema.key_columns) {
@@ -146,37 +150,97 @@ Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRe
       append_row_key(key, batch, schema.key_columns.size(), batch_row);
       PendingRow& pending = rows[std::move(key)];
       pending.row = default_row;
-      pending.is_stored = true;
       for (size_t index = 0; index < column_indexes.size(); ++index) {
         (*pending.row)[column_indexes[index]] =
             copy_value(batch.columns[index].get_value(batch_row));
       }
     }
   }
-  return result.timestamp;
 }
 
-struct BufferedOperation {
-  OperationIndex index = 0;
+/// The buffered operations on one row that remain to be applied.
+struct RowHistory {
   std::string key;
+  /// Newest first.
+  std::vector<OperationIndex> operations;
+  /// The newest operation that is not listed, and its image if the search stopped at one.
+  std::optional<OperationIndex> previous_operation;
+  const RowImage* image = nullptr;
+  /// Set if the result gets an image.
+  std::optional<RowImage> new_image;
 };
+
+/// An image lacks the columns that were added after it.
+bool has_columns(const RowImage& image, const Schema& schema) {
+  return !image.result.row || image.result.row->size() == schema.columns.size();
+}
+
+/// Lists earlier operations, until one has an image that `is_usable` accepts.
+void extend_history(RowHistory& history, absl::FunctionRef<bool(const RowImage&)> is_usable) {
+  WriteBuffer& buffer = get_transaction().get_writes();
+  for (std::optional<OperationIndex>& operation = history.previous_operation; operation;
+       operation = buffer.find_previous_operation(*operation)) {
+    history.image = buffer.get_row_images().find_image(*operation);
+    if (history.image != nullptr && is_usable(*history.image)) return;
+    history.operations.push_back(*operation);
+  }
+  history.image = nullptr;
+}
+
+/// Returns the histories of the requested keys that have operations, and removes from `request` the
+/// keys whose stored row is not needed.
+std::vector<RowHistory> list_histories(Oid relation_id, const Schema& schema, RowRequest& request) {
+  WriteBuffer& buffer = get_transaction().get_writes();
+  std::vector<RowHistory> histories;
+  if (!buffer.has_operations(relation_id, request.operation_limit)) return histories;
+  std::erase_if(request.keys, [&](const std::string& key) {
+    const auto operation = buffer.find_last_operation(relation_id, key, request.operation_limit);
+    if (!operation) return false;
+    RowHistory& history = histories.emplace_back(key, std::vector<OperationIndex>(), operation);
+    extend_history(history, [&](const RowImage& image) { return has_columns(image, schema); });
+    return history.image != nullptr && request.accepts_stale_rows;
+  });
+  return histories;
+}
 
 void apply_buffered_operation(const Schema& schema, OperationIndex operation, PendingRow& pending) {
   WriteBuffer& buffer = get_transaction().get_writes();
   const WriteChunk& chunk = buffer.find_chunk(operation);
-  const Timestamp unchanged_since = chunk.spec.unchanged_since;
   const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
-  if (!pending.last_operation && (is_insert || unchanged_since || chunk.options.is_local)) {
-    pending.is_stored = !is_insert && !chunk.options.is_local;
-  }
-  if (unchanged_since && (!pending.unchanged_since || unchanged_since < pending.unchanged_since)) {
-    pending.unchanged_since = unchanged_since;
-  }
-  pending.last_operation = operation;
   // If another client has inserted the key since, the commit fails; until then this row is visible.
   if (is_insert) pending.row.reset();
-  apply_operation(schema, *buffer.load_batch(chunk), operation - chunk.first_operation,
-                  pending.row);
+  const RowOutcome outcome = apply_operation(schema, *buffer.load_batch(chunk),
+                                             operation - chunk.first_operation, pending.row);
+  if (is_applied(outcome)) pending.last_operation = operation;
+  pending.is_determined |= is_insert || outcome == RowOutcome::kDeleted;
+}
+
+/// Turns the stored rows in `rows` into the rows that the transaction sees.
+void apply_histories(const Schema& schema, std::span<RowHistory> histories, bool accepts_stale_rows,
+                     PendingRows& rows) {
+  std::vector<std::pair<OperationIndex, const std::string*>> operations;
+  for (RowHistory& history : histories) {
+    PendingRow& pending = rows[history.key];
+    extend_history(history, [&](const RowImage& image) {
+      return has_columns(image, schema) &&
+             (accepts_stale_rows || is_same_row(image.stored_row, pending.row));
+    });
+    if (history.operations.size() >= kOperationsPerImage) {
+      history.new_image.emplace(history.image != nullptr ? history.image->stored_row : pending.row);
+    }
+    if (history.image != nullptr) pending = history.image->result;
+    for (const OperationIndex index : history.operations)
+      operations.emplace_back(index, &history.key);
+  }
+  // In buffer order, each spilled chunk is read once.
+  std::ranges::sort(operations);
+  for (const auto& [index, key] : operations) apply_buffered_operation(schema, index, rows[*key]);
+  for (RowHistory& history : histories) {
+    if (!history.new_image) continue;
+    history.new_image->result = rows[history.key];
+    get_transaction().get_writes().get_row_images().add_image(history.operations.front(),
+                                                              *std::move(history.new_image));
+  }
 }
 
 }  // namespace
@@ -204,32 +268,18 @@ PendingRows read_pending_rows(Relation relation, RowRequest request) {
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
 
-  WriteBuffer& buffer = get_transaction().get_writes();
-  const Oid relation_id = RelationGetRelid(relation);
-  std::vector<BufferedOperation> operations;
-  if (buffer.has_writes(relation_id, request.operation_limit)) {
-    for (const std::string& key : keys) {
-      for (const OperationIndex index :
-           buffer.list_operations(relation_id, key, request.operation_limit)) {
-        operations.push_back({index, key});
-      }
-    }
-  }
-  if (!operations.empty()) {
+  std::vector<RowHistory> histories = list_histories(RelationGetRelid(relation), schema, request);
+  if (!histories.empty()) {
     request.columns.clear();
     for (const ColumnSchema& column : schema.columns) request.columns.push_back(column.id);
   }
 
   PendingRows rows;
+  const bool accepts_stale_rows = request.accepts_stale_rows;
   if (const TableHandle table = open_table_for_scan(relation); table != nullptr && !keys.empty()) {
-    const Timestamp timestamp = read_stored_rows(table, schema, std::move(request), rows);
-    for (auto& [key, pending] : rows) pending.unchanged_since = timestamp;
+    read_stored_rows(table, schema, std::move(request), rows);
   }
-  // In buffer order, each spilled chunk is read once.
-  std::ranges::sort(operations, {}, &BufferedOperation::index);
-  for (const BufferedOperation& operation : operations) {
-    apply_buffered_operation(schema, operation.index, rows[operation.key]);
-  }
+  apply_histories(schema, histories, accepts_stale_rows, rows);
   return rows;
 }
 

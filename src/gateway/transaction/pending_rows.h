@@ -13,22 +13,9 @@
 
 namespace nyala {
 
-/// One value per column of the relation's Schema, in its order. Unread columns have defaults.
-using Row = std::vector<Value>;
-
 /// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
                            std::optional<Row>& row);
-
-struct PendingRow {
-  std::optional<Row> row;
-  /// The last buffered operation on the row, if there is one. All columns were then read.
-  std::optional<OperationIndex> last_operation;
-  /// What the transaction assumes of the stored row: whether it exists, and that it has not been
-  /// written after a timestamp.
-  bool is_stored = false;
-  Timestamp unchanged_since;
-};
 
 struct RowRequest {
   /// Encoded, in any order and with any duplicates.
@@ -41,6 +28,9 @@ struct RowRequest {
   std::optional<Snapshot> snapshot;
   /// A hint that the keys are new.
   bool expects_absence = false;
+  /// A row with many operations may be as an earlier call saw it. Then its operations are not
+  /// repeated, even if other transactions keep changing it.
+  bool accepts_stale_rows = false;
 };
 
 /// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.

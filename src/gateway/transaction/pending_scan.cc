@@ -7,6 +7,7 @@
 #include "exec/plan_validation.h"
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/pending_rows.h"
 
@@ -29,7 +30,7 @@ bool has_pending_changes(Relation relation, CommandId command_id) {
   const PendingDefinition definition = get_transaction().get_ddl().get_definition(relation_id);
   return definition.is_truncated || definition.has_added_column ||
          !get_relation_table(relation)->table_id ||
-         buffer.has_writes(relation_id, buffer.count_operations_before(command_id));
+         buffer.has_operations(relation_id, buffer.count_operations_before(command_id));
 }
 
 PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
@@ -42,7 +43,17 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
       executor_(get_or_throw(compile_scan_plan(plan, local_table_->schema))),
       merger_(plan),
       key_selection_(derive_key_selection(plan, local_table_->schema)) {
-  if (const TableHandle table = open_table_for_scan(relation)) open_stored_scanner(table, plan);
+  const TableHandle table = open_table_for_scan(relation);
+  if (table == nullptr) return;
+  open_stored_scanner(table, plan);
+  // Above READ COMMITTED, each write has a check of the whole row.
+  if (IsolationUsesXactSnapshot() || !is_atomic_commit_enabled()) return;
+  checks_.emplace(local_table_->schema, table, stored_columns_,
+                  [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
+                    get_transaction().get_writes().append_check(
+                        RelationGetRelid(relation_), ChunkRole::kReadCheck, std::move(batch),
+                        allowed_outcomes, operation_limit_);
+                  });
 }
 
 void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan) {
@@ -64,9 +75,20 @@ void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& 
       get_backend_client().open_scanner(table, std::move(stored_plan), {.snapshot = snapshot_});
 }
 
-std::vector<OperationIndex> PendingScan::list_operations(std::string_view key) const {
-  return get_transaction().get_writes().list_operations(RelationGetRelid(relation_), key,
-                                                        operation_limit_);
+std::optional<OperationIndex> PendingScan::find_last_operation(std::string_view key) const {
+  return get_transaction().get_writes().find_last_operation(RelationGetRelid(relation_), key,
+                                                            operation_limit_);
+}
+
+void PendingScan::check_row(const std::string& key, const PendingRow& pending) {
+  // The outcome of a write already shows that the row exists.
+  if (pending.is_determined || (pending.row && !checks_->has_columns())) return;
+  const std::string description =
+      fmt::format("{} {}{}", *find_last_operation(key), key, checks_->describe_values(pending.row));
+  if (get_transaction().get_writes().register_read_check(RelationGetRelid(relation_),
+                                                         description)) {
+    checks_->check_values(key, pending.row);
+  }
 }
 
 Result<bool> PendingScan::consume_stored_rows() {
@@ -83,7 +105,7 @@ Result<bool> PendingScan::consume_stored_rows() {
   for (size_t row = 0; row < batch->row_count; ++row) {
     key.clear();
     append_row_key(key, *batch, schema.key_columns.size(), row);
-    if (list_operations(key).empty()) unwritten_rows.push_back(row);
+    if (!find_last_operation(key)) unwritten_rows.push_back(row);
   }
   ValueCursor cursor =
       open_value_cursor(schema, unwritten_rows.size(), [&](const ColumnSchema& column, size_t row) {
@@ -100,8 +122,9 @@ std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
   std::vector<std::string> keys;
   if (key_selection_.keys) {
     next_operation_ = operation_limit_;
-    std::ranges::copy_if(*key_selection_.keys, std::back_inserter(keys),
-                         [&](const std::string& key) { return !list_operations(key).empty(); });
+    std::ranges::copy_if(
+        *key_selection_.keys, std::back_inserter(keys),
+        [&](const std::string& key) { return find_last_operation(key).has_value(); });
     return keys;
   }
   WriteBuffer& buffer = get_transaction().get_writes();
@@ -117,7 +140,7 @@ std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
                    operation - chunk.first_operation);
     const auto contains_key = [&](const KeyRange& range) { return range.contains_key(key); };
     if (std::ranges::any_of(key_selection_.ranges, contains_key) &&
-        list_operations(key).back() == operation) {
+        find_last_operation(key) == operation) {
       keys.push_back(std::move(key));
     }
   }
@@ -131,8 +154,11 @@ Result<bool> PendingScan::consume_written_rows() {
       relation_, {.keys = *keys, .operation_limit = operation_limit_, .snapshot = snapshot_});
   std::vector<const Row*> rows;
   for (const std::string& key : *keys) {
-    if (const std::optional<Row>& row = pending_rows.at(key).row) rows.push_back(&*row);
+    const PendingRow& pending = pending_rows.at(key);
+    if (pending.row) rows.push_back(&*pending.row);
+    if (checks_) check_row(key, pending);
   }
+  if (checks_) checks_->flush_checks();
   const Schema& schema = local_table_->schema;
   ValueCursor cursor =
       open_value_cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {

@@ -10,7 +10,7 @@
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
 #include "gateway/relation_table.h"
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/row_checks.h"
 
 namespace nyala {
 
@@ -18,7 +18,8 @@ namespace nyala {
 bool has_pending_changes(Relation relation, CommandId command_id);
 
 /// Streams the stored rows that pass the filter, replaces those with buffered operations, and
-/// evaluates the plan in this process with the tablet servers' executor. Requires C++ mode.
+/// evaluates the plan in this process with the tablet servers' executor. The commit checks
+/// the values that it returns of written rows. Requires C++ mode.
 class PendingScan {
  public:
   /// `snapshot` is required unless this transaction created or truncated the table.
@@ -35,7 +36,8 @@ class PendingScan {
   Result<bool> consume_written_rows();
   /// Returns the next keys that have operations and can match the plan, each key once.
   std::optional<std::vector<std::string>> list_written_keys();
-  std::vector<OperationIndex> list_operations(std::string_view key) const;
+  std::optional<OperationIndex> find_last_operation(std::string_view key) const;
+  void check_row(const std::string& key, const PendingRow& pending);
 
   Relation relation_;
   const std::shared_ptr<const RelationTable> local_table_;
@@ -48,6 +50,7 @@ class PendingScan {
 
   std::unique_ptr<Scanner> stored_scanner_;
   std::vector<ColumnId> stored_columns_;
+  std::optional<RowChecks> checks_;
   OperationIndex next_operation_ = 0;
   bool has_ended_ = false;
 };

@@ -5,25 +5,39 @@
 #include <algorithm>
 
 #include "gateway/error_bridge.h"
+#include "gateway/transaction/commit_settings.h"
 
 namespace nyala {
 namespace {
 
 constexpr size_t kMaxMemoryBytes = 64 << 20;
+/// The last operation of a key whose operations were all rolled back.
+constexpr OperationIndex kNoOperation = UINT64_MAX;
+
+void check_transaction_size(uint64_t row_count, uint64_t size_bytes) {
+  if (!is_atomic_commit_enabled()) return;
+  if (row_count <= get_max_transaction_rows() && size_bytes <= kMaxTransactionBytes) return;
+  throw SqlError{
+      .sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+      .message = fmt::format("transaction exceeds nyala.max_transaction_rows ({}) or {} GiB",
+                             get_max_transaction_rows(), kMaxTransactionBytes >> 30),
+      .hint =
+          "Split it into several transactions, or give up atomicity with "
+          "SET nyala.atomic_commit = off."};
+}
 
 }  // namespace
 
-void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options) {
+WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
   WriteChunk chunk{
       .relation_id = relation_id,
-      .options = options,
       .first_operation = get_operation_count(),
       .row_count = batch.rows.row_count,
-      .key_column_count = batch.rows.columns.size() - batch.spec.assignments.size(),
+      .key_column_count = batch.rows.columns.size() - batch.spec.get_value_count(),
       .size_bytes = get_size_bytes(batch.rows) + batch.rows.columns.size() * sizeof(Column),
       .spec = batch.spec,
-      .command_id = pg_call([] { return GetCurrentCommandId(true); }),
       .subtransaction_id = GetCurrentSubTransactionId()};
+  check_transaction_size(row_count_ + chunk.row_count, size_bytes_ + chunk.size_bytes);
   if (memory_bytes_ + chunk.size_bytes <= kMaxMemoryBytes) {
     memory_bytes_ += chunk.size_bytes;
     chunk.batch = std::make_shared<const WriteBatch>(std::move(batch));
@@ -36,7 +50,35 @@ void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions o
     chunk.spill_offset = spill_file_->append_bytes(encoded);
     chunk.spill_size_bytes = encoded.size();
   }
-  chunks_.push_back(std::move(chunk));
+  row_count_ += chunk.row_count;
+  size_bytes_ += chunk.size_bytes;
+  return chunk;
+}
+
+void WriteBuffer::release_chunk(const WriteChunk& chunk) {
+  row_count_ -= chunk.row_count;
+  size_bytes_ -= chunk.size_bytes;
+  if (chunk.batch != nullptr) memory_bytes_ -= chunk.size_bytes;
+}
+
+void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options) {
+  const CommandId command_id = pg_call([] { return GetCurrentCommandId(true); });
+  WriteChunk& chunk = chunks_.emplace_back(store_batch(relation_id, std::move(batch)));
+  chunk.options = options;
+  chunk.command_id = command_id;
+  relation_chunks_[relation_id].push_back(chunks_.size() - 1);
+}
+
+void WriteBuffer::append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
+                               OutcomeSet allowed_outcomes, OperationIndex operation_count) {
+  WriteChunk& check = checks_.emplace_back(store_batch(relation_id, std::move(batch)));
+  check.role = role;
+  check.options.allowed_outcomes = allowed_outcomes;
+  check.first_operation = operation_count;
+}
+
+bool WriteBuffer::register_read_check(Oid relation_id, std::string_view description) {
+  return read_checks_.insert_key(description, 0, relation_id)++ == 0;
 }
 
 const WriteChunk& WriteBuffer::find_chunk(OperationIndex operation) const {
@@ -64,12 +106,20 @@ OperationIndex WriteBuffer::count_operations_before(CommandId command_id) const 
   return chunk == chunks_.end() ? get_operation_count() : chunk->first_operation;
 }
 
-bool WriteBuffer::has_writes(Oid relation_id, OperationIndex operation_limit) const {
-  for (const WriteChunk& chunk : chunks_) {
-    if (chunk.first_operation >= operation_limit) break;
-    if (chunk.relation_id == relation_id && !chunk.discarded_by) return true;
-  }
-  return false;
+bool WriteBuffer::has_writes(Oid relation_id) const {
+  return has_operations(relation_id, get_operation_count()) ||
+         std::ranges::any_of(checks_, [&](const WriteChunk& check) {
+           return check.relation_id == relation_id && !check.discarded_by;
+         });
+}
+
+bool WriteBuffer::has_operations(Oid relation_id, OperationIndex operation_limit) const {
+  const auto entry = relation_chunks_.find(relation_id);
+  if (entry == relation_chunks_.end()) return false;
+  const auto first_live = std::ranges::partition_point(
+      entry->second, [&](size_t index) { return chunks_[index].discarded_by != 0; });
+  return first_live != entry->second.end() &&
+         chunks_[*first_live].first_operation < operation_limit;
 }
 
 void WriteBuffer::extend_index(OperationIndex operation_limit) {
@@ -83,8 +133,9 @@ void WriteBuffer::extend_index(OperationIndex operation_limit) {
         key.clear();
         append_row_key(key, batch->rows, chunk.key_column_count, row);
         const OperationIndex operation = chunk.first_operation + row;
-        OperationIndex& last = last_operations_.insert_key(key, operation, chunk.relation_id);
-        if (last != operation) previous_operations_[operation] = std::exchange(last, operation);
+        const OperationIndex previous = std::exchange(
+            last_operations_.insert_key(key, kNoOperation, chunk.relation_id), operation);
+        if (previous != kNoOperation) previous_operations_[operation] = previous;
       }
     } catch (...) {
       clear_index();
@@ -94,61 +145,88 @@ void WriteBuffer::extend_index(OperationIndex operation_limit) {
   }
 }
 
-std::vector<OperationIndex> WriteBuffer::list_operations(Oid relation_id, std::string_view key,
-                                                         OperationIndex operation_limit) {
-  extend_index(operation_limit);
-  std::vector<OperationIndex> operations;
-  for (std::optional<OperationIndex> operation = last_operations_.find_key(key, relation_id);
-       operation;) {
-    if (*operation < operation_limit) {
-      const WriteChunk& chunk = find_chunk(*operation);
-      if (chunk.discarded_by) break;
-      operations.push_back(*operation);
-      if (chunk.options.replaces_earlier) break;
-    }
-    const auto previous = previous_operations_.find(*operation);
-    if (previous == previous_operations_.end()) break;
-    operation = previous->second;
-  }
-  std::ranges::reverse(operations);
-  return operations;
-}
-
-std::vector<bool> WriteBuffer::find_live_operations() {
-  std::vector<bool> is_live;
-  std::string key;
-  for (const WriteChunk& chunk : chunks_) {
-    is_live.insert(is_live.end(), chunk.row_count, !chunk.discarded_by && !chunk.options.is_local);
-    if (chunk.discarded_by || !chunk.options.replaces_earlier) continue;
+// Rebuilding the index after every rollback would make a loop of subtransactions quadratic.
+void WriteBuffer::remove_from_index(const WriteChunk& chunk) {
+  try {
     const std::shared_ptr<const WriteBatch> batch = load_batch(chunk);
-    for (size_t row = 0; row < chunk.row_count; ++row) {
+    std::string key;
+    for (size_t row = chunk.row_count; row-- > 0;) {
       key.clear();
       append_row_key(key, batch->rows, chunk.key_column_count, row);
-      for (const OperationIndex replaced :
-           list_operations(chunk.relation_id, key, chunk.first_operation)) {
-        is_live[replaced] = false;
-      }
+      const auto previous = previous_operations_.extract(chunk.first_operation + row);
+      last_operations_.insert_key(key, kNoOperation, chunk.relation_id) =
+          previous ? previous.mapped() : kNoOperation;
     }
+    --indexed_chunk_count_;
+  } catch (...) {
+    clear_index();
   }
-  return is_live;
+}
+
+std::optional<OperationIndex> WriteBuffer::filter_operation(OperationIndex operation) const {
+  if (operation == kNoOperation) return std::nullopt;
+  if (last_discarded_by_ && find_chunk(operation).discarded_by) return std::nullopt;
+  return operation;
+}
+
+std::optional<OperationIndex> WriteBuffer::find_last_operation(Oid relation_id,
+                                                               std::string_view key,
+                                                               OperationIndex operation_limit) {
+  extend_index(operation_limit);
+  std::optional<OperationIndex> operation =
+      filter_operation(last_operations_.find_key(key, relation_id).value_or(kNoOperation));
+  while (operation && *operation >= operation_limit)
+    operation = find_previous_operation(*operation);
+  return operation;
+}
+
+std::optional<OperationIndex> WriteBuffer::find_previous_operation(OperationIndex operation) const {
+  const auto previous = previous_operations_.find(operation);
+  return previous == previous_operations_.end() ? std::nullopt : filter_operation(previous->second);
 }
 
 void WriteBuffer::discard_relation(Oid relation_id) {
-  for (WriteChunk& chunk : chunks_) {
-    if (chunk.relation_id == relation_id && !chunk.discarded_by) {
-      chunk.discarded_by = GetCurrentSubTransactionId();
+  const SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
+  last_discarded_by_ = std::max(last_discarded_by_, subtransaction_id);
+  for (std::vector<WriteChunk>* list : {&chunks_, &checks_}) {
+    for (WriteChunk& chunk : *list) {
+      if (chunk.relation_id == relation_id && !chunk.discarded_by) {
+        chunk.discarded_by = subtransaction_id;
+      }
     }
   }
 }
 
+void WriteBuffer::remove_last_chunk() {
+  const WriteChunk& chunk = chunks_.back();
+  if (indexed_chunk_count_ == chunks_.size()) remove_from_index(chunk);
+  release_chunk(chunk);
+  relation_chunks_[chunk.relation_id].pop_back();
+  chunks_.pop_back();
+}
+
 void WriteBuffer::discard_subtransaction(SubTransactionId subtransaction_id) {
-  while (!chunks_.empty() && chunks_.back().subtransaction_id >= subtransaction_id) {
-    if (chunks_.back().batch != nullptr) memory_bytes_ -= chunks_.back().size_bytes;
-    chunks_.pop_back();
-  }
-  if (indexed_chunk_count_ > chunks_.size()) clear_index();
-  for (WriteChunk& chunk : chunks_) {
-    if (chunk.discarded_by >= subtransaction_id) chunk.discarded_by = InvalidSubTransactionId;
+  const auto is_undone = [&](const WriteChunk& chunk) {
+    return chunk.subtransaction_id >= subtransaction_id;
+  };
+  while (!chunks_.empty() && is_undone(chunks_.back())) remove_last_chunk();
+  row_images_.discard_images(get_operation_count());
+
+  const auto first_undone = std::find_if_not(checks_.rbegin(), checks_.rend(), is_undone).base();
+  const auto release_check = [&](const WriteChunk& check) {
+    const bool is_read = check.role == ChunkRole::kReadCheck;
+    if (is_read && check.first_operation <= get_operation_count()) return false;
+    release_chunk(check);
+    return true;
+  };
+  checks_.erase(std::remove_if(first_undone, checks_.end(), release_check), checks_.end());
+  read_checks_.clear_keys();
+
+  if (last_discarded_by_ < subtransaction_id) return;
+  for (std::vector<WriteChunk>* list : {&chunks_, &checks_}) {
+    for (WriteChunk& chunk : *list) {
+      if (chunk.discarded_by >= subtransaction_id) chunk.discarded_by = InvalidSubTransactionId;
+    }
   }
 }
 
@@ -161,21 +239,17 @@ void WriteBuffer::clear_index() {
 void WriteBuffer::clear_writes() {
   const bool has_spilled = spill_file_.has_value();
   chunks_.clear();
-  memory_bytes_ = 0;
+  checks_.clear();
+  relation_chunks_.clear();
+  last_discarded_by_ = InvalidSubTransactionId;
+  row_count_ = size_bytes_ = memory_bytes_ = 0;
   spill_file_.reset();
   loaded_batch_.reset();
   clear_index();
+  row_images_.discard_images(0);
+  read_checks_.clear_keys();
   // A pooled connection would otherwise keep the peak memory of its largest transaction.
   if (has_spilled) malloc_trim(0);
-}
-
-std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live) {
-  std::vector<uint32_t> rows;
-  rows.reserve(chunk.row_count);
-  for (uint32_t row = 0; row < chunk.row_count; ++row) {
-    if (is_live[chunk.first_operation + row]) rows.push_back(row);
-  }
-  return rows;
 }
 
 }  // namespace nyala

@@ -1,4 +1,5 @@
-// The writes of the current transaction, which reach the cluster only at commit.
+// The writes of the current transaction, which reach the cluster only at commit, and the checks
+// that make the commit fail unless what the transaction was told still holds.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,31 +9,35 @@
 #include <span>
 #include <vector>
 
-#include "common/row_operation.h"
+#include "client/transaction.h"
 #include "gateway/postgres.h"
 #include "gateway/transaction/key_index.h"
+#include "gateway/transaction/row_images.h"
 #include "gateway/transaction/spill_file.h"
 
 namespace nyala {
 
-/// Numbers the buffered rows of a transaction from 0, in order.
-using OperationIndex = uint64_t;
-
 struct ChunkOptions {
   /// An existing row is a constraint violation. For other inserts it is a concurrency conflict.
   bool is_plain_insert = false;
-  /// Each row holds the combined effect of the earlier operations on its key, which are not sent.
-  bool replaces_earlier = false;
-  /// The rows delete rows that exist only in this transaction, and are not sent either.
-  bool is_local = false;
-
-  friend bool operator==(const ChunkOptions&, const ChunkOptions&) = default;
+  /// The transaction commits only if every row has one of these outcomes.
+  OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
 };
 
-/// One batch of operations on one relation.
+enum class ChunkRole {
+  kOperation,
+  /// No allowed outcome changes a row. It is undone with its statement.
+  kStatementCheck,
+  /// The same for a read of written rows. It lasts as long as the operations that the read saw.
+  kReadCheck,
+};
+
+/// One batch of operations or checks on one relation.
 struct WriteChunk {
   Oid relation_id = InvalidOid;
+  ChunkRole role = ChunkRole::kOperation;
   ChunkOptions options;
+  /// Checks are not numbered. They precede the operation with this index.
   OperationIndex first_operation = 0;
   size_t row_count = 0;
   size_t key_column_count = 0;
@@ -50,28 +55,37 @@ struct WriteChunk {
 };
 
 /// Holds 64 MB of rows in memory and the rest in a file. Methods require C++ mode, except that
-/// has_writes, clear_writes and the discard methods raise no error.
+/// the const methods, clear_writes and the discard methods raise no error.
 class WriteBuffer {
  public:
-  /// Requires a valid batch with at least one row.
+  /// Both require a valid batch with at least one row, and throw if the transaction gets too large.
   void append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options);
+  /// The tablets evaluate the check after the first `operation_count` operations.
+  void append_check(Oid relation_id, ChunkRole role, WriteBatch batch, OutcomeSet allowed_outcomes,
+                    OperationIndex operation_count);
+  /// Returns false if a read check was already registered under `description`.
+  bool register_read_check(Oid relation_id, std::string_view description);
 
+  bool is_empty() const { return chunks_.empty() && checks_.empty(); }
   std::span<const WriteChunk> get_chunks() const { return chunks_; }
+  std::span<const WriteChunk> get_checks() const { return checks_; }
   const WriteChunk& find_chunk(OperationIndex operation) const;
   std::shared_ptr<const WriteBatch> load_batch(const WriteChunk& chunk);
+  /// Counts operations and checks.
+  uint64_t get_row_count() const { return row_count_; }
   OperationIndex get_operation_count() const;
   /// Returns the number of operations that precede a command.
   OperationIndex count_operations_before(CommandId command_id) const;
+  /// True if the commit sends an operation or a check to the relation.
+  bool has_writes(Oid relation_id) const;
   /// True if one of the first `operation_limit` operations is on the relation.
-  bool has_writes(Oid relation_id, OperationIndex operation_limit = UINT64_MAX) const;
+  bool has_operations(Oid relation_id, OperationIndex operation_limit) const;
 
-  /// Returns the operations on a row among the first `operation_limit`, oldest first, without those
-  /// that were replaced or discarded.
-  std::vector<OperationIndex> list_operations(Oid relation_id, std::string_view key,
-                                              OperationIndex operation_limit);
-
-  /// Returns for each operation whether the commit sends it.
-  std::vector<bool> find_live_operations();
+  /// These follow the operations on a row backwards, up to a truncation of its relation.
+  std::optional<OperationIndex> find_last_operation(Oid relation_id, std::string_view key,
+                                                    OperationIndex operation_limit);
+  std::optional<OperationIndex> find_previous_operation(OperationIndex operation) const;
+  RowImages& get_row_images() { return row_images_; }
 
   void discard_relation(Oid relation_id);
   /// Undoes what a subtransaction and all later ones did.
@@ -79,11 +93,23 @@ class WriteBuffer {
   void clear_writes();
 
  private:
+  WriteChunk store_batch(Oid relation_id, WriteBatch batch);
+  void release_chunk(const WriteChunk& chunk);
+  void remove_last_chunk();
+  std::optional<OperationIndex> filter_operation(OperationIndex operation) const;
   /// The index is built on demand, so a transaction of blind writes does not pay for it.
   void extend_index(OperationIndex operation_limit);
+  void remove_from_index(const WriteChunk& chunk);
   void clear_index();
 
   std::vector<WriteChunk> chunks_;
+  std::vector<WriteChunk> checks_;
+  /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
+  absl::flat_hash_map<Oid, std::vector<size_t>> relation_chunks_;
+  /// At least the greatest discarded_by.
+  SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
+  uint64_t row_count_ = 0;
+  uint64_t size_bytes_ = 0;
   size_t memory_bytes_ = 0;
   std::optional<SpillFile> spill_file_;
   /// The last batch that was read from the spill file.
@@ -93,9 +119,8 @@ class WriteBuffer {
   size_t indexed_chunk_count_ = 0;
   KeyIndex last_operations_;
   absl::flat_hash_map<OperationIndex, OperationIndex> previous_operations_;
+  RowImages row_images_;
+  KeyIndex read_checks_;
 };
-
-/// Returns the rows of `chunk` that are set in a result of find_live_operations.
-std::vector<uint32_t> list_live_rows(const WriteChunk& chunk, const std::vector<bool>& is_live);
 
 }  // namespace nyala

@@ -2,21 +2,23 @@
 
 #include <fmt/ranges.h>
 
+#include "gateway/backend_client.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/column_rows.h"
 
 namespace nyala {
 namespace {
 
-std::string describe_key(Relation relation, const ColumnBatch& rows, size_t row) {
+std::string describe_key(Relation relation, std::string_view key) {
   const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
   std::vector<std::string> names;
   std::vector<std::string> values;
-  for (const ColumnId id : local->schema.key_columns) {
-    const Column& column = rows.columns[names.size()];
-    names.push_back(local->schema.find_column(id)->name);
-    values.emplace_back(
-        pg_call([&] { return format_value(column.get_type(), column.get_value(row)); }));
+  for (const Value& value : decode_row_key(local->schema, key)) {
+    const ColumnSchema& column =
+        *local->schema.find_column(local->schema.key_columns[names.size()]);
+    names.push_back(column.name);
+    values.emplace_back(pg_call([&] { return format_value(column.type, view_value(value)); }));
   }
   return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
 }
@@ -35,8 +37,20 @@ SqlError make_conflict_error() {
           .message = "could not serialize access due to concurrent update"};
 }
 
-SqlError make_row_error(Relation relation, RowOutcome outcome, const ColumnBatch& rows,
-                        size_t row) {
+SqlError make_nested_write_error() {
+  return {.sqlstate = ERRCODE_FEATURE_NOT_SUPPORTED,
+          .message = "a function that is not VOLATILE cannot change Nyala tables during a write"};
+}
+
+void throw_submission_error(Oid relation_id, const Table& table, const Error& error) {
+  // Unless the whole table is gone, a range was dropped after the statement had checked it.
+  if (error.code == ErrorCode::kNotFound && get_backend_client().open_table(table.id)) {
+    throw make_missing_range_error(OpenRelation(relation_id, NoLock).get_relation());
+  }
+  throw_error(error);
+}
+
+SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key) {
   const char* relation_name = RelationGetRelationName(relation);
   switch (outcome) {
     case RowOutcome::kDuplicateKey: {
@@ -45,7 +59,7 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, const ColumnBatch
       return {.sqlstate = ERRCODE_UNIQUE_VIOLATION,
               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
                                      constraint_name),
-              .detail = describe_key(relation, rows, row) + " already exists.",
+              .detail = describe_key(relation, key) + " already exists.",
               .table_name = relation_name,
               .constraint_name = constraint_name};
     }
@@ -59,6 +73,12 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, const ColumnBatch
           .sqlstate = ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
           .message = fmt::format("an increment in relation \"{}\" is out of range", relation_name),
           .table_name = relation_name};
+    case RowOutcome::kRowTooLarge:
+      return {.sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+              .message = fmt::format("a row of relation \"{}\" would exceed {} MiB", relation_name,
+                                     kMaxRowBytes >> 20),
+              .detail = describe_key(relation, key) + ".",
+              .table_name = relation_name};
     default:
       return make_conflict_error();
   }

@@ -1,17 +1,22 @@
 // The errors of rows that cannot be written, worded as PostgreSQL words them. Requires C++ mode.
 #pragma once
 
-#include "common/column_batch.h"
+#include <string_view>
+
+#include "client/table.h"
 #include "common/row_operation.h"
 #include "gateway/error_bridge.h"
 
 namespace nyala {
 
-/// Describes a row whose outcome is kDuplicateKey, kConflict, kNullViolation or kOverflow. The
-/// first columns of `rows` are the key.
-SqlError make_row_error(Relation relation, RowOutcome outcome, const ColumnBatch& rows, size_t row);
+/// Describes the row with the encoded `key`, whose outcome is an error.
+SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key);
 
 SqlError make_conflict_error();
 SqlError make_missing_range_error(Relation relation);
+SqlError make_nested_write_error();
+
+/// Throws for writes to `table` that the client library refused with `error`.
+[[noreturn]] void throw_submission_error(Oid relation_id, const Table& table, const Error& error);
 
 }  // namespace nyala

@@ -147,11 +147,11 @@ bool BlindWriter::evaluate_values(const SourceRow& source) {
   return update_constraints_->is_satisfied(updated_row_);
 }
 
-void BlindWriter::append_row(RowNumber row_number) {
-  builder_->append_row(values_, row_number);
-  if (builder_->is_full()) flush_rows(false);
+void BlindWriter::append_row() {
+  builder_->append_row(values_);
+  if (builder_->is_full()) flush_rows();
 }
 
-void BlindWriter::flush_rows(bool is_last) { writes_.buffer_blind_rows(*builder_, is_last); }
+void BlindWriter::flush_rows() { writes_.buffer_blind_rows(*builder_); }
 
 }  // namespace nyala

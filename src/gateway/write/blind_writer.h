@@ -20,8 +20,8 @@ class BlindWriter {
   bool evaluate_row(const SourceRow& source);
 
   /// These require C++ mode. append_row adds the operation that was evaluated last.
-  void append_row(RowNumber row_number);
-  void flush_rows(bool is_last);
+  void append_row();
+  void flush_rows();
 
   bool has_version_guard() const { return has_version_guard_; }
 

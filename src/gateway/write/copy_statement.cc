@@ -137,9 +137,9 @@ class CopyReader {
   CopyFromState state_ = nullptr;
 };
 
-uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation,
-                    EState* executor) {
-  WriteExecutor writer(plan, relation, executor, false);
+uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation, EState* executor,
+                    bool is_immediate) {
+  WriteExecutor writer(plan, relation, executor, is_immediate);
   // PostgreSQL's errors name the current line. An exception concerns a batch of rows, and does not.
   const ErrorContextScope line_context(CopyFromErrorCallback, reader.get_state());
   while (TupleTableSlot* row = pg_call([&] { return reader.read_row(); })) writer.write_row(row);
@@ -158,7 +158,10 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, const cha
     plan.source_attributes = lappend_int(plan.source_attributes, attribute);
   }
   CopyReader reader(statement, relation, parse_state, executor);
-  const uint64_t row_count = cpp_call([&] { return write_rows(reader, plan, relation, executor); });
+  // A simple query sends its command tag after the commit, which finds the duplicate keys.
+  const bool is_immediate = query_string == debug_query_string && !IsTransactionBlock();
+  const uint64_t row_count =
+      cpp_call([&] { return write_rows(reader, plan, relation, executor, is_immediate); });
   reader.close_reader();
   MemoryContextSwitchTo(caller_memory);
   ExecResetTupleTable(executor->es_tupleTable, false);

@@ -8,6 +8,10 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/write_errors.h"
 
+extern "C" {
+#include <optimizer/optimizer.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -22,24 +26,30 @@ bool is_same_value(const ValueView& left, const ValueView& right) {
   return left == right || (is_nan(left) && is_nan(right));
 }
 
+std::vector<ColumnId> list_column_ids(const Bitmapset* attributes) {
+  std::vector<ColumnId> ids;
+  for (int attribute = -1; (attribute = bms_next_member(attributes, attribute)) >= 0;) {
+    ids.push_back(get_column_id(attribute));
+  }
+  return ids;
+}
+
 }  // namespace
 
 EvaluatedWriter::EvaluatedWriter(const WritePlan& plan, StatementWrites& writes, SourceRow& source,
-                                 ReturningRows& returning, KeyIndex& written_keys, EState* executor,
+                                 ReturningRows& returning, EState* executor,
                                  TupleDesc source_descriptor)
     : plan_(plan),
       writes_(writes),
       schema_(writes.get_schema()),
       source_(source),
       returning_(returning),
-      written_keys_(written_keys),
       executor_(executor) {
   pg_call([&] {
     initialize_expressions();
     source_slot_ = ExecInitExtraTupleSlot(executor, source_descriptor, &TTSOpsMinimalTuple);
     queue_memory_ = AllocSetContextCreateInternal(executor->es_query_cxt, "Nyala source rows",
                                                   ALLOCSET_DEFAULT_SIZES);
-    if (writes.is_immediate()) attempted_rows_ = tuplestore_begin_heap(false, false, work_mem);
   });
 }
 
@@ -54,29 +64,34 @@ void EvaluatedWriter::initialize_expressions() {
   old_row_ = create_row_slot(relation, executor_);
   new_row_ = create_row_slot(relation, executor_);
 
-  Bitmapset* attributes = find_checked_attributes(relation, plan_.assignments);
-  for (List* expressions : {plan_.assignments, plan_.conditions, plan_.returning}) {
-    attributes = bms_join(attributes, find_used_attributes(reinterpret_cast<Node*>(expressions),
-                                                           kTargetVarno, relation));
+  const auto find_attributes = [&](List* expressions) {
+    return find_used_attributes(reinterpret_cast<Node*>(expressions), kTargetVarno, relation);
+  };
+  // Constraints and RETURNING see the new row, so the old values of assigned columns do not matter.
+  Bitmapset* attributes = bms_join(find_checked_attributes(relation, plan_.assignments),
+                                   find_attributes(plan_.returning));
+  if (!contain_vars_returning_old_or_new(reinterpret_cast<Node*>(plan_.returning))) {
+    foreach_node(TargetEntry, entry, plan_.assignments) {
+      attributes = bms_del_member(attributes, entry->resno);
+    }
   }
+  attributes = bms_join(attributes, find_attributes(plan_.assignments));
   foreach_node(TargetEntry, entry, plan_.assumed_values) {
     attributes = bms_add_member(attributes, entry->resno);
   }
-  for (int attribute = -1; (attribute = bms_next_member(attributes, attribute)) >= 0;) {
-    read_columns_.push_back(get_column_id(attribute));
-  }
+  const Bitmapset* condition_attributes = find_attributes(plan_.conditions);
+  condition_columns_ = list_column_ids(condition_attributes);
+  read_columns_ = list_column_ids(bms_add_members(attributes, condition_attributes));
 }
 
-void EvaluatedWriter::add_row(TupleTableSlot* slot, RowNumber row_number) {
+void EvaluatedWriter::add_row(TupleTableSlot* slot) {
   const MinimalTuple tuple = pg_call([&] {
-    if (attempted_rows_ != nullptr) tuplestore_puttupleslot(attempted_rows_, slot);
     const MemoryContext caller_memory = MemoryContextSwitchTo(queue_memory_);
     const MinimalTuple copy = ExecCopySlotMinimalTuple(slot);
     MemoryContextSwitchTo(caller_memory);
     return copy;
   });
-  if (attempted_rows_ != nullptr) attempted_row_numbers_.push_back(row_number);
-  queue_.push_back({tuple, row_number, source_.encode_key()});
+  queue_.push_back({tuple, source_.encode_key()});
   queue_bytes_ += tuple->t_len;
 }
 
@@ -98,7 +113,7 @@ void EvaluatedWriter::load_old_row(const Row& row) {
   }
 }
 
-void EvaluatedWriter::check_assumed_values() const {
+bool EvaluatedWriter::has_assumed_values() const {
   foreach_node(TargetEntry, entry, plan_.assumed_values) {
     const ColumnSchema* column = schema_.find_column(get_column_id(entry->resno));
     const int index = castNode(Var, entry->expr)->varattno - 1;
@@ -107,8 +122,9 @@ void EvaluatedWriter::check_assumed_values() const {
             ? ValueView{}
             : convert_column_datum(*column, castNode(Var, entry->expr)->vartype,
                                    source_slot_->tts_values[index]);
-    if (!is_same_value(assumed, get_slot_value(old_row_, *column))) throw make_conflict_error();
+    if (!is_same_value(assumed, get_slot_value(old_row_, *column))) return false;
   }
+  return true;
 }
 
 void EvaluatedWriter::compute_new_row() {
@@ -131,65 +147,62 @@ void EvaluatedWriter::compute_new_row() {
   }
 }
 
-bool EvaluatedWriter::evaluate_row(const QueuedRow& queued, const PendingRow& pending) {
+EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued,
+                                                         const PendingRow& pending) {
   if (written_keys_.find_key(queued.key) ||
       (pending.last_operation && *pending.last_operation >= writes_.get_first_operation())) {
-    if (plan_.command != WriteCommand::kUpsert) return false;
+    if (plan_.command != WriteCommand::kUpsert) return RowAction::kIgnore;
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
-            errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"));
+            errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"),
+            errhint("Ensure that no rows proposed for insertion within the same command have "
+                    "duplicate constrained values."));
   }
   if (pending.row ? plan_.command == WriteCommand::kInsertOrSkip : !is_insertion(plan_.command)) {
-    return false;
+    return RowAction::kSkip;
   }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
   if (!pending.row) {
-    returning_.add_row(queued.row_number, nullptr, source_.get_proposed_row());
-    return true;
+    returning_.add_row(nullptr, source_.get_proposed_row());
+    return RowAction::kWrite;
   }
   load_old_row(*pending.row);
   context_->ecxt_scantuple = old_row_;
-  if (!ExecQual(condition_, context_)) return false;
-  check_assumed_values();
+  if (!ExecQual(condition_, context_)) return RowAction::kSkip;
+  if (!has_assumed_values()) return RowAction::kConflict;
   const bool is_deletion = plan_.command == WriteCommand::kDelete;
   if (!is_deletion) compute_new_row();
-  returning_.add_row(queued.row_number, old_row_, is_deletion ? nullptr : new_row_);
-  return true;
+  returning_.add_row(old_row_, is_deletion ? nullptr : new_row_);
+  return RowAction::kWrite;
 }
 
-BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind, ChunkOptions options,
-                                           Timestamp unchanged_since) {
+BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind) {
   for (BatchBuilder& builder : builders_) {
-    const WriteSpec& spec = builder.batch.spec;
-    if (spec.kind == kind && builder.options == options &&
-        spec.unchanged_since == unchanged_since) {
-      return builder;
-    }
+    if (builder.batch.spec.kind == kind) return builder;
   }
-  WriteSpec spec{.kind = kind, .unchanged_since = unchanged_since};
-  if (kind == OperationKind::kUpdate && !options.replaces_earlier) {
+  WriteSpec spec{.kind = kind};
+  if (kind == OperationKind::kUpdate) {
     foreach_node(TargetEntry, entry, plan_.assignments) {
       const ColumnId id = get_column_id(entry->resno);
       if (!schema_.is_key_column(id)) spec.assignments.push_back({.column = id});
     }
-  } else if (kind != OperationKind::kDelete) {
+  } else if (kind == OperationKind::kInsert) {
     for (const ColumnSchema& column : schema_.columns) {
       if (!schema_.is_key_column(column.id)) spec.assignments.push_back({.column = column.id});
     }
   }
-  return builders_.emplace_back(schema_, std::move(spec), options);
+  return builders_.emplace_back(schema_, std::move(spec), ChunkOptions{});
 }
 
-// A second compare-and-set of one row would conflict with the first, so an operation on a row that
-// the transaction has already written carries the whole row and replaces the earlier operations.
-void EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow& pending) {
-  const bool is_deletion = plan_.command == WriteCommand::kDelete;
-  const OperationKind kind = is_deletion         ? OperationKind::kDelete
-                             : pending.is_stored ? OperationKind::kUpdate
-                                                 : OperationKind::kInsert;
-  const ChunkOptions options{.replaces_earlier = pending.last_operation.has_value(),
-                             .is_local = is_deletion && !pending.is_stored};
-  BatchBuilder& builder =
-      get_builder(kind, options, pending.is_stored ? pending.unchanged_since : Timestamp{});
+bool EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow& pending) {
+  written_keys_.insert_key(queued.key, 0);
+  const OperationKind kind = plan_.command == WriteCommand::kDelete ? OperationKind::kDelete
+                             : pending.row                          ? OperationKind::kUpdate
+                                                                    : OperationKind::kInsert;
+  BatchBuilder& builder = get_builder(kind);
+  if (kind == OperationKind::kUpdate && builder.batch.spec.assignments.empty()) {
+    writes_.count_unchanged_row();
+    return false;
+  }
   values_.assign(source_.get_key_values().begin(), source_.get_key_values().end());
   const TupleTableSlot* row = pending.row ? new_row_ : source_.get_proposed_row();
   pg_call([&] {
@@ -197,58 +210,55 @@ void EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow
       values_.push_back(get_slot_value(row, *schema_.find_column(assignment.column)));
     }
   });
-  builder.append_row(values_, queued.row_number);
-  written_keys_.insert_key(queued.key, queued.row_number);
+  builder.append_row(values_);
   if (builder.is_full()) writes_.buffer_evaluated_rows(builder);
+  return true;
+}
+
+void EvaluatedWriter::write_row(const QueuedRow& queued, const PendingRow& pending,
+                                BatchChecks& checks) {
+  const RowAction action = pg_call([&] { return evaluate_row(queued, pending); });
+  if (action == RowAction::kConflict) {
+    if (!get_transaction().is_retriable()) throw make_conflict_error();
+    return checks.written.add_conflict(queued.key);
+  }
+  if (action == RowAction::kIgnore) return;
+  const bool has_operation = action == RowAction::kWrite && append_operation(queued, pending);
+  if (pending.is_determined) return;
+  if (action == RowAction::kSkip) return checks.skipped.check_values(queued.key, pending.row);
+  // The outcome of an operation shows whether the row exists.
+  if (!pending.row) return;
+  if (checks.snapshot) {
+    if (!pending.last_operation)
+      checks.written.check_version(queued.key, checks.snapshot->timestamp);
+  } else if (checks.written.has_columns() || !has_operation) {
+    checks.written.check_values(queued.key, pending.row);
+  }
 }
 
 void EvaluatedWriter::flush_rows() {
   if (queue_.empty()) return;
+  BatchChecks checks{.written = writes_.create_checks(read_columns_),
+                     .skipped = writes_.create_checks(condition_columns_),
+                     .snapshot = get_transaction_snapshot()};
   RowRequest request{.columns = read_columns_,
                      .operation_limit = get_transaction().get_writes().get_operation_count(),
-                     .snapshot = get_transaction_snapshot()};
+                     .snapshot = checks.snapshot};
   for (const QueuedRow& queued : queue_) request.keys.push_back(queued.key);
   auto pending_rows = read_pending_rows(writes_.get_relation(), std::move(request));
   for (const QueuedRow& queued : queue_) {
     const RowMemoryScope memory(context_);
-    const PendingRow& pending = pending_rows[queued.key];
-    if (pg_call([&] { return evaluate_row(queued, pending); })) append_operation(queued, pending);
+    write_row(queued, pending_rows[queued.key], checks);
   }
+  checks.written.flush_checks();
+  checks.skipped.flush_checks();
   for (BatchBuilder& builder : builders_) writes_.buffer_evaluated_rows(builder);
-  builders_.clear();
   queue_.clear();
   queue_bytes_ = 0;
   pg_call([&] {
     ExecClearTuple(source_slot_);
     MemoryContextReset(queue_memory_);
   });
-}
-
-void EvaluatedWriter::retry_rows(std::span<const RowNumber> rows) {
-  written_keys_.clear_keys();
-  const std::vector<RowNumber> row_numbers = std::exchange(attempted_row_numbers_, {});
-  Tuplestorestate* previous_rows = std::exchange(
-      attempted_rows_, pg_call([] { return tuplestore_begin_heap(false, false, work_mem); }));
-  for (const RowNumber row_number : row_numbers) {
-    pg_call([&] { tuplestore_gettupleslot(previous_rows, true, false, source_slot_); });
-    if (!std::ranges::binary_search(rows, row_number)) continue;
-    {
-      const RowMemoryScope memory(context_);
-      pg_call([&] { source_.load_row(source_slot_); });
-      add_row(source_slot_, row_number);
-    }
-    if (is_full()) flush_rows();
-  }
-  pg_call([&] {
-    ExecClearTuple(source_slot_);
-    tuplestore_end(previous_rows);
-  });
-  flush_rows();
-}
-
-void EvaluatedWriter::close_writer() {
-  if (attempted_rows_ != nullptr) pg_call([&] { tuplestore_end(attempted_rows_); });
-  attempted_rows_ = nullptr;
 }
 
 }  // namespace nyala

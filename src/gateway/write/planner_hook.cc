@@ -5,6 +5,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_functions.h"
+#include "gateway/write/autocommit.h"
 #include "gateway/write/blind_write.h"
 #include "gateway/write/source_query.h"
 #include "gateway/write/values_arrays.h"
@@ -115,11 +116,11 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
   return castNode(List, result);
 }
 
-PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
+PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters,
+                        bool has_side_effects) {
   check_write_statement(query);
   convert_values_to_arrays(query, parameters);
   const CmdType command_type = query->commandType;
-  const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
   if (has_identity_column(relation)) {
@@ -148,11 +149,13 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
                             ParamListInfo parameters) {
   const bool is_nyala_write = writes_nyala_table(query);
   check_common_table_expressions(query, is_nyala_write);
+  const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
   PlannedStmt* planned = is_nyala_write
-                             ? plan_write(query, query_string, parameters)
+                             ? plan_write(query, query_string, parameters, has_side_effects)
                              : next_planner(query, query_string, cursor_options, parameters);
   check_row_locks(planned);
   check_sequence_scans(planned);
+  if (has_side_effects) mark_side_effects(planned);
   return planned;
 }
 

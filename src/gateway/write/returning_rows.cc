@@ -9,14 +9,10 @@ void ReturningRows::initialize_projection(List* returning, Relation relation, ES
   projection_ = ExecBuildProjectionInfo(returning, GetPerTupleExprContext(executor), result_slot,
                                         nullptr, RelationGetDescr(relation));
   null_row_ = create_row_slot(relation, executor);
-  stored_result_ =
-      ExecInitExtraTupleSlot(executor, result_slot->tts_tupleDescriptor, &TTSOpsMinimalTuple);
-  results_ = tuplestore_begin_heap(false, false, work_mem);
   output_ = output;
 }
 
-void ReturningRows::add_row(RowNumber row_number, TupleTableSlot* old_row,
-                            TupleTableSlot* new_row) {
+void ReturningRows::add_row(TupleTableSlot* old_row, TupleTableSlot* new_row) {
   if (projection_ == nullptr) return;
   ExprContext* context = projection_->pi_exprContext;
   context->ecxt_scantuple = new_row != nullptr ? new_row : old_row;
@@ -26,19 +22,7 @@ void ReturningRows::add_row(RowNumber row_number, TupleTableSlot* old_row,
   flags &= ~(EEO_FLAG_OLD_IS_NULL | EEO_FLAG_NEW_IS_NULL);
   if (old_row == nullptr) flags |= EEO_FLAG_OLD_IS_NULL;
   if (new_row == nullptr) flags |= EEO_FLAG_NEW_IS_NULL;
-  tuplestore_puttupleslot(results_, ExecProject(projection_));
-  row_numbers_.push_back(row_number);
-}
-
-void ReturningRows::output_applied_rows(const StatementWrites& writes) {
-  if (projection_ == nullptr) return;
-  for (const RowNumber row_number : row_numbers_) {
-    tuplestore_gettupleslot(results_, true, false, stored_result_);
-    if (writes.is_row_applied(row_number)) tuplestore_puttupleslot(output_, stored_result_);
-  }
-  ExecClearTuple(stored_result_);
-  tuplestore_clear(results_);
-  row_numbers_.clear();
+  tuplestore_puttupleslot(output_, ExecProject(projection_));
 }
 
 }  // namespace nyala

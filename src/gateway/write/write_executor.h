@@ -28,27 +28,27 @@ class WriteExecutor final : public RunningWrite {
 
   /// Resets the executor's per-tuple memory afterwards.
   void write_row(TupleTableSlot* source_slot);
-  /// Returns the row count of the command tag.
+  /// Returns StatementWrites::get_row_count.
   uint64_t finish_statement();
 
  private:
   void add_row(TupleTableSlot* source_slot);
-  void append_blind_row(RowNumber row_number);
-  void flush_rows(bool is_last);
-  void send_and_retry_rows();
+  /// Returns false if an earlier source row had the same key.
+  bool register_key();
+  void flush_rows();
 
   const WritePlan& plan_;
   EState* executor_;
   StatementWrites writes_;
   SourceRow source_;
   ReturningRows returning_;
-  KeyIndex written_keys_;
+  KeyIndex source_keys_;
   const CommandId command_id_;
-  RowNumber row_count_ = 0;
+  uint64_t row_count_ = 0;
   /// The rows that precede the one being evaluated.
-  RowNumber earlier_row_count_ = 0;
+  uint64_t earlier_row_count_ = 0;
   /// At least these rows are in the transaction's buffer.
-  RowNumber flushed_row_count_ = 0;
+  uint64_t flushed_row_count_ = 0;
   bool is_table_used_by_function_ = false;
   bool has_function_missed_rows_ = false;
   std::optional<BlindWriter> blind_writer_;

@@ -1,7 +1,5 @@
 #include "gateway/write/write_node.h"
 
-#include <sys/socket.h>
-
 #include <array>
 
 #include "gateway/transaction/gateway_transaction.h"
@@ -9,9 +7,6 @@
 
 extern "C" {
 #include <commands/explain_format.h>
-#include <libpq/libpq.h>
-#include <libpq/protocol.h>
-#include <tcop/pquery.h>
 }
 
 namespace nyala {
@@ -30,34 +25,6 @@ struct WriteState {
 
 WriteState& get_write_state(CustomScanState* node) { return *reinterpret_cast<WriteState*>(node); }
 
-/// True if the client has already sent the Sync message that ends its implicit transaction.
-bool is_sync_next() {
-  if (pq_buffer_remaining_data() == 0) {
-    char next_byte = 0;
-    return !MyProcPort->ssl_in_use &&
-           recv(MyProcPort->sock, &next_byte, 1, MSG_PEEK | MSG_DONTWAIT) == 1 &&
-           next_byte == PqMsg_Sync;
-  }
-  pq_startmsgread();
-  const int message_type = pq_peekbyte();
-  pq_endmsgread();
-  return message_type == PqMsg_Sync;
-}
-
-/// True if the transaction commits as soon as this statement ends, and has nothing else to commit.
-bool is_whole_transaction(const EState* executor) {
-  if (IsTransactionBlock() || IsSubTransaction() || get_transaction().get_ddl().has_changes() ||
-      !get_transaction().get_writes().get_chunks().empty() || ActivePortal == nullptr ||
-      list_length(ActivePortal->stmts) != 1 ||
-      linitial(ActivePortal->stmts) != executor->es_plannedstmt) {
-    return false;
-  }
-  // PostgreSQL names the portals of EXECUTE and of functions itself, and hides that of a simple
-  // query.
-  if (ActivePortal->name[0] == '<' || MyProcPort == nullptr) return false;
-  return !ActivePortal->visible || is_sync_next();
-}
-
 void begin_node(CustomScanState* node, EState* executor, int flags) {
   WriteState& state = get_write_state(node);
   state.plan = decode_write_plan(castNode(CustomScan, node->ss.ps.plan)->custom_private);
@@ -71,9 +38,7 @@ void begin_node(CustomScanState* node, EState* executor, int flags) {
 void run_statement(WriteState& state) {
   PlanState& node = state.node.ss.ps;
   const OpenRelation relation(state.plan.relation_id, NoLock);
-  // An immediate statement evaluates conflicting rows again, which only READ COMMITTED allows.
-  const bool is_immediate = !state.plan.has_side_effects && !IsolationUsesXactSnapshot() &&
-                            pg_call([&] { return is_whole_transaction(node.state); });
+  const bool is_immediate = get_transaction().get_sole_write() == node.state->es_plannedstmt;
   WriteExecutor executor(state.plan, relation.get_relation(), node.state, is_immediate);
   if (state.results != nullptr)
     executor.set_returning_output(node.ps_ResultTupleSlot, state.results);
@@ -122,6 +87,11 @@ const CustomScanMethods kPlanMethods = {.CustomName = kNodeName,
                                         .CreateCustomScanState = create_state};
 
 }  // namespace
+
+bool is_write_node(const Plan* plan) {
+  return IsA(plan, CustomScan) &&
+         reinterpret_cast<const CustomScan*>(plan)->methods == &kPlanMethods;
+}
 
 Plan* make_write_node(const WritePlan& plan, Plan* source) {
   CustomScan* node = makeNode(CustomScan);

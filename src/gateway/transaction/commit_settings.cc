@@ -1,0 +1,71 @@
+#include "gateway/transaction/commit_settings.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "client/transaction.h"
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <storage/proc.h>
+#include <tcop/pquery.h>
+}
+
+namespace nyala {
+namespace {
+
+int commit_timeout_ms = 0;
+bool is_atomic_commit = true;
+int max_transaction_rows = 0;
+char* last_commit_timestamp_setting = nullptr;
+Timestamp last_commit_timestamp;
+char* conflict_count_setting = nullptr;
+uint64_t conflict_count = 0;
+
+const char* show_last_commit_timestamp() {
+  return psprintf(UINT64_FORMAT, last_commit_timestamp.value);
+}
+
+const char* show_conflict_count() { return psprintf(UINT64_FORMAT, conflict_count); }
+
+}  // namespace
+
+void define_commit_settings() {
+  constexpr int kReadOnlyFlags = GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE;
+  DefineCustomIntVariable(
+      "nyala.commit_timeout", "The time for which a write is retried before it fails.", nullptr,
+      &commit_timeout_ms, 30'000, 1, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "nyala.atomic_commit", "If off, a transaction of blind writes commits each row by itself.",
+      nullptr, &is_atomic_commit, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("nyala.max_transaction_rows",
+                          "The greatest number of rows that a transaction writes and checks.",
+                          nullptr, &max_transaction_rows, kMaxTransactionRowCount, 1,
+                          kMaxTransactionRowCount, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable("nyala.last_commit_timestamp",
+                             "The greatest commit timestamp of this session's writes.", nullptr,
+                             &last_commit_timestamp_setting, "0", PGC_INTERNAL, kReadOnlyFlags,
+                             nullptr, nullptr, show_last_commit_timestamp);
+  DefineCustomStringVariable("nyala.conflict_count",
+                             "The number of this session's commits that a conflict has aborted.",
+                             nullptr, &conflict_count_setting, "0", PGC_INTERNAL, kReadOnlyFlags,
+                             nullptr, nullptr, show_conflict_count);
+}
+
+Duration get_commit_timeout() {
+  const bool has_statement_limit = StatementTimeout > 0 && ActivePortal == nullptr;
+  return std::chrono::milliseconds(
+      has_statement_limit ? std::min(StatementTimeout, commit_timeout_ms) : commit_timeout_ms);
+}
+
+bool is_atomic_commit_enabled() { return is_atomic_commit; }
+
+uint64_t get_max_transaction_rows() { return max_transaction_rows; }
+
+void record_commit_timestamp(Timestamp timestamp) {
+  last_commit_timestamp = std::max(last_commit_timestamp, timestamp);
+}
+
+void record_conflict() { ++conflict_count; }
+
+}  // namespace nyala

@@ -1,0 +1,23 @@
+// The settings of commits, and what a session can read about its earlier ones.
+#pragma once
+
+#include <cstdint>
+
+#include "client/operation.h"
+#include "common/ids.h"
+
+namespace nyala {
+
+/// Requires PostgreSQL mode. The other functions raise no error.
+void define_commit_settings();
+
+/// Returns how long a request may take: nyala.commit_timeout, or statement_timeout if that is less
+/// and the statement has ended, because PostgreSQL does not apply statement_timeout to a commit.
+Duration get_commit_timeout();
+bool is_atomic_commit_enabled();
+uint64_t get_max_transaction_rows();
+
+void record_commit_timestamp(Timestamp timestamp);
+void record_conflict();
+
+}  // namespace nyala

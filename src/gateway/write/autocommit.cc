@@ -1,0 +1,275 @@
+#include "gateway/write/autocommit.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
+#include <utility>
+
+#include "gateway/error_bridge.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/write/client_protocol.h"
+#include "gateway/write/write_node.h"
+
+extern "C" {
+#include <commands/tablecmds.h>
+#include <commands/trigger.h>
+#include <common/pg_prng.h>
+#include <executor/spi.h>
+#include <executor/tstoreReceiver.h>
+#include <tcop/pquery.h>
+#include <tcop/tcopprot.h>
+#include <tcop/utility.h>
+#include <utils/snapmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+/// A statement is attempted this often, even if that takes longer than nyala.commit_timeout.
+constexpr int kMinAttemptCount = 8;
+/// The first retry has the keys that its conflict reserved, and does not wait.
+constexpr int kBackoffMicrosecondsPerRetry = 250;
+constexpr int kMaxBackoffMicroseconds = 8000;
+/// Identifies the mark of mark_side_effects among the dependencies of a plan.
+constexpr int kSideEffectsCacheId = -1;
+
+ExecutorRun_hook_type next_run_hook = nullptr;
+ProcessUtility_hook_type next_utility_hook = nullptr;
+/// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
+bool has_declared_holdable_cursor = false;
+
+bool has_side_effects(const PlannedStmt* planned) {
+  return planned->invalItems != NIL &&
+         llast_node(PlanInvalItem, planned->invalItems)->cacheId == kSideEffectsCacheId;
+}
+
+/// True if the client sent `planned`, and the transaction commits as soon as it ends.
+bool is_autocommit_statement(const PlannedStmt* planned) {
+  const GatewayTransaction& transaction = get_transaction();
+  if (IsTransactionBlock() || IsSubTransaction() || IsolationUsesXactSnapshot() ||
+      transaction.is_retriable() || transaction.has_changes() || MyProcPort == nullptr ||
+      ActivePortal == nullptr || list_length(ActivePortal->stmts) != 1 ||
+      linitial(ActivePortal->stmts) != planned) {
+    return false;
+  }
+  // The portal of a simple query has the message's own text, and that of Execute a copy.
+  if (ActivePortal->sourceText == debug_query_string) return true;
+  return debug_query_string != nullptr &&
+         strcmp(ActivePortal->sourceText, debug_query_string) == 0 && is_sync_next();
+}
+
+/// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
+void retry_conflicts(const PlannedStmt* sole_write, absl::FunctionRef<bool()> run_attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  PG_TRY();
+  {
+    for (int retry_count = 0;; ++retry_count) {
+      get_transaction().begin_attempt(sole_write);
+      if (run_attempt()) break;
+      if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
+        ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
+                errmsg("concurrent writes changed the statement's rows during %d attempts",
+                       retry_count + 1),
+                errhint("Write fewer rows per statement, or raise nyala.commit_timeout."));
+      }
+      const int backoff = Min(retry_count * kBackoffMicrosecondsPerRetry, kMaxBackoffMicroseconds);
+      pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
+      CHECK_FOR_INTERRUPTS();
+    }
+  }
+  PG_FINALLY();
+  {
+    get_transaction().end_attempts();
+  }
+  PG_END_TRY();
+}
+
+/// Runs a new execution of the plan of `query`, and returns its row count. Zero is no `row_limit`.
+uint64 run_plan_again(const QueryDesc* query, DestReceiver* destination, uint64 row_limit) {
+  QueryDesc* copy =
+      CreateQueryDesc(query->plannedstmt, query->sourceText, query->snapshot, InvalidSnapshot,
+                      destination, query->params, query->queryEnv, 0);
+  ExecutorStart(copy, 0);
+  ExecutorRun(copy, ForwardScanDirection, row_limit);
+  const uint64 row_count = copy->estate->es_processed;
+  ExecutorFinish(copy);
+  ExecutorEnd(copy);
+  FreeQueryDesc(copy);
+  return row_count;
+}
+
+/// Commits unless the client could not receive `results`, and clears them after a conflict. Returns
+/// the number of buffered operations that changed no row.
+std::optional<uint64_t> commit_attempt(Tuplestorestate* results) {
+  check_output_conversion(ActivePortal, results);
+  const std::optional<uint64_t> skipped_count =
+      cpp_call([] { return get_transaction().commit_statement(); });
+  if (!skipped_count && results != nullptr) tuplestore_clear(results);
+  return skipped_count;
+}
+
+void run_sole_write(QueryDesc* query) {
+  bool is_first_attempt = true;
+  retry_conflicts(query->plannedstmt, [&] {
+    if (std::exchange(is_first_attempt, false)) {
+      next_run_hook(query, ForwardScanDirection, 0);
+    } else {
+      query->estate->es_processed = run_plan_again(query, query->dest, 0);
+    }
+    const std::optional<uint64_t> skipped_count = commit_attempt(ActivePortal->holdStore);
+    query->estate->es_processed -= skipped_count.value_or(0);
+    return skipped_count.has_value();
+  });
+}
+
+/// Returns false after a conflict. It may leave the changes to PostgreSQL's commit.
+bool commit_function_writes(Tuplestorestate* results) {
+  const GatewayTransaction& transaction = get_transaction();
+  if (!transaction.has_changes()) return true;
+  // These steps of PostgreSQL's commit can fail, and so must precede the cluster's.
+  AfterTriggerSetState(makeNode(ConstraintsSetStmt));
+  if (has_declared_holdable_cursor || transaction.get_ddl().has_changes()) return true;
+  PreCommit_on_commit_actions();
+  return commit_attempt(results).has_value();
+}
+
+/// Keeps the effects of `run_attempt` only if it returns true.
+bool run_in_subtransaction(absl::FunctionRef<bool()> run_attempt) {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  const ResourceOwner caller_resources = CurrentResourceOwner;
+  const auto end_subtransaction = [&](bool is_successful) {
+    is_successful ? ReleaseCurrentSubTransaction() : RollbackAndReleaseCurrentSubTransaction();
+    MemoryContextSwitchTo(caller_memory);
+    CurrentResourceOwner = caller_resources;
+  };
+  BeginInternalSubTransaction(nullptr);
+  MemoryContextSwitchTo(caller_memory);
+  volatile bool is_successful = false;
+  PG_TRY();
+  {
+    is_successful = run_attempt();
+  }
+  PG_CATCH();
+  {
+    MemoryContextSwitchTo(caller_memory);
+    ErrorData* error = CopyErrorData();
+    FlushErrorState();
+    end_subtransaction(false);
+    ReThrowError(error);
+  }
+  PG_END_TRY();
+  end_subtransaction(is_successful);
+  return is_successful;
+}
+
+/// `query` itself never runs, because its resources could not be rolled back. No later fetch
+/// can follow one with `row_limit`, because the commit closes the portal.
+void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
+  const bool is_streaming = ActivePortal->strategy == PORTAL_ONE_SELECT;
+  Tuplestorestate* results = ActivePortal->holdStore;
+  DestReceiver* destination = query->dest;
+  if (is_streaming) {
+    results = tuplestore_begin_heap(false, false, work_mem);
+    destination = CreateDestReceiver(DestTuplestore);
+    SetTuplestoreDestReceiverParams(destination, results, CurrentMemoryContext, true, nullptr,
+                                    nullptr);
+  }
+  retry_conflicts(nullptr, [&] {
+    has_declared_holdable_cursor = false;
+    return run_in_subtransaction([&] {
+      query->estate->es_processed = run_plan_again(query, destination, row_limit);
+      return commit_function_writes(results);
+    });
+  });
+  if (!is_streaming) return;
+  send_results(results, query->tupDesc, query->dest);
+  destination->rDestroy(destination);
+  tuplestore_end(results);
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  const PlannedStmt* planned = query->plannedstmt;
+  // ExecutorFinish would run the writes in WITH a second time.
+  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
+      planned->hasModifyingCTE || ActivePortal == nullptr || !ActivePortal->atStart ||
+      !is_autocommit_statement(planned)) {
+    return next_run_hook(query, direction, row_limit);
+  }
+  has_side_effects(planned) ? run_plan_with_side_effects(query, row_limit) : run_sole_write(query);
+}
+
+/// Ends the transaction and starts another. Returns false after a conflict.
+bool commit_as_procedure() {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  volatile bool has_conflict = false;
+  SPI_connect_ext(SPI_OPT_NONATOMIC);
+  get_transaction().extend_commit_guard();
+  PG_TRY();
+  {
+    SPI_commit();
+  }
+  PG_CATCH();
+  {
+    has_conflict = get_transaction().has_conflict();
+    if (!has_conflict) PG_RE_THROW();
+    MemoryContextSwitchTo(caller_memory);
+    FlushErrorState();
+  }
+  PG_END_TRY();
+  SPI_finish();
+  return !has_conflict;
+}
+
+bool can_run_plans(const Node* statement) {
+  return IsA(statement, DoStmt) || IsA(statement, CallStmt) || IsA(statement, ExecuteStmt) ||
+         IsA(statement, ExplainStmt) || IsA(statement, CreateTableAsStmt);
+}
+
+void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* destination,
+                     QueryCompletion* completion) {
+  const auto run_statement = [&](bool is_read_only) {
+    next_utility_hook(planned, query_string, is_read_only, context, parameters, environment,
+                      destination, completion);
+  };
+  Node* statement = planned->utilityStmt;
+  has_declared_holdable_cursor |=
+      IsA(statement, DeclareCursorStmt) &&
+      (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
+  if (context != PROCESS_UTILITY_TOPLEVEL || !can_run_plans(statement) ||
+      !is_autocommit_statement(planned)) {
+    return run_statement(is_read_only_tree);
+  }
+  // A rollback releases the portal's cached plan.
+  planned = copyObject(planned);
+  retry_conflicts(nullptr, [&] {
+    EnsurePortalSnapshotExists();
+    run_statement(true);
+    // A procedure that has ended a transaction cannot be repeated.
+    if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
+    check_output_conversion(ActivePortal, ActivePortal->holdStore);
+    if (commit_as_procedure()) return true;
+    if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
+    return false;
+  });
+}
+
+}  // namespace
+
+void install_autocommit_hooks() {
+  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
+  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+}
+
+// A PlannedStmt has no field for extensions. No invalidation matches this dependency.
+void mark_side_effects(PlannedStmt* planned) {
+  PlanInvalItem* mark = makeNode(PlanInvalItem);
+  mark->cacheId = kSideEffectsCacheId;
+  planned->invalItems = lappend(planned->invalItems, mark);
+}
+
+}  // namespace nyala

@@ -1,0 +1,20 @@
+// Runs a statement that is its whole transaction under READ COMMITTED, commits its writes before
+// the client gets a result, and runs it again after a conflict. Requires PostgreSQL mode.
+//
+// Three kinds of statements differ in how an attempt is undone:
+//   - A write that calls no volatile user-defined function changes only the write buffer.
+//   - Any other plan that calls one runs in a subtransaction.
+//   - DO, CALL, EXECUTE and EXPLAIN end their transaction as a procedure does.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Call it last, so that the other executor and utility hooks run for each attempt.
+void install_autocommit_hooks();
+
+/// Records that `planned` calls a function that could write.
+void mark_side_effects(PlannedStmt* planned);
+
+}  // namespace nyala
