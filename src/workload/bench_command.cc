@@ -130,6 +130,8 @@ void add_write_options(CLI::App& command, WriteMixOptions& writes) {
   command.add_flag("--text-updates", writes.updates_text, "Update four more text columns");
   add_enum_option<bool>(command, "--via", writes.uses_sql, {{"client", false}, {"sql", true}},
                         "Interface of the writers");
+  add_enum_option<bool>(command, "--atomic-commit", writes.commits_atomically,
+                        {{"on", true}, {"off", false}}, "nyala.atomic_commit of the SQL writers");
 }
 
 void add_query_options(CLI::App& command, BenchmarkOptions& options) {

@@ -160,8 +160,12 @@ class BenchmarkRun {
     fault.wait();
     RETURN_IF_ERROR(context_.get_status());
 
-    for (const WriterRecord& record : writer_records_)
+    uint64_t aborted_commit_count = 0;
+    for (const WriterRecord& record : writer_records_) {
       measurements_.write_latencies.append_range(record.latencies);
+      aborted_commit_count += record.aborted_commit_count;
+    }
+    if (options_.writes.uses_sql) report_["aborted_commits"] = aborted_commit_count;
     report_["write_rows_per_second"] =
         std::llround(context_.acknowledged_row_count / write_seconds);
     report_["acknowledgements"] = summarize_latencies(measurements_.write_latencies, time_range);

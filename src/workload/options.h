@@ -27,6 +27,8 @@ struct WriteMixOptions {
   /// 0 chooses a count that suits the rate.
   size_t writer_count = 0;
   bool uses_sql = false;
+  /// The value of nyala.atomic_commit for SQL writers.
+  bool commits_atomically = true;
   /// Several processes can share the schedule. Each writes the IDs whose remainder is its index.
   size_t part_index = 0;
   size_t part_count = 1;

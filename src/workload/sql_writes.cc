@@ -1,5 +1,6 @@
 #include "workload/sql_writes.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/ranges.h>
 
 #include <bit>
@@ -88,10 +89,29 @@ std::string make_statement(const Dataset& dataset, EventKind kind) {
       kind == EventKind::kTelemetry ? " WHERE excluded.event_seq > shipments.event_seq" : "");
 }
 
+/// A statement may change a row only once. The events of one kind write the same columns, so the
+/// one with the greatest version has the effect of them all.
+std::vector<Event> merge_repeated_keys(std::span<const Event> events) {
+  std::vector<Event> merged;
+  absl::flat_hash_map<std::pair<EventKind, uint32_t>, size_t> indexes;
+  for (const Event& event : events) {
+    const auto [entry, is_new] =
+        indexes.try_emplace({event.kind, event.shipment_id}, merged.size());
+    if (is_new) {
+      merged.push_back(event);
+    } else if (event.version > merged[entry->second].version) {
+      merged[entry->second] = event;
+    }
+  }
+  return merged;
+}
+
 }  // namespace
 
 std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& schema,
                                       std::span<const Event> events) {
+  const std::vector<Event> merged_events = merge_repeated_keys(events);
+  events = merged_events;
   std::vector<SqlWrite> statements;
   for (const WriteBatch& batch : make_write_batches(dataset, schema, events)) {
     SqlWrite& statement = statements.emplace_back(make_statement(dataset, events.front().kind));
@@ -112,6 +132,13 @@ Result<Timestamp> execute_sql_writes(SqlConnection& connection,
     commit_timestamp = std::max(commit_timestamp, result.timestamp);
   }
   return commit_timestamp;
+}
+
+Result<uint64_t> read_conflict_count(SqlConnection& connection) {
+  ASSIGN_OR_RETURN(
+      const SqlResult result,
+      connection.execute_statement("SELECT current_setting('nyala.conflict_count')::bigint"));
+  return std::get<int64_t>(result.parse_rows().front().front());
 }
 
 }  // namespace nyala::workload

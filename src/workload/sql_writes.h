@@ -11,12 +11,15 @@ struct SqlWrite {
   std::vector<std::string> parameters;
 };
 
-/// Returns one statement per run of equal kinds.
+/// Returns one statement per run of equal kinds, with one row per key. Requires one run per kind.
 std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& schema,
                                       std::span<const Event> events);
 
 /// Executes each statement in its own transaction, and returns the last commit timestamp.
 Result<Timestamp> execute_sql_writes(SqlConnection& connection,
                                      std::span<const SqlWrite> statements);
+
+/// Returns the number of commits of the session that a conflict has aborted.
+Result<uint64_t> read_conflict_count(SqlConnection& connection);
 
 }  // namespace nyala::workload

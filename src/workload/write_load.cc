@@ -87,6 +87,8 @@ class Writer {
   Result<void> write_through_sql() {
     ASSIGN_OR_RETURN(const auto native_connection, context_.connect_client());
     ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
+    RETURN_IF_ERROR(connection.execute_statement(
+        fmt::format("SET nyala.atomic_commit = {}", options_.commits_atomically)));
     for (; has_next_batch(); batch_index_ += writer_count_) {
       std::vector<Event>& events = generate_batch();
       const auto statements =
@@ -98,6 +100,7 @@ class Writer {
       for (Event& event : events) event.commit_timestamp = commit_timestamp;
       record_acknowledgement(events, commit_timestamp, due_time);
     }
+    ASSIGN_OR_RETURN(record_.aborted_commit_count, read_conflict_count(connection));
     return {};
   }
 

@@ -13,6 +13,8 @@ struct WriterRecord {
   /// The events of each batch, in submission order.
   std::deque<std::vector<Event>> batches;
   std::vector<LatencySample> latencies;
+  /// The commits of a SQL writer that the gateway had to repeat.
+  uint64_t aborted_commit_count = 0;
 };
 
 /// Inserts the initial rows with IDs in [first_id, end_id).

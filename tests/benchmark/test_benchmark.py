@@ -17,6 +17,7 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
     [
         [],
         ["--via", "sql", "--writers", "4"],
+        ["--via", "sql", "--writers", "4", "--atomic-commit", "off"],
         ["--hot-row", "0.5", "--text-updates", "--follower-reads", "--fault", "kill-each"],
         ["--scatter-active", "--churn", "0.2", "--memory-limit", "128MiB"],
         ["--fault", "kill"],
@@ -33,6 +34,7 @@ def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     assert report["checks"]["checked_answers"] >= 12
     assert report["checks"]["compared_rows"] > 300_000
     assert report["acknowledgements"]["count"] == 300
+    assert report.get("aborted_commits") == (0 if "sql" in flags else None)
     assert list(tmp_path.iterdir()) == []
 
 
