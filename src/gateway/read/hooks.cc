@@ -6,10 +6,10 @@
 #include "gateway/read/limit_pushdown.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_scan_node.h"
-#include "gateway/read/snapshot.h"
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/read/table_paths.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/snapshot.h"
 
 extern "C" {
 #include <optimizer/paths.h>

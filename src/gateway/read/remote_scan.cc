@@ -5,9 +5,9 @@
 #include "exec/key_selection.h"
 #include "exec/plan_validation.h"
 #include "gateway/backend_client.h"
-#include "gateway/read/snapshot.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/snapshot.h"
 
 extern "C" {
 #include <commands/explain_format.h>

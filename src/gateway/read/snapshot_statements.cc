@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "gateway/error_bridge.h"
-#include "gateway/read/snapshot.h"
 #include "gateway/shared_state.h"
+#include "gateway/transaction/snapshot.h"
 
 extern "C" {
 #include <tcop/utility.h>

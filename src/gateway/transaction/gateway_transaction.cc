@@ -96,6 +96,7 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
 void GatewayTransaction::end_transaction(bool is_committed) {
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
+  snapshots_ = {};
   is_retriable_ = false;
   if (std::exchange(is_guard_extended_, false) && is_committed) {
     guard_.guard_statement();

@@ -14,6 +14,16 @@
 
 namespace nyala {
 
+/// Defined and used by snapshot.cc.
+struct SharedSnapshot;
+
+/// Their leases end with the transaction.
+struct TransactionSnapshots {
+  /// Null under READ COMMITTED, and before the first query.
+  std::shared_ptr<SharedSnapshot> current;
+  std::vector<std::shared_ptr<SharedSnapshot>> exported;
+};
+
 /// A write statement that is executing, and so may hold rows that are not yet in the buffer.
 class RunningWrite {
  public:
@@ -32,6 +42,7 @@ class GatewayTransaction {
 
   WriteBuffer& get_writes() { return writes_; }
   const PendingDdl& get_ddl() const { return ddl_; }
+  TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes(); }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
@@ -66,6 +77,7 @@ class GatewayTransaction {
 
   PendingDdl& ddl_;
   WriteBuffer writes_;
+  TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   bool is_retriable_ = false;
   const PlannedStmt* sole_write_ = nullptr;

@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "gateway/datum_conversion.h"
-#include "gateway/read/snapshot.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
 
 extern "C" {

@@ -1,4 +1,4 @@
-#include "gateway/read/snapshot.h"
+#include "gateway/transaction/snapshot.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -9,6 +9,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <access/parallel.h>
@@ -20,7 +21,6 @@ extern "C" {
 }
 
 namespace nyala {
-namespace {
 
 /// The snapshot of a transaction, or of a statement and the statements nested in it.
 struct SharedSnapshot {
@@ -30,6 +30,8 @@ struct SharedSnapshot {
   absl::flat_hash_set<TableId> leased_tables;
   std::vector<std::unique_ptr<SnapshotLease>> leases;
 };
+
+namespace {
 
 /// Lives as long as its EState, and is listed in `statements` meanwhile.
 struct StatementState {
@@ -63,8 +65,6 @@ struct SnapshotScope {
 std::vector<StatementState*> statements;
 /// The outermost is first.
 std::vector<SnapshotScope> scopes;
-std::shared_ptr<SharedSnapshot> transaction_snapshot;
-std::vector<std::shared_ptr<SharedSnapshot>> exported_snapshots;
 
 char* requested_timestamp_setting = nullptr;
 Timestamp requested_timestamp;
@@ -75,6 +75,8 @@ ExecutorStart_hook_type previous_start_hook = nullptr;
 ExecutorRun_hook_type previous_run_hook = nullptr;
 needs_fmgr_hook_type previous_function_filter = nullptr;
 fmgr_hook_type previous_function_hook = nullptr;
+
+TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
 StatementState::StatementState(EState* executor_state) : executor_state(executor_state) {
   statements.push_back(this);
@@ -88,8 +90,8 @@ StatementState* find_statement(const EState* executor_state) {
 }
 
 const std::shared_ptr<SharedSnapshot>& get_shared_transaction_snapshot() {
-  if (!transaction_snapshot) transaction_snapshot = std::make_shared<SharedSnapshot>();
-  return transaction_snapshot;
+  if (!get_snapshots().current) get_snapshots().current = std::make_shared<SharedSnapshot>();
+  return get_snapshots().current;
 }
 
 /// A plan depends on an object other than a relation if it calls a user-defined function.
@@ -140,7 +142,7 @@ void lease_tables(SharedSnapshot& shared, std::vector<TableHandle> tables) {
 void take_statement_snapshot(StatementState& statement) {
   if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
-  if (!shared.snapshot && statement.shared == transaction_snapshot) get_transaction_snapshot();
+  if (!shared.snapshot && statement.shared == get_snapshots().current) get_transaction_snapshot();
   if (!shared.snapshot) {
     confirm_snapshot(shared, statement.needs_all_tables ? open_all_tables() : statement.tables);
   }
@@ -161,7 +163,7 @@ void lease_relations(const List* relation_ids) {
     }
     if (TableHandle table = open_stored_table(relation_id)) tables.push_back(std::move(table));
   }
-  lease_tables(*transaction_snapshot, std::move(tables));
+  lease_tables(*get_snapshots().current, std::move(tables));
 }
 
 /// True while a cursor's portal starts. Time may pass before its first fetch.
@@ -223,13 +225,6 @@ void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* s
   cpp_call([&] { scopes.push_back({.postgres_snapshot = snapshot}); });
 }
 
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
-    transaction_snapshot.reset();
-    exported_snapshots.clear();
-  }
-}
-
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
   Timestamp timestamp;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), timestamp.value);
@@ -266,7 +261,6 @@ void install_snapshot_hooks() {
   previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
   previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
-  RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {
@@ -313,13 +307,13 @@ std::string explain_expired_snapshot(EState* statement) {
   for (const auto& lease : state.shared->leases) {
     if (const std::optional<Error> error = lease->find_limit_error()) return error->message;
   }
-  if (state.shared != transaction_snapshot) return {};
+  if (state.shared != get_snapshots().current) return {};
   return "a transaction retains its snapshot beyond history_window only for the tables that it has "
          "used by then; run LOCK TABLE ... IN ACCESS SHARE MODE at its start for the others";
 }
 
 void lease_locked_tables() {
-  if (!transaction_snapshot || !transaction_snapshot->snapshot) return;
+  if (!get_snapshots().current || !get_snapshots().current->snapshot) return;
   lease_relations(pg_call([] { return list_nyala_relations(InvalidOid); }));
 }
 
@@ -328,17 +322,17 @@ Timestamp export_snapshot() {
   if (requested_timestamp) {
     shared->snapshot = Snapshot{requested_timestamp};
   } else if (get_transaction_snapshot()) {
-    shared = transaction_snapshot;
+    shared = get_snapshots().current;
   } else {
     confirm_snapshot(*shared, open_all_tables());
   }
   lease_tables(*shared, open_all_tables());
-  exported_snapshots.push_back(shared);
+  get_snapshots().exported.push_back(shared);
   return shared->snapshot->timestamp;
 }
 
 void import_snapshot(Timestamp timestamp) {
-  transaction_snapshot = std::make_shared<SharedSnapshot>(Snapshot{timestamp});
+  get_snapshots().current = std::make_shared<SharedSnapshot>(Snapshot{timestamp});
   lease_locked_tables();
 }
 

@@ -18,7 +18,7 @@
 
 namespace nyala {
 
-/// Defines the snapshot settings and installs the executor hooks and the transaction callback.
+/// Defines the snapshot settings and installs the executor hooks.
 void install_snapshot_hooks();
 
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
