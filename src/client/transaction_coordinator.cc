@@ -227,22 +227,27 @@ void TransactionCoordinator::stage_chunks() {
   }
   refusal_.reset();
   call_->replies.assign(buffer_.get_tablets().size(), {});
-  send_step(buffer_.make_tablet_set(positions),
-            {.header = make_header(TransactionStep::kStage),
-             .fill_step = [this, positions](
-                              uint32_t index,
-                              TabletStep& step) { fill_operations(positions[index], step); },
-             .accept_reply =
-                 [this, positions](uint32_t index, TransactionReply& reply) {
-                   return accept_reply(positions[index], reply, kOpen);
-                 }},
-            [this, positions](const Result<void>& result) {
-              if (!result) return fail_call(std::unexpected(result.error()));
-              for (const uint32_t position : positions) {
-                buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
-              }
-              read_clock([this] { stage_chunks(); });
-            });
+  send_step(
+      buffer_.make_tablet_set(positions),
+      {.header = make_header(TransactionStep::kStage),
+       .fill_step = [this, positions](
+                        uint32_t index,
+                        TabletStep& step) { fill_operations(positions[index], step); },
+       .accept_reply =
+           [this, positions](uint32_t index, TransactionReply& reply) {
+             return accept_reply(positions[index], reply, kOpen);
+           }},
+      [this, positions](const Result<void>& result) {
+        if (result) {
+          for (const uint32_t position : positions) {
+            buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
+          }
+        } else if (!refusal_ || refusal_->second.state != kUnknown || refusal_->second.error) {
+          return fail_call(std::unexpected(result.error()));
+        }
+        // After kUnknown, attempt_time_ was too old, and the same chunks are sent again.
+        read_clock([this] { stage_chunks(); });
+      });
 }
 
 void TransactionCoordinator::fill_operations(uint32_t position, TabletStep& step) {

@@ -148,6 +148,54 @@ TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   EXPECT_GT(aborted_count, 0);
 }
 
+// The servers share no tablet, so their clocks differ until a heartbeat spreads the greater one.
+TEST_F(TransactionTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
+  CreateTable definition = make_count_table(2);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  const std::array keys{find_key(0), find_key(1)};
+  SimulatedNode& early_node = find_leader(0);
+  SimulatedNode& late_node = find_leader(1);
+  ASSERT_NE(&early_node, &late_node);
+  const auto read_count = [&](int64_t key, bool shares_snapshot) {
+    restart_client();
+    ScanPlan plan = make_plan();
+    append_key_column(plan.keys.emplace().emplace_back(), key);
+    ScanOptions options;
+    if (const SnapshotTarget target{table_, &plan}; shares_snapshot) {
+      options.snapshot = check_ok(run_operation<Snapshot>(
+          [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+    }
+    Counts counts;
+    for (const auto& batch : check_ok(collect_rows(plan, options)).batches) add_rows(counts, batch);
+    return counts[key];
+  };
+  get_simulation().set_link_blocked("master0", late_node.get_host_name(), true);
+  int64_t shown_count = 0;
+  for (Duration delay = 0us; delay < 10ms; delay += 250us) {
+    // A read at a future timestamp advances one server's clock.
+    const Timestamp now = check_ok(collect_rows(make_plan())).timestamp;
+    ScanOptions future{.snapshot = Snapshot{add_duration(now, 200ms)},
+                       .first_tablet = table_->tablets[0].id,
+                       .end_tablet = table_->tablets[0].id + 1};
+    check_ok(read_counts(future));
+    const Committer& committer = start_commit(make_increments(0, std::max(keys[0], keys[1]) + 1));
+    get_simulation().run_for(delay);
+    const std::string host_name = fmt::format("writer{}", committers_.size());
+    get_simulation().set_link_blocked(host_name, late_node.get_host_name(), true);
+    get_simulation().run_for(10ms);
+    get_simulation().schedule_task(20ms, [=, this, &late_node] {
+      get_simulation().set_link_blocked(host_name, late_node.get_host_name(), false);
+    });
+    const bool shares_snapshot = committers_.size() % 2 == 0;
+    shown_count = read_count(keys[0], shares_snapshot);
+    EXPECT_GE(read_count(keys[1], shares_snapshot), shown_count) << delay;
+    wait_until([&] { return committer.result.has_value(); });
+    get_simulation().run_for(300ms);
+  }
+  EXPECT_GT(shown_count, 0);
+}
+
 TEST_F(TransactionTest, stages_a_large_transaction_across_flushes_and_power_loss) {
   client_options_.max_tablet_write_bytes = 500;
   client_options_.max_transaction_buffer_bytes = 4000;
