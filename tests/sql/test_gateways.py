@@ -197,8 +197,9 @@ def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, m
     assert observe_statement(session, "TABLE dependent") == "42P01"
 
     # A table that PostgreSQL cannot represent does not block the DDL that follows it.
-    client.create_table(f"{schema_name}.hidden", pa.schema({"xmin": pa.int64()}), "xmin")
-    session.execute("CREATE TABLE later (id int PRIMARY KEY)")
+    session.execute("CREATE VIEW hidden AS SELECT 1")
+    client.create_table(f"{schema_name}.hidden", pa.schema({"id": pa.int64()}), "id")
+    session.execute("CREATE TABLE later (id int PRIMARY KEY); DROP VIEW hidden")
     assert observe_statement(session, "TABLE hidden") == "42P01"
     client.drop_table(f"{schema_name}.hidden")
 
