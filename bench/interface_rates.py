@@ -101,11 +101,11 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 @contextmanager
-def run_cluster(directory: Path, tserver_count: int) -> Iterator[dict[str, Any]]:
+def run_cluster(directory: Path, tserver_count: int, *flags: str) -> Iterator[dict[str, Any]]:
     """Yields the output of `nyala cluster status`."""
     command = (BUILD_DIRECTORY / "bin/nyala", "cluster")
     try:
-        run_program(*command, "start", "--dir", directory, f"--tservers={tserver_count}")
+        run_program(*command, "start", "--dir", directory, f"--tservers={tserver_count}", *flags)
         yield json.loads(run_program(*command, "status", "--dir", directory, "--json"))
     finally:
         run_program(*command, "stop", "--dir", directory)
