@@ -41,7 +41,7 @@ accepted it, one of them lagging, and 9 s of acknowledged writes were lost. To t
 loss at the time of the image, so no protocol can serve one case and refuse the other. Without the masters, every peer must
 now accept. The cost is that a restart waits while the masters and one of its peers are all down.
 
-That rule was later relaxed as far as is safe, in the next section.
+The rules for starting in this section and the next two were later replaced: see "Witnesses cannot prove that a disk is current".
 
 Recovery first skipped a master whose configuration had one voter already. After a restart, a replica knows
 only its first configuration to be committed, and in the masters' group that always has one voter.
@@ -66,7 +66,7 @@ peer are down. It does not cover a machine that reboots, because silence looks l
 
 - A frame counts from when it may have been sent, by its round trip. Otherwise a peer that was paused would read old frames and take
   them for current.
-- A firewall that rejects connections produces refusals too. That is a limit, which docs/guarantees.md states.
+- A firewall that rejects connections produces refusals too. That lost data, and the rule was removed.
 
 ## Writes while the masters are down
 
@@ -80,6 +80,50 @@ compares it.
 
 I also considered asking the missing peers again after the start. It gains little: if the peer with the write returns first, Raft
 repairs the old disk, and if it returns last, the loss has happened.
+
+## Witnesses cannot prove that a disk is current
+
+**Problem.** Two runs on real processes lost acknowledged writes silently. With a lagging C, an image of B that was 0.3 s old, and A
+killed, 104 of 104 rows were lost: no witness had persisted B's position yet. With a 10 s old image, the masters down and C behind a
+firewall that rejects, 4,109 of 4,109 were lost: C took refused connections for a stopped server. The simulator missed both, because
+it aged every image by 4 s. A witness's memory lags, so even "every peer accepts" is unsafe once the peer has restarted. Witnesses now
+only refuse, and a replica needs a proof. The options were reasoned, not timed:
+
+| Proof | Result |
+|---|---|
+| A record in shared memory | **Built.** A mere boot ID fails for an image that is restored within the boot. So the record follows the durable WAL position, by one store per WAL write. Its token changes with each process, because an image with an unacknowledged tail could otherwise reach the position of a later process with other contents |
+| The other voters' logs | **Built**, per tablet. It needs no memory of the claimant, so it cannot lag. It is the recovery protocol of Viewstamped Replication, except that the replica keeps its log and takes a vote floor |
+| File identity: inode and change time | Rejected. A block-level snapshot preserves both, and within one boot the record decides already |
+| A position registered at shutdown | Not built. The image taken just after the shutdown matches it forever, so every later start has to revoke it before it votes. A graceful restart would then wait for the holder in cases where a kill does not. It would gain one case: a graceful reboot while a peer is dead |
+
+Details that the proof by voters needs:
+
+- A response waits until the responder's log is durable. A floor at an entry that a power loss removes would block elections forever.
+- The waiting state is in the WAL before the boot record becomes valid. Otherwise a kill would turn a waiting disk into a proven one.
+- An image can lack a whole tablet, which the master then creates again, empty. So tablets that are older than the start wait too.
+- With four voters, all three others must respond: the missing one may have removed a voter, and committed with the claimant alone.
+- A response counts even if its sender waits, provided that all respond. That keeps a power loss of every machine available, and is
+  wrong only if a majority of the disks is old.
+
+**The double failures that now wait**, for a tablet with three replicas or three masters:
+
+| One voter | Another voter | Before | Now |
+|---|---|---|---|
+| Down or unreachable | Killed or restarted, without a reboot | Served | Serves |
+| Down or unreachable | Rebooted, gracefully or not | Served | Waits until the first returns |
+| Down or unreachable | Restored from an image | Could lose writes | Waits until the first returns |
+| Wiped, damaged or refused as old | Rebooted before the first was replaced | Served | Waits for `nyala trust-disk` |
+
+The last row could count the lost voter as having responded. I kept it waiting, because a disk that was not mounted looks the same as
+a wiped one, and may hold the only copy of a write. With five replicas, a rebooted one waits while two others are down or waiting.
+
+**Wrong guesses.** A server was first ready as soon as it listened. Two tests that reboot one machine after another then took down
+the second while the first still waited, as an operator would. Readiness now includes verification.
+`nyala trust-disk` first ended the waiting at once. Run a moment after the missing server had returned, it lost 65 of 300 rows on real
+processes, because that server's responses were still being synced. It now excuses only the voters that are down.
+
+**Not covered.** A group with one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
+its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
 
 ## Clock offsets
 

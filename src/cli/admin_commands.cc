@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/master_connection.h"
 #include "cli/polling.h"
+#include "cli/trust_disk_command.h"
 #include "protocol/message_json.h"
 #include "server/data_directory.h"
 
@@ -73,6 +74,7 @@ Result<void> print_status(MasterConnection& masters, const AdminArguments& argum
   for (const auto& problem : status.problems()) {
     fmt::println("{}: {}", problem.is_critical() ? "Critical" : "Warning", problem.description());
   }
+  print_waiting_replicas(status);
   return {};
 }
 

@@ -42,6 +42,7 @@ class Catalog {
   ClusterId get_cluster_id() const { return cluster_id_; }
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
+  TabletId get_next_tablet_id() const { return {next_id_}; }
   /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
   uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
   std::vector<pb::IdRange> list_retired_ids() const;

@@ -136,7 +136,8 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .term = {report.term()},
                       .last_index = {report.last_index()},
                       .is_leader = report.is_leader(),
-                      .schema_version = report.schema_version()};
+                      .schema_version = report.schema_version(),
+                      .is_waiting = report.is_waiting()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];
   if (!report.membership().members().empty()) {

@@ -23,6 +23,7 @@ struct ReplicaView {
   std::optional<LogIndex> membership_index;
   uint32_t schema_version = 0;
   std::vector<ServerId> caught_up_ids;
+  bool is_waiting = false;
 };
 
 struct TabletView {

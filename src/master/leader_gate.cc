@@ -17,7 +17,12 @@ void LeaderGate::admit_request(Admission admission, CompletionCallback on_done) 
 Result<void> LeaderGate::check_admission(Admission admission) {
   if (admission == Admission::kAnyMaster) return {};
   if (!replica_.is_leader()) {
-    return make_error(ErrorCode::kNotLeader, "this master is not the leader");
+    const auto status = core_.get_host().get_replica_status(kCatalogTabletId);
+    return make_error(ErrorCode::kNotLeader, "{}",
+                      status && status->is_waiting
+                          ? "this master is waiting for the other masters to show that its disk "
+                            "is current: start them, or see `nyala trust-disk`"
+                          : "this master is not the leader");
   }
   const Catalog& catalog = replica_.get_catalog();
   if (admission > Admission::kBootstrapping && !catalog.is_bootstrapped()) {

@@ -63,7 +63,7 @@ class MasterServer final : public Server {
     return {};
   }
 
-  bool is_ready() const override { return is_voter_; }
+  bool is_ready() const override { return is_voter_ && core_->get_verifier().has_finished(); }
   Result<void> check_health() const override { return core_->get_host().check_health(); }
 
   void prepare_shutdown(Task on_done) override {
@@ -133,9 +133,10 @@ class MasterServer final : public Server {
   void start_replica(ClusterId cluster_id) {
     disk_check_.reset();
     if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
-    core_->get_host().start_replication([this] {
+    const Result<void> started = core_->start_replication([this] {
       if (options_.recovery_incarnation) force_sole_voter();
     });
+    if (!check_start_step(started)) return;
     const bool is_first = get_address() == std::ranges::min(core_->get_options().master_addresses);
     !core_->get_cluster_id() && is_first ? create_cluster() : start_services();
   }

@@ -11,6 +11,23 @@
 #include "server/membership_conversion.h"
 
 namespace nyala {
+namespace {
+
+void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
+                               pb::GetClusterStatusResponse& response) {
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    if (tablet.is_dropped()) continue;
+    for (const ReplicaView& replica : view.get_tablet(tablet_id).replicas) {
+      if (!replica.is_waiting || !view.is_server_live(replica.server_id)) continue;
+      pb::WaitingReplica& entry = *response.add_waiting_replicas();
+      entry.set_tablet_id(tablet_id.value);
+      entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+      entry.set_address(catalog.get_servers().at(replica.server_id).address());
+    }
+  }
+}
+
+}  // namespace
 
 ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
                              Coordinator& coordinator)
@@ -71,6 +88,7 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   }
   pb::RegisterServerResponse response;
   response.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
+  response.set_next_tablet_id(replica_.get_catalog().get_next_tablet_id().value);
   // The view has positions that are not yet in the catalog.
   if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
     response.set_is_disk_outdated(true);
@@ -169,6 +187,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
     master.set_is_live(is_master_live(core_, {member.server_id()}));
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
+  describe_waiting_replicas(catalog, view, response);
   *response.mutable_health() = assess_cluster_health(catalog, view);
   describe_links(catalog, view, core_.get_options().get_advertised_address(),
                  core_.get_host().get_peers(), response);

@@ -8,7 +8,9 @@ namespace nyala {
 using enum MessageKind;
 
 bool RaftGroup::can_lead() const {
-  if (!has_data_ || !may_campaign_ || log_.get_last_id() < hard_state_.vote_floor) return false;
+  if (!has_data_ || !may_campaign_ || is_unverified() ||
+      log_.get_last_id() < hard_state_.vote_floor)
+    return false;
   // A voter whose removal has not committed may hold the only log that can win (section 4.2.2),
   // but a leader never removes itself, so the leader that appended the removal has that log too.
   return get_configuration().has_voter(server_id_);
@@ -91,6 +93,8 @@ void RaftGroup::start_election() {
 LogIndex RaftGroup::force_sole_voter(std::string address) {
   // No election has granted this term, so it must be one that the lost members never reached.
   constexpr uint64_t kTermGap = 1'000'000;
+  if (is_unverified()) finish_verification();
+  hard_state_.vote_floor = {};
   advance_term(get_term() + kTermGap);
   const LogIndex index = log_.get_last_index() + 1;
   const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};

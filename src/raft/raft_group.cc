@@ -13,7 +13,8 @@ bool is_sent_before_sync(MessageKind kind) {
   // A pre-vote promises nothing either. It waits so that it cannot overtake a vote, which would
   // make a candidate with slow voters start one term after another.
   return kind != kVoteRequest && kind != kVoteGrant && kind != kAppendAck &&
-         kind != kHeartbeatAck && kind != kPreVoteRequest && kind != kPreVoteGrant;
+         kind != kHeartbeatAck && kind != kPreVoteRequest && kind != kPreVoteGrant &&
+         kind != kStateResponse;
 }
 
 RaftGroup::RaftGroup(RaftDriver& driver, ServerId server_id, HardState hard_state, RaftLog log,
@@ -61,6 +62,9 @@ void RaftGroup::advance_term(Term term) {
 }
 
 void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
+  if (is_unverified() || message.kind >= kStateRequest) [[unlikely]] {
+    return handle_verification_message(sender, message);
+  }
   if (message.kind == kPreVoteRequest) return handle_pre_vote_request(sender, message);
   if (message.kind == kPreVoteGrant) {
     if (message.term == get_term() + 1) count_pre_vote(sender);
@@ -181,7 +185,10 @@ void RaftGroup::handle_peer_down(ServerId server_id) {
 }
 
 void RaftGroup::handle_peer_up(ServerId server_id) {
-  if (is_leader()) {
+  if (is_unverified()) {
+    requested_ids_.erase(server_id);
+    send_state_request(server_id);
+  } else if (is_leader()) {
     if (Progress* progress = find_progress(server_id)) resynchronize_member(*progress);
   } else if (!leader_id_ && get_configuration().has_voter(server_id)) {
     driver_.schedule_election(ElectionTrigger::kLeaderLost);

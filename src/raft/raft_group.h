@@ -7,6 +7,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -21,6 +24,9 @@ struct HardState {
   /// The end of a log that this replica has discarded. It may have acknowledged those entries, so
   /// it votes only for logs that reach them, and does not campaign until its own log does.
   EntryId vote_floor;
+  /// This state and the log may be older than the replica's votes and acknowledgements. The replica
+  /// takes no part in its group until the other voters have bounded those.
+  bool is_unverified = false;
 };
 
 enum class ElectionTrigger : uint8_t {
@@ -93,6 +99,8 @@ struct RaftOptions {
   size_t max_unacknowledged_bytes = 8 << 20;
   /// Deferred followers get their entries once this much has accumulated.
   size_t max_deferred_bytes = 32 << 10;
+  /// Random, so that no kStateResponse to an earlier process counts.
+  uint64_t state_request_nonce = 0;
 };
 
 /// Invariant: log.base.index <= commit_index <= log.last_index, and durable_index <=
@@ -136,6 +144,19 @@ class RaftGroup {
   /// Asks the leader for a transfer to this replica.
   void request_leadership();
 
+  /// Sets HardState::is_unverified without persisting it, unless no other voter exists. Requires
+  /// that no message has been handled.
+  void begin_verification();
+  /// The driver calls it periodically while unverified. Voters that have responded are asked again
+  /// less often, in case the configuration has changed.
+  void repeat_state_requests(bool includes_responders);
+  bool is_unverified() const { return hard_state_.is_unverified; }
+  /// True if the replica is an unverified member, or knows no leader and lacks the entries up to
+  /// its vote floor.
+  bool is_waiting() const;
+  /// Stops waiting for the voters that are down. Entries that only they have can be lost.
+  void trust_state();
+
   /// Appends a configuration whose only member is this replica, at `address`, and elects it.
   /// Entries that only other members have are lost. Requires has_data(). Returns the
   /// configuration's index.
@@ -165,6 +186,7 @@ class RaftGroup {
   ServerId get_transfer_target() const { return get_leader().transfer_target; }
 
   LogPosition append_command(SharedBytes payload);
+  void append_no_op() { append_own_entry(EntryKind::kNoOp, {}); }
   /// Returns the index of the new configuration. The errors are those of
   /// Replica::change_configuration.
   Result<LogIndex> change_configuration(const ConfigurationChange& change);
@@ -228,6 +250,15 @@ class RaftGroup {
     bool has_sent_campaign_now = false;
   };
 
+  /// The contents of a kStateResponse.
+  struct MemberState {
+    Term term;
+    EntryId last_id;
+    EntryId vote_floor;
+    bool is_verified = false;
+    Configuration configuration;
+  };
+
   Leader& get_leader() { return std::get<Leader>(role_); }
   const Leader& get_leader() const { return std::get<Leader>(role_); }
   /// Sends `message` with the current term.
@@ -252,6 +283,15 @@ class RaftGroup {
   void count_pre_vote(ServerId voter);
   void count_vote(ServerId voter);
   void start_election();
+
+  // raft_verification.cc
+  void handle_verification_message(ServerId sender, const RaftMessage& message);
+  void send_state_request(ServerId target);
+  void send_state_response(ServerId target, uint64_t nonce);
+  const Configuration& find_newest_configuration() const;
+  bool has_verification_quorum() const;
+  void advance_verification();
+  void finish_verification();
 
   // raft_leader.cc
   void become_leader();
@@ -293,6 +333,11 @@ class RaftGroup {
   LogIndex matched_index_;
   LogIndex acknowledged_index_;
   bool is_ack_requested_ = false;
+
+  /// Both are empty unless is_unverified().
+  std::map<ServerId, MemberState> member_states_;
+  std::set<ServerId> requested_ids_;
+  bool ignores_down_voters_ = false;
 };
 
 }  // namespace nyala

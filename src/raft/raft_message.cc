@@ -38,10 +38,11 @@ void decode_entries(ByteReader& reader, const SharedBytes& buffer, const RaftMes
 
 std::string_view get_kind_name(MessageKind kind) {
   static constexpr std::array<std::string_view, std::to_underlying(kLastMessageKind)> kNames = {
-      "PreVoteRequest", "PreVoteGrant", "VoteRequest",  "VoteGrant",   "TermNotice",
-      "Append",         "AppendAck",    "AppendReject", "Heartbeat",   "HeartbeatAck",
-      "CopyNeeded",     "CopyOffer",    "RetainLog",    "StepDown",    "CampaignNow",
-      "TransferQuery",  "CloseRequest", "CloseGrant",   "CloseRefusal"};
+      "PreVoteRequest", "PreVoteGrant", "VoteRequest",  "VoteGrant",    "TermNotice",
+      "Append",         "AppendAck",    "AppendReject", "Heartbeat",    "HeartbeatAck",
+      "CopyNeeded",     "CopyOffer",    "RetainLog",    "StepDown",     "CampaignNow",
+      "TransferQuery",  "CloseRequest", "CloseGrant",   "CloseRefusal", "StateRequest",
+      "StateResponse",  "Verified"};
   return kNames[std::to_underlying(kind) - 1];
 }
 
@@ -55,6 +56,11 @@ void encode_message(const RaftMessage& message, std::string& output) {
   writer.write_varint(message.round);
   writer.write_varint(message.timestamp.value);
   if (message.kind == MessageKind::kCopyOffer) writer.write_string(message.configuration);
+  if (message.kind == MessageKind::kStateResponse) {
+    writer.write_string(message.configuration);
+    writer.write_varint(message.vote_floor.term.value);
+    writer.write_varint(message.vote_floor.index.value);
+  }
   if (message.kind != MessageKind::kAppend) return;
   writer.write_varint(message.entries.size());
   for (const LogEntry& entry : message.entries) {
@@ -81,6 +87,10 @@ RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
   }
   entry_storage.clear();
   if (message.kind == MessageKind::kCopyOffer) message.configuration = reader.read_string();
+  if (message.kind == MessageKind::kStateResponse) {
+    message.configuration = reader.read_string();
+    message.vote_floor = {Term{read_counter(reader)}, LogIndex{read_counter(reader)}};
+  }
   if (message.kind == MessageKind::kAppend) decode_entries(reader, buffer, message, entry_storage);
   message.entries = entry_storage;
   return message;

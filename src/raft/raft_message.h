@@ -31,9 +31,15 @@ enum class MessageKind : uint8_t {
   kCloseRequest,   ///< Asks the leader to close `timestamp`.
   kCloseGrant,     ///< No entry after `index` will commit at or below `timestamp`.
   kCloseRefusal,   ///< `timestamp`.
+  kStateRequest,   ///< The sender is unverified. `round` is a nonce.
+  /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
+  /// `configuration` (empty without a log) are durable on the sender. `index` is 1 if the sender is
+  /// verified.
+  kStateResponse,
+  kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
 };
 
-inline constexpr MessageKind kLastMessageKind = MessageKind::kCloseRefusal;
+inline constexpr MessageKind kLastMessageKind = MessageKind::kVerified;
 
 /// A view: it does not own `entries` or `configuration`.
 struct RaftMessage {
@@ -45,6 +51,7 @@ struct RaftMessage {
   Timestamp timestamp;
   std::span<const LogEntry> entries;
   std::string_view configuration;
+  EntryId vote_floor;
 };
 
 std::string_view get_kind_name(MessageKind kind);

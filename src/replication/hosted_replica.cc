@@ -25,11 +25,16 @@ constexpr uint64_t kReservedWalBytes = 32 << 10;
 constexpr size_t kMaxReservedAppendBytes = 1 << 10;
 
 RaftOptions choose_raft_options(HostContext& context) {
+  const uint64_t nonce = context.environment.get_random().draw_uint64();
   if (!context.environment.should_inject_fault("replication.small_appends")) {
     return {.max_append_bytes = context.options.max_peer_queue_bytes / 4,
-            .max_unacknowledged_bytes = 2 * context.options.max_peer_queue_bytes};
+            .max_unacknowledged_bytes = 2 * context.options.max_peer_queue_bytes,
+            .state_request_nonce = nonce};
   }
-  return {.max_append_bytes = 1, .max_unacknowledged_bytes = 256, .max_deferred_bytes = 512};
+  return {.max_append_bytes = 1,
+          .max_unacknowledged_bytes = 256,
+          .max_deferred_bytes = 512,
+          .state_request_nonce = nonce};
 }
 
 }  // namespace
@@ -76,7 +81,8 @@ ReplicaStatus HostedReplica::get_status() const {
       .leader_id = group_.get_leader_id(),
       .last_index = group_.get_log().get_last_index(),
       .commit_index = group_.get_commit_index(),
-      .applied_index = get_applier() ? get_applier()->get_applied_index() : LogIndex{}};
+      .applied_index = get_applier() ? get_applier()->get_applied_index() : LogIndex{},
+      .is_waiting = group_.is_waiting()};
   if (group_.has_data()) {
     status.configuration = group_.get_log().get_configuration_at(status.commit_index);
     status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
@@ -175,6 +181,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   if (!message.entries.empty() && !admit_append(sender, message)) return;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
+  if (group_.is_unverified()) return;
   switch (message.kind) {
     case MessageKind::kCopyOffer:
       if (message.term == get_term()) handle_copy_offer(sender, message);
@@ -272,8 +279,10 @@ void HostedReplica::report_status_change() {
       group_.get_leader_id(),
       group_.get_log().get_configuration_at(group_.get_commit_index()).index,
       group_.get_configuration().index,
-      is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner)};
+      is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner),
+      group_.is_waiting()};
   is_membership_settled_ =
+      !status.is_waiting && !group_.is_unverified() &&
       status.committed_configuration_index == status.latest_configuration_index &&
       std::ranges::all_of(group_.get_configuration().members, &Member::is_voter);
   if (status == reported_status_) return;
@@ -299,6 +308,7 @@ void HostedReplica::handle_tick() {
     }
   }
   if (get_read_waiters() && get_read_waiters()->has_waiters()) get_read_waiters()->handle_tick();
+  if (group_.is_unverified()) handle_verification_tick();
   if (is_leader()) {
     handle_leader_tick();
   } else {
@@ -391,11 +401,14 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
     if (!is_record_durable()) awaited_position = std::max(awaited_position, record_position_);
   }
   if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
-  context_.run_when_durable(*awaited_position, [this, token = callback_token_, target, message] {
+  Task send = [this, token = callback_token_, target, message = message,
+               configuration = std::string(message.configuration)]() mutable {
     // After kCopyNeeded, this would tell the leader that the replica has data again.
     if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
+    message.configuration = configuration;
     context_.transport->send_message(target, tablet_id_, message);
-  });
+  };
+  context_.run_when_durable(*awaited_position, std::move(send));
 }
 
 void HostedReplica::persist_state() {

@@ -69,6 +69,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// voter is up.
   bool resign_leadership();
 
+  // Verification of the disk, in replica_verification.cc. See RaftGroup for the methods.
+  void begin_verification();
+  void trust_state();
+
   // Log trimming, in replica_retention.cc.
   /// Discards the entries before `position` that nothing needs. With `honors_anchors` false, those
   /// that only other replicas need are discarded too.
@@ -99,6 +103,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
     LogIndex committed_configuration_index;
     LogIndex latest_configuration_index;
     bool has_caught_up_learner = false;
+    bool is_waiting = false;
 
     bool operator==(const StatusSummary&) const = default;
   };
@@ -138,6 +143,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> check_proposal_capacity() const;
   void start_campaign();
   void handle_leader_tick();
+  void handle_verification_tick();
   void choose_quorum();
   void update_durable_index();
   bool is_apply_due() const;

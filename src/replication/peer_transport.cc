@@ -21,8 +21,6 @@ constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
-/// Bounds the age of a PeerStatus::wal_position that counts as current.
-constexpr Duration kMaxObservationAge = std::chrono::seconds(2);
 
 enum FrameFlag : uint8_t {
   kHearsTarget = 1,
@@ -64,7 +62,8 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
                                "Frames sent to Raft peers, pings included.")),
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
                                  "Times that a Raft peer went down.")) {
-  rpc_client_.set_disconnect_callback(std::bind_front(&PeerTransport::handle_disconnect, this));
+  rpc_client_.set_disconnect_callback(
+      [this](const Address& address, bool) { handle_disconnect(address); });
   rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
 }
 
@@ -241,15 +240,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
 void PeerTransport::observe_clock_sample(Peer& peer, const ClockSample& sample) {
   const ClockReading now = clock_.read_clocks();
   const bool had_offset = peer.clock.get_offset().has_value();
-  const std::optional<Duration> max_delay = peer.clock.observe_sample(sample, now, boot_id_);
-  if (!max_delay) return;
-  peer.observation_time = now.monotonic_time - *max_delay;
-  if (!had_offset) update_clock_reference();
-}
-
-bool PeerTransport::is_observed(const Peer& peer) const {
-  return peer.observation_time &&
-         environment_.get_loop().get_monotonic_time() - *peer.observation_time < kMaxObservationAge;
+  if (peer.clock.observe_sample(sample, now, boot_id_) && !had_offset) update_clock_reference();
 }
 
 void PeerTransport::update_peer_state(Peer& peer) {
@@ -272,13 +263,9 @@ void PeerTransport::update_peer_state(Peer& peer) {
   }
 }
 
-void PeerTransport::handle_disconnect(const Address& address, bool is_refused) {
+void PeerTransport::handle_disconnect(const Address& address) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.address != address) continue;
-    // A server that does not run writes nothing, so its last position is still current.
-    if (is_refused && is_observed(peer)) {
-      peer.observation_time = environment_.get_loop().get_monotonic_time();
-    }
     peer.is_heard = false;
     update_peer_state(peer);
   }
@@ -377,7 +364,7 @@ std::vector<PeerStatus> PeerTransport::get_peers() const {
   std::vector<PeerStatus> statuses;
   for (const auto& [server_id, peer] : peers_) {
     statuses.push_back({server_id, peer.address, peer.is_up, peer.shares_group, peer.wal_position,
-                        is_observed(peer), peer.is_relayed});
+                        peer.is_relayed});
   }
   return statuses;
 }

@@ -114,8 +114,6 @@ class PeerTransport {
     uint32_t incoming_session = 0;
     WalPosition wal_position;
     PeerClock clock;
-    /// The latest time at which `wal_position` is known to have been the peer's position.
-    std::optional<MonotonicTime> observation_time;
 
     /// Increases each time the peer comes up, to tell it that messages may have been lost.
     uint32_t outgoing_session = 0;
@@ -135,8 +133,7 @@ class PeerTransport {
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
   void observe_clock_sample(Peer& peer, const ClockSample& sample);
-  bool is_observed(const Peer& peer) const;
-  void handle_disconnect(const Address& address, bool is_refused);
+  void handle_disconnect(const Address& address);
   void update_peer_state(Peer& peer);
   void update_clock_reference();
   void reconnect_peer(const Peer& peer);

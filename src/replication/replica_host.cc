@@ -81,6 +81,19 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     handle_tick();
   }
 
+  void begin_verification(Task on_durable) override {
+    for (HostedReplica* replica : live_replicas_) replica->begin_verification();
+    context_->run_when_durable(context_->clock->rewrite_ceiling(), std::move(on_durable));
+  }
+
+  void set_verification_horizon(TabletId next_tablet_id) override {
+    verification_horizon_ = next_tablet_id;
+  }
+
+  void trust_replicas() override {
+    for (HostedReplica* replica : live_replicas_) replica->trust_state();
+  }
+
   void resign_leaderships(Duration timeout, Task on_done) override {
     context_->is_resigning = true;
     bool has_leadership = false;
@@ -241,7 +254,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     if (replica != nullptr) return *replica;
     const bool is_retired = context_->retired_tablets.contains_id(tablet_id);
     return add_replica(
-        {.record = {tablet_id, is_retired ? StoredState::kDropped : StoredState::kVacant}});
+        {.record = {.tablet_id = tablet_id,
+                    .state = is_retired ? StoredState::kDropped : StoredState::kVacant,
+                    .hard_state = {.is_unverified = tablet_id < verification_horizon_}}});
   }
 
   void create_checkpoint(TabletId tablet_id, CheckpointCallback on_done) {
@@ -279,6 +294,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     } else if (message.kind == MessageKind::kAppend) {
       context_->transport->send_message(sender, tablet_id,
                                         {.kind = MessageKind::kCopyNeeded, .term = message.term});
+    } else if (message.kind == MessageKind::kStateRequest &&
+               !context_->retired_tablets.contains_id(tablet_id)) {
+      context_->transport->send_message(
+          sender, tablet_id, {.kind = MessageKind::kStateResponse, .round = message.round});
     }
   }
 
@@ -420,6 +439,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   ReadCoordinator read_coordinator_;
   std::set<std::string> unused_directory_names_;
   WalPosition first_record_position_;
+  TabletId verification_horizon_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
   size_t unresponsive_tick_count_ = 0;

@@ -63,6 +63,8 @@ struct ReplicaStatus {
   LogIndex applied_index;
   /// Empty unless is_leader.
   std::vector<MemberProgress> progress;
+  /// See RaftGroup::is_waiting.
+  bool is_waiting = false;
 };
 
 enum class ProposalClass : uint8_t {
@@ -146,9 +148,6 @@ struct PeerStatus {
   /// The highest durable position that the peer has reported since this process started. Every
   /// acknowledgement and vote that was received from the peer is covered by it.
   WalPosition wal_position;
-  /// The peer reported `wal_position` within the last two seconds, or has refused every connection
-  /// since then.
-  bool is_position_current = false;
   /// The direct link is broken, and a third server relays the frames.
   bool is_relayed = false;
 };
@@ -162,6 +161,8 @@ struct ReplicaHostOptions {
   /// Runs when the state, role, term, leader or configuration of a replica has changed, or a
   /// learner has caught up. May be null.
   std::function<void(TabletId)> on_status_change;
+  /// Gets each new durable position, before any message depends on it. May be null.
+  std::function<void(WalPosition)> on_wal_write;
 
   /// A silent leader is replaced within this time, or twice that if it was overloaded just before.
   /// Pings are sent at a
@@ -211,6 +212,14 @@ class ReplicaHost {
   /// Registers the RPC handlers, opens the state machines and joins the groups.
   /// `on_joined`, which may be null, runs after the wait for the clock ceiling.
   virtual void start_replication(Task on_joined = nullptr) = 0;
+  /// Makes every replica unverified (see HardState), because the disk may be an old image. Call it
+  /// just before start_replication. `on_durable` runs when the WAL has recorded that.
+  virtual void begin_verification(Task on_durable) = 0;
+  /// A replica that is new to the host starts unverified if its ID is below `next_tablet_id`, since
+  /// a newer state of the disk may have had it. The default is zero.
+  virtual void set_verification_horizon(TabletId next_tablet_id) = 0;
+  /// Lets the waiting replicas vote without proof, which can lose acknowledged writes.
+  virtual void trust_replicas() = 0;
   /// Stops campaigning and transfers every leadership, for a graceful shutdown. `on_done` runs when
   /// no leadership that could be transferred is left, or after `timeout`.
   virtual void resign_leaderships(Duration timeout, Task on_done) = 0;

@@ -8,6 +8,9 @@ namespace {
 
 enum class RecordKind : uint8_t { kEntry = 1, kReplica, kClockCeiling };
 
+/// Holds HardState::is_unverified in the byte of a replica record's StoredState.
+constexpr uint8_t kUnverifiedFlag = 0x80;
+
 void write_entry_id(ByteWriter& writer, EntryId id) {
   writer.write_varint(id.term.value);
   writer.write_varint(id.index.value);
@@ -27,7 +30,9 @@ LogEntry read_entry_prefix(ByteReader& reader) {
 ReplicaRecord read_replica_record(ByteReader& reader) {
   ReplicaRecord record;
   record.tablet_id = {reader.read_varint()};
-  record.state = reader.read_fixed<StoredState>();
+  const auto state_byte = reader.read_fixed<uint8_t>();
+  record.state = static_cast<StoredState>(state_byte & ~kUnverifiedFlag);
+  record.hard_state.is_unverified = (state_byte & kUnverifiedFlag) != 0;
   record.directory_id = reader.read_fixed<DirectoryId>();
   record.hard_state.term = {reader.read_varint()};
   record.hard_state.voted_for = reader.read_fixed<ServerId>();
@@ -65,7 +70,8 @@ std::string encode_replica_record(const ReplicaRecord& record) {
   ByteWriter writer(bytes);
   writer.write_fixed(RecordKind::kReplica);
   writer.write_varint(record.tablet_id.value);
-  writer.write_fixed(record.state);
+  writer.write_fixed(static_cast<uint8_t>(std::to_underlying(record.state) |
+                                          record.hard_state.is_unverified * kUnverifiedFlag));
   writer.write_fixed(record.directory_id);
   writer.write_varint(record.hard_state.term.value);
   writer.write_fixed(record.hard_state.voted_for);

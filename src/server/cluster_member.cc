@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// After this long without a master, the Raft peers may accept the claim instead.
+/// After this long without a master, a Raft peer may accept the claim instead.
 constexpr Duration kRegistrationTimeout = 1500ms;
 constexpr Duration kResignTimeout = 3s;
 
@@ -36,7 +36,9 @@ class ClusterMemberImpl final : public ClusterMember {
     return {};
   }
 
-  bool is_ready() const override { return command_executor_.has_value(); }
+  bool is_ready() const override {
+    return command_executor_ && core_->get_verifier().has_finished();
+  }
   Result<void> check_health() const override { return core_->get_host().check_health(); }
   ServerId get_server_id() const override { return core_->get_server_id(); }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
@@ -83,8 +85,9 @@ class ClusterMemberImpl final : public ClusterMember {
     }
     registration_ = Registration::kAccepted;
     cluster_id_ = {response->cluster_id()};
+    next_tablet_id_ = {response->next_tablet_id()};
     if (poll_) return evaluate_claim();
-    if (is_ready()) heartbeater_->start_heartbeats();
+    if (command_executor_) start_heartbeats();
   }
 
   void handle_registration_error(const Error& error) {
@@ -104,12 +107,11 @@ class ClusterMemberImpl final : public ClusterMember {
   void evaluate_claim() {
     if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
-    // A majority of the peers is not enough: the missing one may be the only one that was running
-    // when this server last acknowledged a write. See journal/server-identity.md.
-    const size_t peer_count = poll_->get_witness_count();
-    const bool do_all_peers_accept = peer_count > 0 && poll_->get_acceptance_count() == peer_count;
-    if (registration_ == Registration::kAccepted || do_all_peers_accept ||
-        poll_->has_current_witness()) {
+    // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
+    const size_t required_count =
+        core_->get_verifier().is_disk_contradicted() ? poll_->get_witness_count() : 0;
+    if (registration_ == Registration::kAccepted ||
+        poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) {
       start_service();
     }
   }
@@ -136,12 +138,19 @@ class ClusterMemberImpl final : public ClusterMember {
       return environment_.abort_process(saved.error());
     }
     service_.start_service(core_->get_rpc_server(), core_->get_host());
-    core_->get_host().start_replication([this] { finish_start(); });
+    if (const auto started = core_->start_replication([this] { finish_start(); }); !started) {
+      environment_.abort_process(started.error());
+    }
+  }
+
+  void start_heartbeats() {
+    core_->get_verifier().lower_horizon(next_tablet_id_);
+    heartbeater_->start_heartbeats();
   }
 
   void finish_start() {
     command_executor_.emplace(*core_, service_, *heartbeater_);
-    if (registration_ == Registration::kAccepted) heartbeater_->start_heartbeats();
+    if (registration_ == Registration::kAccepted) start_heartbeats();
     spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
                  format_hex_id(core_->get_cluster_id().value));
   }
@@ -157,6 +166,7 @@ class ClusterMemberImpl final : public ClusterMember {
   Registration registration_ = Registration::kPending;
   Duration registration_timeout_ = kRegistrationTimeout;
   ClusterId cluster_id_;
+  TabletId next_tablet_id_;
   std::optional<Heartbeater> heartbeater_;
   std::optional<CommandExecutor> command_executor_;
 };

@@ -79,6 +79,7 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
   } else if (stored.error().code != ErrorCode::kNotFound) {
     return add_context(stored.error(), "open data directory");
   }
+  is_identity_new_ = true;
   identity_.set_role(role);
   identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
   return {};
@@ -101,7 +102,15 @@ Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
   return save_identity();
 }
 
+Result<void> DataDirectory::save_verification_state(uint64_t boot_token,
+                                                    TabletId verification_horizon) {
+  identity_.set_boot_token(boot_token);
+  identity_.set_verification_horizon(verification_horizon.value);
+  return save_identity();
+}
+
 Result<void> DataDirectory::replace_identity() {
+  is_identity_new_ = true;
   identity_.set_predecessor_id(identity_.server_id());
   identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
   identity_.set_incarnation(0);

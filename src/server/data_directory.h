@@ -30,6 +30,9 @@ class DataDirectory {
 
   /// Records that the witnesses have accepted the incarnation. `cluster_id` may be 0 if unknown.
   Result<void> accept_incarnation(ClusterId cluster_id);
+  /// True if this process has drawn the server ID, so that no other state of the disk exists.
+  bool is_identity_new() const { return is_identity_new_; }
+  Result<void> save_verification_state(uint64_t boot_token, TabletId verification_horizon);
   /// Takes a new server ID in the same cluster, which makes the current replicas suspect data.
   Result<void> replace_identity();
   /// Removes the suspect data on the executor.
@@ -47,6 +50,7 @@ class DataDirectory {
   std::string path_;
   pb::ServerIdentity identity_;
   bool has_suspect_data_ = false;
+  bool is_identity_new_ = false;
 };
 
 /// Returns the 16 hexadecimal digits by which logs and tools name a server or a cluster.

@@ -121,6 +121,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   report.set_state(convert_to_message(status.state));
   report.set_term(status.term.value);
   report.set_is_leader(status.is_leader);
+  report.set_is_waiting(status.is_waiting);
   report.set_last_index(status.last_index.value);
   *report.mutable_membership() = convert_to_message(status.configuration);
   for (const MemberProgress& progress : status.progress) {

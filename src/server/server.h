@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "io/boot_record.h"
 #include "io/environment.h"
 #include "replication/replica_host.h"
 
@@ -20,8 +21,12 @@ struct ServerOptions {
   std::vector<Address> master_addresses;
   /// Servers with the same label can fail together. Empty is the host of the advertised address.
   std::string rack;
-  /// The server sets server_id, address, directory and on_status_change.
+  /// The server sets server_id, address, directory and the callbacks.
   ReplicaHostOptions replication;
+  /// Returns the same contents for an ID until the machine reboots. See map_boot_record.
+  std::function<Result<std::shared_ptr<BootRecord>>(ServerId)> open_boot_record = [](ServerId) {
+    return std::make_shared<BootRecord>();
+  };
 
   const Address& get_advertised_address() const {
     return advertised_address.empty() ? listen_address : advertised_address;

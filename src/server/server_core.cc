@@ -57,9 +57,20 @@ Result<void> ServerCore::open_host() {
   host_options.server_id = get_server_id();
   host_options.address = options_.get_advertised_address();
   host_options.directory = directory_.get_replicas_path();
+  host_options.on_wal_write = [this](WalPosition position) {
+    verifier_->record_wal_position(position);
+  };
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
+  ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id()));
   host_ = std::move(host);
+  verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));
+  return {};
+}
+
+Result<void> ServerCore::start_replication(Task on_joined) {
+  RETURN_IF_ERROR(verifier_->start_verification(rpc_server_));
+  host_->start_replication(std::move(on_joined));
   return {};
 }
 

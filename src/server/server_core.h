@@ -3,15 +3,17 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "server/data_directory.h"
+#include "server/disk_verifier.h"
 #include "server/server.h"
 #include "server/witness.h"
 
 namespace nyala {
 
-/// Thread ownership: the event loop. The host stays passive until the owner starts it, which it
-/// must not do before the witnesses have accepted make_claim().
+/// Thread ownership: the event loop. The host stays passive until start_replication, which the
+/// owner must not call before it has presented make_claim() to the witnesses.
 class ServerCore {
  public:
   /// Opens the data directory, recovers the WAL and listens, blocking. A damaged WAL makes the disk
@@ -29,7 +31,10 @@ class ServerCore {
   Witness& get_witness() { return witness_; }
   ServerId get_server_id() const { return {directory_.get_identity().server_id()}; }
   ClusterId get_cluster_id() const { return {directory_.get_identity().cluster_id()}; }
+  DiskVerifier& get_verifier() { return *verifier_; }
 
+  /// Starts the host. Its replicas wait unless the disk is known to be current. Blocks.
+  Result<void> start_replication(Task on_joined);
   pb::CheckClaimRequest make_claim() const;
   /// Returns the distinct addresses of the other members of this server's Raft groups.
   std::vector<Address> list_peer_addresses() const;
@@ -50,6 +55,7 @@ class ServerCore {
   RpcServer rpc_server_;
   std::unique_ptr<ReplicaHost> host_;
   Witness witness_;
+  std::optional<DiskVerifier> verifier_;
 };
 
 }  // namespace nyala

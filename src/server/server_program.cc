@@ -24,6 +24,7 @@ constexpr Duration kDrainTime = 20ms;
 struct ProcessOptions {
   ServerOptions server;
   RealEnvironmentOptions environment;
+  std::string runtime_directory = get_default_runtime_directory();
   std::string http_password_file;
   std::string log_level = "info";
 };
@@ -33,6 +34,10 @@ void add_shared_flags(CLI::App& app, ProcessOptions& options) {
   app.set_config("--config", "", "A file with one 'flag = value' line per flag");
   app.allow_config_extras(CLI::config_extras_mode::error);
   app.add_option("--data-directory", server.data_directory, "Created if absent")->required();
+  app.add_option("--runtime-directory", options.runtime_directory,
+                 "On a tmpfs that lasts until the machine reboots")
+      ->envname("NYALA_RUNTIME_DIRECTORY")
+      ->capture_default_str();
   app.add_option("--listen", server.listen_address, "HOST:PORT to listen on")->required();
   app.add_option("--advertise", server.advertised_address,
                  "HOST:PORT at which others reach this server (default: --listen)");
@@ -124,6 +129,8 @@ int run_server_main(int argc, char** argv, const ServerProgram& program) {
   add_shared_flags(app, options);
   if (program.add_flags) program.add_flags(app);
   CLI11_PARSE(app, argc, argv);
+  options.server.open_boot_record =
+      std::bind_front(map_boot_record, options.runtime_directory, options.server.data_directory);
   configure_process(options, program.name);
   start_memory_holder();
   if (program.prepare_process) program.prepare_process(options.environment);

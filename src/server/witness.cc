@@ -79,10 +79,6 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   response.set_is_disk_outdated(is_claim_outdated(known, request->claim()));
   if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
   response.set_master_count(callbacks_.count_led_masters());
-  response.set_is_position_current(
-      std::ranges::any_of(callbacks_.get_peers(), [&](const auto& peer) {
-        return peer.server_id.value == request->claim().server_id() && peer.is_position_current;
-      }));
   known = request->claim();
   is_dirty_ = true;
   pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
@@ -188,7 +184,6 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
   } else {
     ++acceptance_count_;
     master_count_ = std::max<size_t>(master_count_, response->master_count());
-    has_current_witness_ = has_current_witness_ || response->is_position_current();
     if (cluster_id) cluster_id_ = cluster_id;
   }
   report_progress();

@@ -1,6 +1,7 @@
 // Detection of old disks. A server that was restored from an image has the right identity and has
 // forgotten acknowledgements and votes, so before it joins its Raft groups it presents a claim (its
-// incarnation and WAL position) to servers that remember what it reported earlier.
+// incarnation and WAL position) to servers that remember what it reported earlier. A witness can
+// refuse a claim, but its acceptance is no proof: see disk_verifier.h.
 //
 // Thread ownership: everything here belongs to the event loop.
 #pragma once
@@ -78,8 +79,6 @@ class WitnessPoll {
   bool is_disk_outdated() const { return is_disk_outdated_; }
   size_t get_witness_count() const { return addresses_.size(); }
   size_t get_acceptance_count() const { return acceptance_count_; }
-  /// True if a witness has accepted the claim that watched the last process until it stopped.
-  bool has_current_witness() const { return has_current_witness_; }
   /// The number of witnesses that belong to another cluster.
   size_t get_foreign_count() const { return foreign_count_; }
   /// The number of voting masters according to their leader, or 0 if no leader has accepted.
@@ -105,7 +104,6 @@ class WitnessPoll {
   TimerId grace_timer_;
   TimerId progress_timer_;
   bool is_disk_outdated_ = false;
-  bool has_current_witness_ = false;
   size_t acceptance_count_ = 0;
   size_t foreign_count_ = 0;
   size_t master_count_ = 0;

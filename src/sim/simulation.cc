@@ -158,7 +158,9 @@ class Machine final : public SimulatedMachine {
     if (process_) process_->stop_tasks();
     process_.reset();
     if (is_power_loss) hardware_.disk.restore_image(*save_disk());
+    reboot_count_ += is_power_loss;
   }
+  uint64_t get_reboot_count() const override { return reboot_count_; }
   void cut_power() override {
     is_losing_power_ = true;
     kill_process();
@@ -211,6 +213,7 @@ class Machine final : public SimulatedMachine {
   Task destroy_components_;
   size_t operations_until_power_loss_ = 0;
   bool is_losing_power_ = false;
+  uint64_t reboot_count_ = 0;
 };
 
 class SimulationImpl final : public Simulation {

@@ -39,6 +39,8 @@ class SimulatedMachine {
   virtual void kill_process() = 0;
   /// Unsynced writes are lost or torn, and peers notice nothing until the next start_process.
   virtual void cut_power() = 0;
+  /// The number of power losses so far.
+  virtual uint64_t get_reboot_count() const = 0;
   /// Cuts the power at the `operation_count`-th next mutating file operation, even within a task.
   virtual void cut_power_after(size_t operation_count) = 0;
   /// A paused process runs no task; its timers and input are delayed.

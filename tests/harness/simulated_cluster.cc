@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "server/disk_verifier.h"
 
 namespace nyala {
 namespace {
@@ -55,11 +56,18 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   while (tservers_.size() < options_.tserver_count) add_tserver();
 }
 
-ServerOptions SimulatedCluster::make_server_options(const std::string& host_name) const {
+ServerOptions SimulatedCluster::make_server_options(const std::string& host_name) {
+  const auto open_boot_record = [this, host_name](ServerId server_id) {
+    auto& record =
+        boot_records_[{server_id, simulation_->get_machine(host_name).get_reboot_count()}];
+    if (!record) record = std::make_shared<BootRecord>();
+    return record;
+  };
   return {.data_directory = "/data",
           .listen_address = make_address(host_name),
           .master_addresses = master_addresses_,
-          .replication = options_.replication};
+          .replication = options_.replication,
+          .open_boot_record = open_boot_record};
 }
 
 SimulatedNode& SimulatedCluster::add_tserver() {
@@ -74,6 +82,14 @@ SimulatedNode& SimulatedCluster::add_tserver() {
 
 Environment& SimulatedCluster::create_client_environment(const std::string& host_name) {
   return simulation_->get_machine(host_name).start_process([] {});
+}
+
+size_t SimulatedCluster::trust_disk(Environment& environment, const SimulatedNode& node) {
+  pb::TrustDiskRequest request;
+  request.set_accepts_data_loss(true);
+  const auto response = MasterClient(environment, {node.get_address()})
+                            .run_call(kTrustDiskMethod, request, std::chrono::seconds(1));
+  return response ? response->tablet_ids_size() : 0;
 }
 
 bool SimulatedCluster::wait_until_ready() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -66,14 +67,19 @@ class SimulatedCluster {
   SimulatedNode& add_tserver();
   /// Starts a process without components on a new machine.
   Environment& create_client_environment(const std::string& host_name);
+  /// Does what `nyala trust-disk` does for one server, from the machine of `environment`. Returns
+  /// the number of replicas that were waiting, or 0 if the server does not respond.
+  static size_t trust_disk(Environment& environment, const SimulatedNode& node);
   /// Runs the simulation until every running server is ready, and returns false on a timeout.
   bool wait_until_ready();
 
  private:
-  ServerOptions make_server_options(const std::string& host_name) const;
+  ServerOptions make_server_options(const std::string& host_name);
 
   SimulatedClusterOptions options_;
   std::vector<Address> master_addresses_;
+  /// By server ID and the reboot count of its machine.
+  std::map<std::pair<ServerId, uint64_t>, std::shared_ptr<BootRecord>> boot_records_;
   std::deque<SimulatedNode> masters_;
   std::deque<SimulatedNode> tservers_;
   /// Destroyed first, because that kills the processes, which destroys the nodes' servers.

@@ -19,9 +19,6 @@ from cluster_control import Cluster, wait_until
 from history.record import Fault
 from history.workload import NATIVE_CLIENTS, Workload
 
-# Above the interval at which witnesses persist WAL positions. A newer image may go undetected.
-_MIN_IMAGE_AGE_SECONDS = 4
-
 
 def _is_process_stopped(pid: int) -> bool:
     """SIGSTOP is asynchronous, so this examines every thread."""
@@ -270,8 +267,6 @@ class FaultDriver:
             self._cluster.kill_nodes(lagging_node)
             self._create_table()
             self._workload.wait_for_success()
-            if has_image:
-                time.sleep(_MIN_IMAGE_AGE_SECONDS)
         down_nodes = [damaged_node, *intact_nodes, *absent_witnesses]
         self._cluster.kill_nodes(*down_nodes)
         if has_image:

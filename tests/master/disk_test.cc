@@ -42,6 +42,32 @@ class DiskTest : public MasterTest {
     EXPECT_EQ(count_rows(table_), row_count_);
   }
 
+  /// Leaves 100 rows on server 0 alone, which is down, and starts server 2 without them and server
+  /// 1 with an image from just before them.
+  void restore_recent_image(bool reboots) {
+    get_tserver(2).get_machine().kill_process();
+    add_rows();
+    SimulatedNode& node = get_tserver(1);
+    const auto image = node.get_machine().save_disk();
+    add_rows();
+    get_tserver(0).get_machine().kill_process();
+    reboots ? node.get_machine().cut_power() : node.get_machine().kill_process();
+    restart_with_disk(node, image);
+    check_ok(get_tserver(2).start_server());
+  }
+
+  void reboot_machine(SimulatedNode& node) {
+    node.get_machine().cut_power();
+    check_ok(node.start_server());
+  }
+
+  size_t trust_disk(const SimulatedNode& node) {
+    if (!operator_environment_)
+      operator_environment_ = &cluster_->create_client_environment("admin");
+    return SimulatedCluster::trust_disk(*operator_environment_, node);
+  }
+
+  Environment* operator_environment_ = nullptr;
   TableHandle table_;
   int64_t row_count_ = 0;
 };
@@ -184,7 +210,7 @@ TEST_F(DiskTest, the_masters_learn_from_a_peer_what_was_written_while_they_were_
   EXPECT_TRUE(wait_until_healthy());
 }
 
-TEST_F(DiskTest, a_peer_that_watched_a_server_stop_lets_it_restart_without_other_witnesses) {
+TEST_F(DiskTest, a_killed_server_restarts_while_the_masters_and_a_peer_are_down) {
   start_with_rows(1);
   const uint64_t server_id = get_server_status(get_tserver(1)).server_id();
   kill_masters();
@@ -223,6 +249,154 @@ TEST_F(DiskTest, a_peer_that_was_cut_off_does_not_vouch_for_an_old_image) {
 
   check_ok(get_tserver(2).start_server());
   EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+class RecentImageTest : public DiskTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Reboots, RecentImageTest, testing::Bool());
+
+TEST_P(RecentImageTest, waits_for_the_voter_that_has_the_writes) {
+  start_with_rows(1);
+  kill_masters();
+  restore_recent_image(GetParam());
+  check_ok(get_master(0).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+  const pb::GetClusterStatusResponse status = get_status();
+  EXPECT_EQ(status.health().unavailable_count(), 4);
+  ASSERT_EQ(status.waiting_replicas_size(), 4);
+  EXPECT_EQ(status.waiting_replicas(0).address(), get_tserver(1).get_address());
+  EXPECT_EQ(status.waiting_replicas(0).table_name(), "events");
+
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_status().waiting_replicas_size(), 0);
+}
+
+TEST_P(RecentImageTest, still_waits_after_a_kill_in_the_same_boot) {
+  start_with_rows(1);
+  kill_masters();
+  restore_recent_image(GetParam());
+  run_for(10s);
+  get_tserver(1).get_machine().kill_process();
+  check_ok(get_tserver(1).start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+}
+
+TEST_P(RecentImageTest, does_not_vote_for_a_shorter_log_than_it_has_been_told_of) {
+  start_with_rows(1);
+  kill_masters();
+  restore_recent_image(GetParam());
+  // Server 0 has forgotten the position of server 1, and responds, but cannot win an election.
+  for (const auto& [source, target] : {std::pair(0, 2), std::pair(2, 0)}) {
+    cluster_->get_simulation().set_link_blocked(get_tserver(source).get_host_name(),
+                                                get_tserver(target).get_host_name(), true);
+  }
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_P(RecentImageTest, does_not_recreate_a_tablet_that_is_newer_than_the_image) {
+  start_with_rows(1);
+  const auto image = get_tserver(1).get_machine().save_disk();
+  get_tserver(2).get_machine().kill_process();
+  const TableHandle newer_table = create_table("newer", 2);
+  kill_masters();
+  ASSERT_TRUE(insert_rows(newer_table, 0, 5));
+  get_tserver(0).get_machine().kill_process();
+  if (GetParam()) get_tserver(1).get_machine().cut_power();
+  restart_with_disk(get_tserver(1), image);
+  check_ok(get_tserver(2).start_server());
+  check_ok(get_master(0).start_server());
+  EXPECT_FALSE(count_rows(newer_table, {.timeout = 20s}));
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(newer_table), 5);
+}
+
+TEST_P(RecentImageTest, of_a_master_waits_for_the_master_that_has_the_change) {
+  start_with_rows(3);
+  get_master(0).get_machine().kill_process();
+  ASSERT_TRUE(change_table(make_create_table("older", 1)));
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  const auto image = get_master(2).get_machine().save_disk();
+  ASSERT_TRUE(change_table(make_create_table("newer", 1)));
+  get_master(1).get_machine().kill_process();
+  if (GetParam()) get_master(2).get_machine().cut_power();
+  restart_with_disk(get_master(2), image);
+  check_ok(get_master(0).start_server());
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  EXPECT_FALSE(run_call(kListTablesMethod, {}, 20s));
+  check_ok(get_master(1).start_server());
+  EXPECT_TRUE(get_table("newer"));
+}
+
+TEST_F(DiskTest, a_rebooted_server_with_a_dead_peer_waits_until_the_operator_trusts_it) {
+  start_with_rows(1);
+  get_tserver(0).get_machine().cut_power();
+  add_rows();
+  reboot_machine(get_tserver(1));
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+  EXPECT_EQ(trust_disk(get_tserver(1)), 4);
+  EXPECT_EQ(count_rows(table_), row_count_);
+
+  get_tserver(1).get_machine().kill_process();
+  check_ok(get_tserver(1).start_server());
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(DiskTest, a_dead_peer_delays_only_the_tablets_that_it_shares) {
+  options_.master.repair_grace_period = 1h;
+  start_cluster(1, 6);
+  create_table("events", 24);
+  ASSERT_TRUE(wait_until_healthy());
+  const pb::GetTableResponse table = check_ok(get_table("events"));
+  const auto has_replica = [&](const pb::TabletLocation& tablet, size_t index) {
+    return std::ranges::contains(tablet.replicas(), get_tserver(index).get_address(),
+                                 &pb::Member::address);
+  };
+  std::vector<uint64_t> shared_ids;
+  for (const pb::TabletLocation& tablet : table.tablets()) {
+    if (has_replica(tablet, 0) && has_replica(tablet, 1)) shared_ids.push_back(tablet.tablet_id());
+  }
+  ASSERT_GT(shared_ids.size(), 0);
+  ASSERT_LT(shared_ids.size(), get_server_status(get_tserver(1)).replica_count());
+  get_tserver(0).get_machine().cut_power();
+  reboot_machine(get_tserver(1));
+  run_for(10s);
+  const pb::GetClusterStatusResponse status = get_status();
+  std::vector<uint64_t> waiting_ids;
+  for (const auto& replica : status.waiting_replicas()) waiting_ids.push_back(replica.tablet_id());
+  EXPECT_EQ(waiting_ids, shared_ids);
+  EXPECT_EQ(status.health().leaderless_count(), shared_ids.size());
+}
+
+TEST_F(DiskTest, a_rebooted_server_of_five_needs_three_of_the_others) {
+  options_.master.repair_grace_period = 1h;
+  start_cluster(1, 5);
+  pb::TableChange change = make_create_table("events", 2);
+  change.mutable_create_table()->set_replication_factor(5);
+  ASSERT_TRUE(change_table(change));
+  table_ = open_table("events");
+  add_rows();
+  get_tserver(0).get_machine().cut_power();
+  reboot_machine(get_tserver(1));
+  run_for(10s);
+  get_tserver(2).get_machine().cut_power();
+  add_rows();
+  reboot_machine(get_tserver(3));
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+  check_ok(get_tserver(0).start_server());
+  check_ok(get_tserver(2).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(DiskTest, a_server_that_has_rebooted_creates_tablets_while_a_peer_is_down) {
+  start_with_rows(1);
+  reboot_machine(get_tserver(1));
+  run_for(10s);
+  get_tserver(0).get_machine().cut_power();
+  EXPECT_TRUE(insert_rows(create_table("newer", 2), 0, 5));
 }
 
 TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
@@ -319,14 +493,43 @@ TEST_F(DiskTest, an_old_master_and_a_lagging_one_wait_for_the_intact_one) {
   }
 }
 
-TEST_F(DiskTest, a_majority_of_the_masters_restarts_after_a_power_loss) {
+TEST_F(DiskTest, a_majority_restarts_after_every_process_was_killed) {
   start_with_rows(3);
   const uint64_t master_id = get_master_id(get_master(1));
-  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().cut_power();
-  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  kill_masters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
   for (size_t index = 1; index < 3; ++index) {
     check_ok(get_master(index).start_server());
     check_ok(get_tserver(index).start_server());
+  }
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  EXPECT_EQ(count_rows(open_table("events")), row_count_);
+  EXPECT_EQ(get_master_id(get_master(1)), master_id);
+}
+
+TEST_F(DiskTest, all_machines_restart_after_a_power_loss) {
+  start_with_rows(3);
+  for (SimulatedNode& node : cluster_->get_masters()) reboot_machine(node);
+  for (SimulatedNode& node : cluster_->get_tservers()) reboot_machine(node);
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  EXPECT_EQ(count_rows(open_table("events")), row_count_);
+}
+
+TEST_F(DiskTest, a_majority_restarts_after_a_power_loss_once_the_operator_trusts_it) {
+  start_with_rows(3);
+  const uint64_t master_id = get_master_id(get_master(1));
+  get_master(0).get_machine().cut_power();
+  get_tserver(0).get_machine().cut_power();
+  for (size_t index = 1; index < 3; ++index) {
+    reboot_machine(get_master(index));
+    reboot_machine(get_tserver(index));
+  }
+  const auto response = run_call(kListTablesMethod, {}, 20s);
+  ASSERT_FALSE(response);
+  EXPECT_TRUE(response.error().message.contains("trust-disk"));
+  for (size_t index = 1; index < 3; ++index) {
+    EXPECT_EQ(trust_disk(get_master(index)), 1);
+    EXPECT_EQ(trust_disk(get_tserver(index)), 4);
   }
   ASSERT_TRUE(cluster_->wait_until_ready());
   EXPECT_EQ(count_rows(open_table("events")), row_count_);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "master_fixture.h"
+#include "server/disk_verifier.h"
 
 namespace nyala {
 namespace {
@@ -36,6 +37,19 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
       if (kind == 0) return node.get_machine().set_paused(false);
       if (kind == 1) return set_disconnected(node, others, false);
       check_ok(node.start_server());
+      if (kind == 2 && has_wiped_tserver_) schedule_trust(node);
+    });
+  }
+
+  /// A server that reboots before a wiped peer has been replaced waits for the operator.
+  void schedule_trust(const SimulatedNode& node) {
+    if (!operator_environment_)
+      operator_environment_ = &cluster_->create_client_environment("admin");
+    cluster_->get_simulation().schedule_task(15s, [this, &node] {
+      pb::TrustDiskRequest request;
+      request.set_accepts_data_loss(true);
+      operator_clients_.emplace_back(*operator_environment_, std::vector{node.get_address()})
+          .send_call(kTrustDiskMethod, request, 30s, [](const auto&) {});
     });
   }
 
@@ -97,7 +111,8 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     auto& masters = cluster_->get_masters();
     const uint64_t choice = random_.draw_below(20);
     if (choice == 0) wipe_node(pick_node(masters));
-    if (choice == 1) wipe_node(pick_node(tservers));
+    has_wiped_tserver_ = choice == 1;
+    if (has_wiped_tserver_) wipe_node(pick_node(tservers));
     if (choice == 2) cluster_->add_tserver();
     if (choice >= 17) change_random_server_mode();
     if (random_.draw_bool(0.5))
@@ -116,6 +131,9 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
   Random random_{GetParam()};
   std::map<std::string, TableModel> tables_;
   int fault_count_ = 0;
+  bool has_wiped_tserver_ = false;
+  Environment* operator_environment_ = nullptr;
+  std::deque<MasterClient> operator_clients_;
 };
 
 TEST_P(RandomOperationsTest, keeps_every_row_and_converges) {

@@ -13,8 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSupervisionInterval = 50ms;
-/// Covers a heartbeat and a witness's periodic save.
-constexpr Duration kWitnessDelay = 4s;
+constexpr size_t kMaxImageCount = 4;
 
 pb::SetServerModeRequest make_mode_request(const SimulatedNode& node, pb::ServerMode mode) {
   pb::SetServerModeRequest request;
@@ -78,16 +77,22 @@ void FaultInjector::restart_node(SimulatedNode& node) {
 }
 
 void FaultInjector::save_disk_images() {
-  if (!workload_.scenario.has_fault(FaultKind::kRestoredDisk)) return;
+  if (!workload_.scenario.has_fault(FaultKind::kRestoredDisk) || !is_injecting_) return;
   for (Target& fault_target : fault_targets_) {
-    fault_target.image = fault_target.node->get_machine().save_disk();
-    if (random_.draw_bool(0.3)) fault_target.node->get_machine().kill_process();
+    auto& images = fault_target.images;
+    // The newest image and a random choice of the older ones remain.
+    if (images.size() == kMaxImageCount) {
+      images.erase(images.begin() + static_cast<ptrdiff_t>(random_.draw_below(images.size())));
+    }
+    images.push_back(fault_target.node->get_machine().save_disk());
   }
-  simulation_.run_for(kWitnessDelay);
+  simulation_.schedule_task(draw_duration(random_, 500ms * workload_.scenario.time_scale),
+                            [this] { save_disk_images(); });
 }
 
 void FaultInjector::start_faults() {
   is_injecting_ = true;
+  save_disk_images();
   simulation_.set_fault_injection(workload_.scenario.simulation.injects_faults);
   if (!workload_.scenario.faults.empty()) schedule_fault();
 }
@@ -100,13 +105,18 @@ void FaultInjector::stop_faults() {
   if (!workload_.scenario.has_fault(FaultKind::kServerMode)) return;
   simulation_.run_until([&] { return pending_mode_change_count_ == 0; }, 1min);
   simulation_.run_for(1s);  // Delivers the requests that a blocked link held back.
+  has_server_modes_ = true;
+}
+
+Result<void> FaultInjector::reset_server_modes() {
+  if (!has_server_modes_) return {};
   for (const SimulatedNode& node : cluster_.get_tservers()) {
     const auto response = master_client_.run_call(
-        kSetServerModeMethod, make_mode_request(node, pb::SERVER_MODE_ACTIVE), 1min);
-    if (!response) {
-      workload_.report_violation(fmt::format("cannot reset a server's mode: {}", response.error()));
-    }
+        kSetServerModeMethod, make_mode_request(node, pb::SERVER_MODE_ACTIVE), 5s);
+    if (!response) return add_context(response.error(), "reset a server's mode");
   }
+  has_server_modes_ = false;
+  return {};
 }
 
 void FaultInjector::break_lasting_link(const std::vector<std::string>& client_host_names) {
@@ -277,6 +287,7 @@ void FaultInjector::destroy_data(FaultKind kind) {
       random_.draw_bool(0.7) ? fault_targets_.front() : fault_targets_.back();
   SimulatedMachine& machine = fault_target.node->get_machine();
   spdlog::info("fault_target: {}", fault_target.node->get_host_name());
+  has_destroyed_data_ = true;
   if (kind == FaultKind::kCorruption) {
     machine.corrupt_file(
         draw_element<std::string_view>(random_, {"", "tablets", "tablets", "wal"}));
@@ -285,7 +296,13 @@ void FaultInjector::destroy_data(FaultKind kind) {
     return;
   }
   crash_machine(fault_target.node->get_host_name(), random_.draw_bool(0.5));
-  machine.restore_disk(kind == FaultKind::kRestoredDisk ? fault_target.image : nullptr);
+  if (kind == FaultKind::kWipedDisk) return machine.restore_disk(nullptr);
+  machine.restore_disk(random_.draw_bool(0.5) ? fault_target.images.back()
+                                              : draw_element(random_, fault_target.images));
+  // The peers forget the WAL positions that they have seen since their last save.
+  for (const SimulatedNode* node : nodes_) {
+    if (random_.draw_bool(0.3)) crash_machine(node->get_host_name(), false);
+  }
 }
 
 void FaultInjector::shut_down_node(SimulatedNode& node) {

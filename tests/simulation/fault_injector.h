@@ -24,24 +24,26 @@ class FaultInjector {
   FaultInjector(Workload& workload, SimulatedCluster& cluster, std::list<ClientHost>& clients,
                 MasterClient& master_client);
 
-  /// If the scenario restores disks, saves their images and runs until the witnesses have
-  /// persisted a later state: a more recent image is outside the documented limit.
-  void save_disk_images();
   void start_faults();
   /// Breaks the scenario's link for the rest of the run. A link of clients is broken for each of
   /// `client_host_names`, so this may be called again with further names.
   void break_lasting_link(const std::vector<std::string>& client_host_names);
-  /// Ends every fault except wrong clocks. The supervisor keeps running.
+  /// Ends every fault except wrong clocks and server modes. The supervisor keeps running.
   void stop_faults();
+  /// Makes every server active after stop_faults. Does nothing once it has succeeded.
+  Result<void> reset_server_modes();
+  /// True if some server may have lost its identity, so that it never answers for its replicas.
+  bool has_destroyed_data() const { return has_destroyed_data_; }
 
  private:
   struct Target {
     SimulatedNode* node = nullptr;
-    std::shared_ptr<const DiskImage> image;
+    std::vector<std::shared_ptr<const DiskImage>> images;
   };
 
   void supervise_processes();
   void restart_node(SimulatedNode& node);
+  void save_disk_images();
   void schedule_fault();
   void inject_fault(FaultKind kind);
   void inject_network_fault(FaultKind kind);
@@ -78,6 +80,8 @@ class FaultInjector {
   uint64_t last_undo_id_ = 0;
   size_t pending_mode_change_count_ = 0;
   bool is_injecting_ = false;
+  bool has_server_modes_ = false;
+  bool has_destroyed_data_ = false;
   bool is_deposing_leader_ = false;
 };
 

@@ -20,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kConvergenceTimeout = 2min;
+constexpr Duration kOperatorDelay = 30s;
 constexpr Duration kOperationTimeout = 1min;
 
 /// Read from the processes that run at the end, so their totals are lower bounds.
@@ -104,7 +105,6 @@ class Simulator {
     schema_changer_.emplace(*process_);
     injector_.emplace(workload_, cluster_, clients_, process_->client.get_master_client());
     simulation_.run_for(300ms);
-    injector_->save_disk_images();
     injector_->break_lasting_link(clients_ | std::views::transform(&ClientHost::get_host_name) |
                                   std::ranges::to<std::vector>());
     injector_->start_faults();
@@ -207,13 +207,31 @@ class Simulator {
     return {};
   }
 
+  /// A replica that rebooted waits forever for a voter whose disk was destroyed. All servers run by
+  /// now and no other disk has lost data, so trusting it must lose nothing.
+  void trust_waiting_replicas() {
+    for (const auto* nodes : {&cluster_.get_masters(), &cluster_.get_tservers()}) {
+      for (const SimulatedNode& node : *nodes) {
+        workload_.statistics["trusted_replicas"] +=
+            SimulatedCluster::trust_disk(environment_, node);
+      }
+    }
+  }
+
   Result<void> wait_for_convergence() {
+    MonotonicTime operator_time = simulation_.get_time() + kOperatorDelay;
     const MonotonicTime deadline = simulation_.get_time() + kConvergenceTimeout;
     while (!workload_.violation) {
-      const Result<void> result = check_membership().and_then([&] { return check_replicas(); });
+      const Result<void> result = injector_->reset_server_modes()
+                                      .and_then([&] { return check_membership(); })
+                                      .and_then([&] { return check_replicas(); });
       if (result || result.error().code == ErrorCode::kCorruption) return result;
       if (simulation_.get_time() > deadline) {
         return add_context(result.error(), "the cluster did not converge");
+      }
+      if (injector_->has_destroyed_data() && simulation_.get_time() > operator_time) {
+        trust_waiting_replicas();
+        operator_time = simulation_.get_time() + kOperatorDelay / 3;
       }
       simulation_.run_for(500ms);
     }

@@ -1,0 +1,111 @@
+#include "io/boot_record.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+namespace nyala {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The name of a file is this prefix, which holds the format version, the boot ID and the server
+/// ID. Its contents are a BootRecord and the absolute path of the data directory.
+constexpr std::string_view kFilePrefix = "boot-record-v1-";
+
+std::string read_file(const fs::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+std::unexpected<Error> make_system_error(std::string_view operation, const std::string& path) {
+  return make_error(ErrorCode::kIoError, "{}: path={}: {}", operation, path,
+                    std::system_category().message(errno));
+}
+
+Result<void> create_private_directory(const std::string& path) {
+  mkdir(path.c_str(), S_IRWXU);
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return make_system_error("mkdir", path);
+  if (S_ISDIR(status.st_mode) && status.st_uid == geteuid() &&
+      (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "path={} is not a directory that only uid={} can write", path, geteuid());
+}
+
+void remove_orphaned_records(const std::string& directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    if (!entry->path().filename().string().starts_with(kFilePrefix)) continue;
+    const std::string contents = read_file(entry->path());
+    if (contents.size() > sizeof(BootRecord) && access(&contents[sizeof(BootRecord)], F_OK) != 0 &&
+        errno == ENOENT) {
+      unlink(entry->path().c_str());
+    }
+  }
+}
+
+/// Replaces the file, so that a running copy of the same server cannot write to this record.
+Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
+                                                    const std::string& data_directory) {
+  std::string contents = read_file(path);
+  if (contents.size() <= sizeof(BootRecord)) contents.clear();
+  contents.resize(sizeof(BootRecord));
+  std::error_code ignored_error;
+  contents += fs::absolute(data_directory, ignored_error).string();
+  std::string temporary_path = path + ".XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_system_error("create", temporary_path);
+  void* address = MAP_FAILED;
+  if (write(descriptor, contents.data(), contents.size()) == std::ssize(contents) &&
+      rename(temporary_path.c_str(), path.c_str()) == 0) {
+    address = mmap(nullptr, sizeof(BootRecord), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  }
+  const std::unexpected<Error> error = make_system_error("write and map", path);
+  close(descriptor);
+  if (address == MAP_FAILED) {
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  return std::shared_ptr<BootRecord>(static_cast<BootRecord*>(address),
+                                     [](BootRecord* record) { munmap(record, sizeof *record); });
+}
+
+}  // namespace
+
+std::string get_default_runtime_directory() { return fmt::format("/dev/shm/nyala-{}", geteuid()); }
+
+Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_directory,
+                                                    const std::string& data_directory,
+                                                    ServerId server_id) {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  const std::string path =
+      fmt::format("{}/{}{}-{:016x}", runtime_directory, kFilePrefix, boot_id, server_id.value);
+  const Result<void> created = boot_id.empty()
+                                   ? make_error(ErrorCode::kIoError, "cannot read the boot ID")
+                                   : create_private_directory(runtime_directory);
+  Result<std::shared_ptr<BootRecord>> record = created.and_then([&] {
+    remove_orphaned_records(runtime_directory);
+    return map_record_copy(path, data_directory);
+  });
+  if (record) return record;
+  // A record that missed this process's writes would later prove an old image to be current.
+  if (access(path.c_str(), F_OK) == 0 && unlink(path.c_str()) != 0) {
+    return make_system_error("remove the boot record", path);
+  }
+  spdlog::warn("without a boot record, the next start has to reach the other voters: {}",
+               record.error());
+  return std::make_shared<BootRecord>();
+}
+
+}  // namespace nyala

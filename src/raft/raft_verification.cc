@@ -1,0 +1,134 @@
+// Recovery of a replica whose disk may be an old image. See journal/server-identity.md.
+//
+// Every vote that the replica has forgotten went to a candidate that stored the term, and every
+// committed entry that it has forgotten is in another voter's log. So it adopts the highest term of
+// the other voters, in which it no longer votes, and the end of their best log as its vote floor.
+#include <algorithm>
+
+#include "raft/raft_group.h"
+
+namespace nyala {
+
+using enum MessageKind;
+
+void RaftGroup::begin_verification() {
+  if (!has_verification_quorum()) hard_state_.is_unverified = true;
+}
+
+bool RaftGroup::is_waiting() const {
+  if (is_unverified()) return find_newest_configuration().find_member(server_id_) != nullptr;
+  return has_data_ && !leader_id_ && log_.get_last_id() < hard_state_.vote_floor;
+}
+
+void RaftGroup::trust_state() {
+  if (!is_unverified() && !is_waiting()) return;
+  if (has_data_) hard_state_.vote_floor = {};
+  ignores_down_voters_ = true;
+  is_unverified() ? advance_verification() : finish_verification();
+}
+
+void RaftGroup::repeat_state_requests(bool includes_responders) {
+  std::erase_if(requested_ids_, [&](ServerId server_id) {
+    return includes_responders || !member_states_.contains(server_id);
+  });
+  if (is_unverified()) advance_verification();
+}
+
+void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& message) {
+  if (message.kind == kStateRequest) send_state_response(sender, message.round);
+  if (!is_unverified()) {
+    if (message.kind == kVerified) handle_peer_up(sender);
+    return;
+  }
+  if (message.kind == kStateResponse && message.round == options_.state_request_nonce) {
+    member_states_[sender] = {
+        .term = message.term,
+        .last_id = message.id,
+        .vote_floor = message.vote_floor,
+        .is_verified = static_cast<bool>(message.index),
+        .configuration = decode_configuration(message.configuration).value_or(Configuration{})};
+    return advance_verification();
+  }
+  if (message.kind == kVerified) requested_ids_.erase(sender);
+  // The sender may be a member that this replica does not know.
+  send_state_request(sender);
+}
+
+void RaftGroup::send_state_request(ServerId target) {
+  if (target != server_id_ && requested_ids_.insert(target).second) {
+    driver_.send_message(target, {.kind = kStateRequest, .round = options_.state_request_nonce});
+  }
+}
+
+void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
+  // The response waits for this record, and so for all entries. A vote floor at an entry that a
+  // power loss then removes would block elections forever.
+  driver_.persist_state();
+  const std::string configuration =
+      get_configuration().members.empty() ? "" : encode_configuration(get_configuration());
+  send_in_term(target, {.kind = kStateResponse,
+                        .id = log_.get_last_id(),
+                        .index = {is_unverified() ? 0U : 1U},
+                        .round = nonce,
+                        .configuration = configuration,
+                        .vote_floor = hard_state_.vote_floor});
+}
+
+const Configuration& RaftGroup::find_newest_configuration() const {
+  const Configuration* configuration = &get_configuration();
+  EntryId last_id = log_.get_last_id();
+  for (const auto& [server_id, state] : member_states_) {
+    if (state.configuration.members.empty()) continue;
+    if (configuration->members.empty() || state.last_id > last_id) {
+      configuration = &state.configuration;
+      last_id = state.last_id;
+    }
+  }
+  return *configuration;
+}
+
+bool RaftGroup::has_verification_quorum() const {
+  const Configuration& configuration = find_newest_configuration();
+  if (configuration.members.empty()) return false;
+  bool have_all_responded = true;
+  size_t unverified_count = 0;
+  for (const Member& member : configuration.members) {
+    if (!member.is_voter) continue;
+    const auto state = member_states_.find(member.server_id);
+    const bool has_responded = state != member_states_.end();
+    have_all_responded &= has_responded || member.server_id == server_id_ ||
+                          (ignores_down_voters_ && !driver_.is_peer_up(member.server_id));
+    unverified_count += !has_responded || !state->second.is_verified;
+  }
+  // With fewer than half, every majority has a verified member that has responded. That holds after
+  // the removal of one voter too, of which only the others may know.
+  return have_all_responded || 2 * unverified_count < configuration.count_voters();
+}
+
+void RaftGroup::advance_verification() {
+  if (has_verification_quorum()) return finish_verification();
+  for (const Member& member : find_newest_configuration().members) {
+    if (member.is_voter) send_state_request(member.server_id);
+  }
+}
+
+void RaftGroup::finish_verification() {
+  std::set<ServerId> notified_ids;
+  for (const Member& member : find_newest_configuration().members) {
+    if (member.server_id != server_id_) notified_ids.insert(member.server_id);
+  }
+  for (const auto& [server_id, state] : std::exchange(member_states_, {})) {
+    if (state.term > get_term()) advance_term(state.term);
+    if (ignores_down_voters_ && !driver_.is_peer_up(server_id)) continue;
+    hard_state_.vote_floor = std::max({hard_state_.vote_floor, state.last_id, state.vote_floor});
+  }
+  requested_ids_.clear();
+  ignores_down_voters_ = false;
+  if (!hard_state_.voted_for) hard_state_.voted_for = server_id_;
+  hard_state_.is_unverified = false;
+  driver_.persist_state();
+  for (const ServerId server_id : notified_ids) send_in_term(server_id, {.kind = kVerified});
+  driver_.schedule_election(ElectionTrigger::kLeaderLost);
+}
+
+}  // namespace nyala

@@ -1,0 +1,51 @@
+// Decides whether the replicas of a starting server may vote with the disk that it has.
+//
+// The machine's boot record follows the durable WAL position ahead of every vote and
+// acknowledgement. A disk that reaches that position is current. On any other disk, each replica
+// waits for the other voters of its group (raft/raft_verification.cc).
+#pragma once
+
+#include <memory>
+
+#include "protocol/master_client.h"
+#include "server/data_directory.h"
+#include "server/server.h"
+
+namespace nyala {
+
+/// Served by masters and tablet servers that have started their replicas.
+inline constexpr ProtobufMethod<pb::TrustDiskRequest, pb::TrustDiskResponse> kTrustDiskMethod{
+    {252}, PeerRole::kAdmin};
+
+/// Thread ownership: the event loop. The references must outlive this object.
+class DiskVerifier {
+ public:
+  DiskVerifier(Environment& environment, DataDirectory& directory, ReplicaHost& host,
+               std::shared_ptr<BootRecord> boot_record);
+
+  /// True if the server has run in this boot with a later or another state of the disk. Requires
+  /// that the host is passive.
+  bool is_disk_contradicted() const { return boot_record_->token != 0 && !is_disk_current(); }
+  /// Requires that the host is passive, and is started next. Blocks.
+  Result<void> start_verification(RpcServer& rpc_server);
+  /// True from the first call after start_verification at which no replica is waiting.
+  bool has_finished();
+  /// Implements ReplicaHostOptions::on_wal_write.
+  void record_wal_position(WalPosition position) { boot_record_->wal_position = position.value; }
+  /// Records that no tablet from `next_tablet_id` on existed when this process started.
+  void lower_horizon(TabletId next_tablet_id);
+
+ private:
+  bool is_disk_current() const;
+  std::vector<uint64_t> list_waiting_tablets() const;
+  void handle_trust_request(const SharedBytes& request_bytes, RpcResponder responder);
+  void schedule_warning(Duration delay);
+
+  Environment& environment_;
+  DataDirectory& directory_;
+  ReplicaHost& host_;
+  const std::shared_ptr<BootRecord> boot_record_;
+  bool has_finished_ = false;
+};
+
+}  // namespace nyala
