@@ -35,3 +35,23 @@ Wrong first guesses:
   minutes it would apply again. Such clients mark their writes, and their records last 7 days.
 - One response per request with no timeout on the server. One tablet without a majority would have withheld
   the results of all others in the request.
+
+## A resend is delivered only if those rows applied
+
+**Problem.** A tablet knew only a producer's highest sequence. If 2 timed out and 3 applied, a resend of 2 was reported as delivered,
+and its rows were missing. New rows under a used sequence were dropped in the same way.
+
+A tablet now keeps each applied sequence with a 64-bit hash of its submission. Seven days of them are unbounded, and no summary can
+answer for an arbitrary resume point, so it keeps a bounded number and answers "unknown" for older ones.
+
+That does not catch new rows that go to other tablets than the first ones. The options were reasoned, not timed:
+
+| Option | Result |
+|---|---|
+| Send every submission to every tablet | A log entry per tablet and submission |
+| Ask every tablet for its highest sequence when a session starts | Free afterwards. But 90,000 producers on 3,000 tablets make 270 million entries, and one unavailable tablet blocks every start |
+| Bind the sequence on one tablet, in parallel with the rows | Other rows have applied by the time that the binding fails |
+| Bind first, and then send the rows | **Chosen.** A producer's submission takes two commits. They pipeline, and sessions without a client ID pay nothing |
+
+Bindings first obeyed the order of ordinary writes. A fenced binding would then say "not applied" of a sequence that was bound on a
+range that has since been dropped, so they are accepted in any order, and the rows' own tablets decide.

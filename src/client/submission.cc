@@ -21,6 +21,13 @@ size_t get_nominal_size(std::span<const WriteBatch> batches) {
 
 }  // namespace
 
+RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
+  const size_t bucket = client_id.value % (routes.bucket_offsets.size() - 1);
+  return **std::ranges::min_element(routes.tablets.begin() + routes.bucket_offsets[bucket],
+                                    routes.tablets.begin() + routes.bucket_offsets[bucket + 1], {},
+                                    &RemoteTablet::id);
+}
+
 Result<void> SubmissionEncoder::encode_batches(std::span<const WriteBatch> batches,
                                                size_t max_write_bytes, Submission& submission) {
   const TableRoutes& routes = *submission.routes;

@@ -63,6 +63,12 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// The greatest number of writes to one tablet.
   uint32_t part_count = 1;
   SharedBytes operations;
+  /// WriteIdentity::fingerprint.
+  uint64_t fingerprint = 0;
+  /// The unfinished write that binds a producer's sequence number to the fingerprint.
+  std::shared_ptr<Submission> binding;
+  /// The writes are in no queue yet, because this binding or an earlier one is unfinished.
+  bool is_held = false;
   /// The submission's row numbers, grouped by write.
   std::vector<uint32_t> row_indexes;
   /// The parts for one tablet are consecutive and in order.
@@ -73,6 +79,9 @@ struct Submission : std::enable_shared_from_this<Submission> {
   WriteCallback on_result;
   Timer timeout_timer;
 };
+
+/// Returns the tablet that holds the producer's bindings: the oldest one of its hash bucket.
+RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id);
 
 /// Validates, routes and encodes batches. Holds only reusable buffers.
 class SubmissionEncoder {

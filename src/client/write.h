@@ -17,7 +17,8 @@ inline constexpr uint64_t kMaxWriteSequence = (uint64_t{1} << 47) - 1;
 struct WriteOptions {
   /// Requires a session with a caller-supplied client ID. Must exceed the session's previous
   /// sequence number, and defaults to the next one. A restarted producer may submit the same rows
-  /// again under the same client ID and sequence number, and they apply once.
+  /// again under the same client ID and sequence number, and they apply once. Other rows fail with
+  /// kInvalidArgument.
   std::optional<uint64_t> sequence;
   std::optional<Duration> timeout;
 };
@@ -28,7 +29,7 @@ struct WriteResult {
   /// Zero for kNotApplied and kUnknown.
   std::vector<Timestamp> commit_timestamps;
   Timestamp max_commit_timestamp;
-  /// An earlier process finished this sequence number on some tablets, which no longer have its
+  /// An earlier process applied these same rows on some tablets, which no longer have its
   /// outcomes. Those rows are kSkipped, without a commit timestamp.
   bool was_already_delivered = false;
   /// Set if and only if a row is kNotApplied or kUnknown: the first cause.

@@ -108,7 +108,9 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
                        .lowest_unfinished_sequence = session.submissions.begin()->first,
                        .predecessor_sequence = write.previous ? get_sequence(*write.previous) : 0,
                        .first_attempt = write.first_attempt,
-                       .is_restartable = session.is_restartable},
+                       .is_restartable = session.is_restartable,
+                       .is_binding = session.is_binding,
+                       .fingerprint = submission.fingerprint},
           .schema_version = choose_schema_version(write),
           // Without an owner: the request is encoded while the call holds the submission.
           .operations = SharedBytes(nullptr, submission.get_operations(write))};
@@ -130,6 +132,10 @@ std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) 
   auto state = std::make_shared<SessionState>();
   state->is_restartable = static_cast<bool>(client_id);
   state->client_id = client_id;
+  if (client_id) {
+    state->binding_session = std::make_shared<SessionState>(
+        SessionState{.client_id = client_id, .is_restartable = true, .is_binding = true});
+  }
   while (!state->client_id) state->client_id = {context_.environment.get_random().draw_uint64()};
   return std::make_unique<Session>(*this, std::move(state));
 }
@@ -182,29 +188,91 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   RETURN_IF_ERROR(
       encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
 
-  const OperationId id = submission->id = context_.operations.allocate_id();
+  add_submission(session, submission, std::move(on_result));
+  submission->timeout_timer.start_timer(
+      options.timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
+        const auto& cause =
+            (timed_out.binding ? *timed_out.binding : timed_out).last_transient_error;
+        abandon_submission(timed_out, {ErrorCode::kTimedOut,
+                                       "the write timed out: " +
+                                           (cause ? format_as(*cause) : "no server responded")});
+      });
+  if (submission->writes.empty()) {
+    finish_submission(*submission);
+  } else if (session->is_restartable) {
+    start_binding(*submission);
+  } else {
+    const MonotonicTime now = context_.scheduler.get_time();
+    for (PendingWrite& write : submission->writes) enqueue_write(write, now);
+  }
+  return submission->id;
+}
+
+void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
+                                   const std::shared_ptr<Submission>& submission,
+                                   WriteCallback on_result) {
+  submission->id = context_.operations.allocate_id();
   submission->session = session;
   submission->on_result = std::move(on_result);
   submission->unfinished_write_count = submission->writes.size();
   submission->result.outcomes.resize(submission->row_indexes.size());
   submission->result.commit_timestamps.resize(submission->row_indexes.size());
-  submission->timeout_timer.start_timer(
-      options.timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
-        const auto& cause = timed_out.last_transient_error;
-        abandon_submission(timed_out, {ErrorCode::kTimedOut,
-                                       "the write timed out: " +
-                                           (cause ? format_as(*cause) : "no server responded")});
-      });
   session->next_sequence = submission->first_sequence + submission->part_count;
   session->submissions[submission->first_sequence] = submission.get();
   ++session->unreported_count;
-  submissions_[id] = submission;
+  submissions_[submission->id] = submission;
   buffered_bytes_ += get_buffered_bytes(*submission);
+}
 
+void WritePipeline::start_binding(Submission& submission) {
+  SessionState& session = *submission.session;
+  submission.fingerprint = hash_bytes(submission.operations.get_view()) | 1;
+  submission.is_held = true;
+  session.held_submissions[submission.first_sequence] = &submission;
+
+  const auto binding = submission.binding = std::make_shared<Submission>(context_.scheduler);
+  binding->routes = submission.routes;
+  binding->first_sequence = submission.first_sequence;
+  binding->fingerprint = submission.fingerprint;
+  binding->writes.push_back(
+      {.submission = binding.get(),
+       .tablet = &choose_binding_tablet(*binding->routes, session.client_id)});
+  add_submission(session.binding_session, binding,
+                 std::bind_front(&WritePipeline::finish_binding, this, submission.id));
+  enqueue_write(binding->writes.front(), context_.scheduler.get_time());
+}
+
+void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
+  const auto found = submissions_.find(id);
+  if (found == submissions_.end()) return;
+  Submission& submission = *found->second;
+  // A range that is dropped takes its bindings along.
+  const bool is_dropped = std::exchange(submission.binding, nullptr)->writes[0].tablet->is_deleted;
+  if (result.error && !is_dropped) return abandon_held_submission(submission, *result.error);
+  release_submissions(*submission.session);
+}
+
+void WritePipeline::release_submissions(SessionState& session) {
   const MonotonicTime now = context_.scheduler.get_time();
-  for (PendingWrite& write : submission->writes) enqueue_write(write, now);
-  if (submission->writes.empty()) finish_submission(*submission);
-  return id;
+  auto& held = session.held_submissions;
+  while (!held.empty() && !held.begin()->second->binding) {
+    Submission& submission = *held.extract(held.begin()).mapped();
+    submission.is_held = false;
+    for (PendingWrite& write : submission.writes) enqueue_write(write, now);
+  }
+}
+
+void WritePipeline::abandon_held_submission(Submission& submission, const Error& cause) {
+  if (const auto binding = std::exchange(submission.binding, nullptr)) {
+    cancel_submission(binding->id);
+  }
+  const bool is_unknown = cause.code == ErrorCode::kOutcomeUnknown;
+  std::ranges::fill(submission.result.outcomes,
+                    is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
+  submission.result.error = cause;
+  submission.session->held_submissions.erase(submission.first_sequence);
+  finish_submission(submission);
+  release_submissions(*submission.session);
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
@@ -344,8 +412,8 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
     case WriteStatus::kApplied:
       if (result.outcomes.size() != write.row_count) {
         write.is_ambiguous = true;
-        return abandon_write(write, {ErrorCode::kInvalidArgument,
-                                     "the sequence number was used before for other rows"});
+        return abandon_write(write, {ErrorCode::kOutcomeUnknown,
+                                     "the number of outcomes differs from the number of rows"});
       }
       record_commit(write, result);
       return finish_write(write);
@@ -353,6 +421,19 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       set_outcomes(write, RowOutcome::kSkipped);
       write.submission->result.was_already_delivered = true;
       return finish_write(write);
+    case WriteStatus::kSequenceReused:
+      write.is_ambiguous = false;
+      return abandon_write(
+          write, {ErrorCode::kInvalidArgument,
+                  fmt::format("the sequence number was used before for other rows: sequence={}",
+                              get_sequence(write) / kMaxPartCount)});
+    case WriteStatus::kForgotten:
+      write.is_ambiguous = true;
+      return abandon_write(
+          write, {ErrorCode::kOutcomeUnknown,
+                  fmt::format("the resend is older than the sequence numbers that the tablet "
+                              "remembers, and was not applied again: sequence={}",
+                              get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kFenced:
       write.is_ambiguous = false;
       return abandon_write(write, {ErrorCode::kConflict,
@@ -372,7 +453,9 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
                                    const TabletError& failure) {
   RemoteTablet& tablet = *write.tablet;
   const ErrorCode code = failure.error.code;
-  write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code);
+  // A binding is idempotent.
+  write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
+                        !write.submission->session->is_binding;
   // A write that may have preceded the truncation must not appear again after it.
   if (tablet.successor && !write.is_ambiguous) {
     write.tablet = tablet.successor.get();
@@ -479,6 +562,7 @@ void WritePipeline::cancel_submission(OperationId id) {
 }
 
 void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
+  if (submission.is_held) return abandon_held_submission(submission, cause);
   for (PendingWrite& write : submission.writes | std::views::reverse) {
     if (write.state == WriteState::kFinished) continue;
     write.is_ambiguous |= write.state == WriteState::kInFlight;

@@ -3,6 +3,9 @@
 // The unfinished writes of one session to one tablet form a queue. Normally all of them are in
 // flight at once, each naming its predecessor. After a failure the queue waits for its attempts to
 // end, retries only its first write, and sends the rest once that has finished.
+//
+// A restartable session first binds each submission's sequence number to a fingerprint of its rows,
+// through a session of its own, and holds the rows until then.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +43,11 @@ struct WriteQueue {
 struct SessionState {
   ClientId client_id;
   bool is_restartable = false;
+  bool is_binding = false;
+  /// Set if is_restartable and not is_binding.
+  std::shared_ptr<SessionState> binding_session;
+  /// The submissions with is_held, by first sequence number.
+  absl::btree_map<uint64_t, Submission*> held_submissions;
   /// The lowest sequence number that the next submission may have on the wire.
   uint64_t next_sequence = 1;
   /// The submissions with unfinished writes, by first sequence number.
@@ -88,6 +96,13 @@ class WritePipeline {
   };
 
   Result<uint64_t> choose_sequence(const SessionState& session, const WriteOptions& options) const;
+  /// Takes over an encoded submission, whose writes the caller then enqueues.
+  void add_submission(const std::shared_ptr<SessionState>& session,
+                      const std::shared_ptr<Submission>& submission, WriteCallback on_result);
+  void start_binding(Submission& submission);
+  void finish_binding(OperationId id, const WriteResult& result);
+  void release_submissions(SessionState& session);
+  void abandon_held_submission(Submission& submission, const Error& cause);
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
   void schedule_flush(MonotonicTime now);

@@ -71,10 +71,17 @@ size_t estimate_encoded_size(const WriteRequest& request) {
   return size_bytes;
 }
 
+constexpr uint8_t kRestartableFlag = 1;
+constexpr uint8_t kFingerprintFlag = 2;
+constexpr uint8_t kBindingFlag = 4;
+
 void write_identity(ByteWriter& writer, const WriteIdentity& identity) {
   writer.write_fixed(identity.client_id.value);
   writer.write_fixed(identity.first_attempt.value);
-  writer.write_fixed<uint8_t>(identity.is_restartable);
+  writer.write_fixed(static_cast<uint8_t>(identity.is_restartable * kRestartableFlag |
+                                          (identity.fingerprint != 0) * kFingerprintFlag |
+                                          identity.is_binding * kBindingFlag));
+  if (identity.fingerprint != 0) writer.write_fixed(identity.fingerprint);
   writer.write_varint(identity.sequence);
   writer.write_varint(identity.sequence - identity.lowest_unfinished_sequence);
   writer.write_varint(
@@ -85,12 +92,17 @@ WriteIdentity read_identity(ByteReader& reader) {
   WriteIdentity identity;
   identity.client_id.value = reader.read_fixed<uint64_t>();
   identity.first_attempt.value = reader.read_fixed<uint64_t>();
-  identity.is_restartable = reader.read_fixed<uint8_t>() != 0;
+  const auto flags = reader.read_fixed<uint8_t>();
+  identity.is_restartable = (flags & kRestartableFlag) != 0;
+  identity.is_binding = (flags & kBindingFlag) != 0;
+  if ((flags & kFingerprintFlag) != 0) identity.fingerprint = reader.read_fixed<uint64_t>();
   identity.sequence = reader.read_varint();
   const uint64_t unfinished_distance = reader.read_varint();
   const uint64_t predecessor_distance = reader.read_varint();
-  if (!identity.client_id || identity.first_attempt > kMaxTimestamp ||
-      unfinished_distance > identity.sequence || predecessor_distance >= identity.sequence) {
+  if (!identity.client_id || (identity.is_binding && identity.fingerprint == 0) ||
+      (identity.fingerprint != 0 && !identity.is_restartable) ||
+      identity.first_attempt > kMaxTimestamp || unfinished_distance > identity.sequence ||
+      predecessor_distance >= identity.sequence) {
     reader.mark_failed();
     return {};
   }

@@ -71,6 +71,11 @@ struct WriteIdentity {
   Timestamp first_attempt;
   /// The application chose client_id and sequence, and may resend them after it restarts.
   bool is_restartable = false;
+  /// A write without rows that binds the sequence to the fingerprint, in any order. One tablet
+  /// holds a producer's bindings, which detect other rows even if those go to other tablets.
+  bool is_binding = false;
+  /// A nonzero hash of the whole submission if is_restartable. Zero in the logs of version 0.2.0.
+  uint64_t fingerprint = 0;
 
   friend bool operator==(const WriteIdentity&, const WriteIdentity&) = default;
 };
@@ -95,14 +100,16 @@ struct WriteRequest {
 enum class WriteStatus : uint8_t {
   kApplied = 1,  ///< By this attempt or an earlier one, whose timestamp and outcomes are returned.
   /// The sequence is below a lowest_unfinished_sequence of this client, so its outcomes are gone.
-  /// It was not applied again. For a restarted client this means "already delivered".
+  /// It was not applied again. With a fingerprint, an earlier attempt applied the same rows.
   kAlreadyFinished,
   kFenced,      ///< A higher sequence applied first. No attempt has applied or ever will.
   kOutOfOrder,  ///< The predecessor has not applied. Retry after it.
   /// first_attempt is older than the retry records. This attempt had no effect, and the outcome of
   /// earlier ones is unknown. If none was ambiguous, resend with a new first_attempt.
   kExpired,
-  kFailed,  ///< See `failure`.
+  kFailed,          ///< See `failure`.
+  kSequenceReused,  ///< The sequence has another fingerprint. Not applied.
+  kForgotten,       ///< The tablet no longer knows whether the sequence applied. Not applied now.
 };
 
 using RowOutcomes = absl::InlinedVector<RowOutcome, 16>;

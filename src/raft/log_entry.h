@@ -9,13 +9,15 @@
 namespace nyala {
 
 enum class EntryKind : uint8_t {
-  kNoOp = 1,       ///< Appended by a new leader.
+  kNoOp = 1,       ///< Appended by a new leader, and after a step of its clock.
   kConfiguration,  ///< A membership change.
   kCommand,        ///< Opaque to Raft; interpreted by the group's state machine.
 };
 
 /// Invariant: along one log, index increases by one, term never decreases and timestamp increases
-/// strictly. The timestamp is the commit timestamp of everything in the entry.
+/// strictly. The timestamp is the commit timestamp of everything in the entry. Its distance from
+/// the previous one is elapsed time for a kCommand entry, and may be a step of the clock for
+/// others.
 struct LogEntry {
   Term term;
   LogIndex index;

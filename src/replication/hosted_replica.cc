@@ -119,6 +119,10 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
                       size_bytes, kMaxEntryBytes);
   }
   if (proposal_class == ProposalClass::kNormal) RETURN_IF_ERROR(check_proposal_capacity());
+  if (const uint64_t step_count = context_.clock->get_step_count();
+      std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
+    group_.append_no_op();
+  }
   const LogPosition position = group_.append_command(std::move(payload));
   get_applier()->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
   context_.schedule_worker(*this);

@@ -201,6 +201,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   size_t quorumless_tick_count_ = 0;
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;
+  /// That of the clock at the last proposal.
+  uint64_t clock_step_count_ = 0;
 
   /// Of the current files, since they last ran for some minutes.
   size_t failure_count_ = 0;

@@ -30,6 +30,7 @@ enum FrameFlag : uint8_t {
   kCongested = 16,
   /// The body is the sender's address, instead of messages.
   kPing = 32,
+  kClockSynchronized = 64,
 };
 
 }  // namespace
@@ -142,20 +143,22 @@ void PeerTransport::send_frames() {
 void PeerTransport::send_frame(Peer& peer) {
   const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
   if (is_ping) peer.frame += options_.address;
+  const ClockReading now = clock_.read_clocks();
   const FrameHeader header{.format_version = kFrameFormatVersion,
                            .flags = static_cast<uint8_t>(
                                peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
                                health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
-                               health_.is_congested * kCongested | is_ping * kPing),
+                               health_.is_congested * kCongested | is_ping * kPing |
+                               clock_.is_synchronized() * kClockSynchronized),
                            .write_pressure_percent = health_.write_pressure_percent,
                            .session = peer.outgoing_session,
                            .boot_id = boot_id_,
                            .sender = options_.server_id.value,
                            .target = peer.server_id.value,
                            .wal_position = wal_.get_durable_position().value,
-                           .timestamp = clock_.get_last_timestamp().value,
+                           .timestamp = clock_.get_shared_timestamp(now).value,
                            .gateway_fence = rpc_server_->get_fence(),
-                           .clock_sample = peer.clock.make_sample(clock_.read_clocks(), boot_id_)};
+                           .clock_sample = peer.clock.make_sample(now, boot_id_)};
   std::memcpy(peer.frame.data(), &header, sizeof header);
   rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
   peer.queued_bytes += peer.frame.size();
@@ -222,7 +225,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
-  observe_clock_sample(peer, header.clock_sample);
+  observe_clock_sample(peer, header);
   if (!was_heard || !peer.hears_us) open_frame(peer);
   const bool was_up = peer.is_up;
   update_peer_state(peer);
@@ -237,10 +240,16 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   return true;
 }
 
-void PeerTransport::observe_clock_sample(Peer& peer, const ClockSample& sample) {
+void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) {
   const ClockReading now = clock_.read_clocks();
   const bool had_offset = peer.clock.get_offset().has_value();
-  if (peer.clock.observe_sample(sample, now, boot_id_) && !had_offset) update_clock_reference();
+  const std::optional<Duration> max_delay =
+      peer.clock.observe_sample(header.clock_sample, now, boot_id_);
+  if (!max_delay) return;
+  if (!had_offset) update_clock_reference();
+  if (!clock_.is_synchronized() && (header.flags & kClockSynchronized) != 0) {
+    clock_.synchronize_with_peer({header.timestamp}, *max_delay);
+  }
 }
 
 void PeerTransport::update_peer_state(Peer& peer) {

@@ -132,7 +132,7 @@ class PeerTransport {
   void handle_frame(const SharedBytes& frame);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
-  void observe_clock_sample(Peer& peer, const ClockSample& sample);
+  void observe_clock_sample(Peer& peer, const FrameHeader& header);
   void handle_disconnect(const Address& address);
   void update_peer_state(Peer& peer);
   void update_clock_reference();

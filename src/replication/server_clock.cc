@@ -15,7 +15,7 @@ ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceilin
       ceiling_file_(std::move(ceiling_file)),
       latest_ceiling_(std::max(wal_ceiling, ceiling_file_.get_recovered_ceiling())),
       durable_ceiling_(latest_ceiling_) {
-  clock_.observe_timestamp(latest_ceiling_);
+  observe_timestamp(latest_ceiling_);
 }
 
 Timestamp ServerClock::issue_timestamp() {
@@ -35,9 +35,12 @@ void ServerClock::extend_ceiling_in_place() {
   const Timestamp ceiling = add_duration(peek_timestamp(), kCeilingMargin);
   if (ceiling <= latest_ceiling_ || std::exchange(is_writing_ceiling_file_, true)) return;
   ceiling_file_.write_ceiling(ceiling, [this, ceiling](const Result<void>& written) {
-    // After a failure the file is not used again, and the WAL takes the ceilings.
-    if (!written) return spdlog::warn("cannot write the ceiling file: {}", written.error());
     is_writing_ceiling_file_ = false;
+    if (!written) {
+      // The WAL takes the ceilings meanwhile.
+      if (std::exchange(has_ceiling_file_failed_, true)) return;
+      return spdlog::warn("cannot write the ceiling file: {}", written.error());
+    }
     latest_ceiling_ = std::max(latest_ceiling_, ceiling);
     durable_ceiling_ = std::max(durable_ceiling_, ceiling);
   });

@@ -25,7 +25,18 @@ class ServerClock {
   Timestamp issue_timestamp();
   Timestamp peek_timestamp() const { return clock_.peek_timestamp(read_clocks()); }
   Timestamp get_last_timestamp() const { return clock_.get_last_timestamp(); }
-  void observe_timestamp(Timestamp timestamp) { clock_.observe_timestamp(timestamp); }
+  void observe_timestamp(Timestamp timestamp) {
+    if (timestamp > get_last_timestamp()) clock_.observe_timestamp(timestamp, read_clocks());
+  }
+  uint64_t get_step_count() const { return clock_.get_step_count(); }
+  bool is_synchronized() const { return clock_.is_synchronized(); }
+  void synchronize_with_peer(Timestamp peer_time, Duration max_delay) {
+    clock_.synchronize_with_peer(peer_time, max_delay, read_clocks());
+  }
+  /// Returns the timestamp for a frame. An unsynchronized clock keeps its wall time to itself.
+  Timestamp get_shared_timestamp(const ClockReading& reading) const {
+    return is_synchronized() ? clock_.peek_timestamp(reading) : get_last_timestamp();
+  }
   ClockReading read_clocks() const { return {loop_.get_wall_time(), loop_.get_monotonic_time()}; }
   void set_peer_offsets(std::vector<Duration> peer_offsets) {
     clock_.set_peer_offsets(std::move(peer_offsets), read_clocks());
@@ -57,6 +68,7 @@ class ServerClock {
   WriteAheadLog& wal_;
   CeilingFile ceiling_file_;
   bool is_writing_ceiling_file_ = false;
+  bool has_ceiling_file_failed_ = false;
   HybridClock clock_;
   Timestamp latest_ceiling_;
   Timestamp durable_ceiling_;

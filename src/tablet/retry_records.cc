@@ -7,6 +7,9 @@ namespace {
 
 /// Expiry times are whole seconds since this instant, which 32 bits extend to the year 2156.
 constexpr std::chrono::seconds kExpiryEpoch{1'577'836'800};
+/// Cluster time can run 1% fast.
+constexpr Duration kProducerRecordLifetime =
+    kRestartableClientWindow + kRestartableClientWindow / 64;
 
 uint32_t convert_to_seconds(Timestamp timestamp) {
   const auto seconds =
@@ -61,6 +64,10 @@ std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& 
   const auto entry = records_.find(identity.client_id);
   const ClientRecord* record =
       entry == records_.end() || entry->second.is_expired(log_time) ? nullptr : &entry->second;
+  if (identity.fingerprint != 0) {
+    if (auto result = check_history(identity, record, log_time)) return result;
+    if (identity.is_binding) return std::nullopt;
+  }
   if (record != nullptr) {
     if (auto result = record->find_result(identity.sequence)) return result;
   }
@@ -78,12 +85,40 @@ std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& 
   return std::nullopt;
 }
 
+std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity& identity,
+                                                             const ClientRecord* record,
+                                                             Timestamp log_time) const {
+  using enum ProducerHistories::Match;
+  const auto match = histories_.match_write(identity, convert_to_seconds(log_time));
+  if (match == kOtherRows) return TabletWriteResult{WriteStatus::kSequenceReused};
+  if (identity.is_binding) {
+    if (match == kSameRows) return make_applied_result(log_time, {});
+    if (match == kForgotten) return TabletWriteResult{WriteStatus::kForgotten};
+    return std::nullopt;
+  }
+  if (record == nullptr || identity.sequence > record->highest_sequence) return std::nullopt;
+  if (match == kAbsent) return TabletWriteResult{WriteStatus::kFenced};
+  if (match != kSameRows) return TabletWriteResult{WriteStatus::kForgotten};
+  return record->find_result(identity.sequence)
+      .value_or(TabletWriteResult{WriteStatus::kAlreadyFinished});
+}
+
 void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
-                                std::span<const RowOutcome> outcomes) {
+                                std::span<const RowOutcome> outcomes, Timestamp applied_time) {
+  const uint32_t expiry_seconds = convert_to_seconds(
+      add_duration(std::max({identity.first_attempt, log_time, applied_time}),
+                   identity.is_restartable ? kProducerRecordLifetime : kRetryWindow));
+  if (identity.is_binding) {
+    return histories_.record_write(identity, 0, convert_to_seconds(log_time), expiry_seconds);
+  }
   ClientRecord& record = records_[identity.client_id];
   if (record.is_expired(log_time)) {
     remove_window(record);
     record = {};
+  }
+  if (identity.fingerprint != 0) {
+    histories_.record_write(identity, record.highest_sequence, convert_to_seconds(log_time),
+                            expiry_seconds);
   }
   if (outcomes.size() == 1 && identity.lowest_unfinished_sequence == identity.sequence) {
     remove_window(record);
@@ -94,10 +129,7 @@ void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_tim
                   {identity.sequence, log_time, RowOutcomes(outcomes.begin(), outcomes.end())});
   }
   record.highest_sequence = identity.sequence;
-  const Timestamp expiry =
-      add_duration(std::max(identity.first_attempt, log_time),
-                   identity.is_restartable ? kRestartableClientWindow : kRetryWindow);
-  record.expiry_seconds = std::max(record.expiry_seconds, convert_to_seconds(expiry));
+  record.expiry_seconds = std::max(record.expiry_seconds, expiry_seconds);
   has_expiring_records_ |= !identity.is_restartable;
 }
 
@@ -150,14 +182,28 @@ void RetryRecords::remove_expired_records(Timestamp log_time) {
     return true;
   });
   if (records_.size() < records_.capacity() / 4) records_.rehash(0);
+  histories_.remove_expired_histories(convert_to_seconds(log_time));
+}
+
+void RetryRecords::skip_time(Timestamp start, Timestamp end) {
+  const uint64_t interval_seconds = convert_to_seconds(end) - convert_to_seconds(start);
+  if (interval_seconds == 0) return;
+  for (auto& [client_id, record] : records_) {
+    if (record.is_expired(start)) continue;
+    record.expiry_seconds =
+        std::min<uint64_t>(record.expiry_seconds + interval_seconds, UINT32_MAX);
+  }
+  histories_.skip_time(convert_to_seconds(start), convert_to_seconds(end));
 }
 
 size_t RetryRecords::get_size_bytes() const {
-  return records_.capacity() * (sizeof(decltype(records_)::value_type) + 1) + window_bytes_;
+  return records_.capacity() * (sizeof(decltype(records_)::value_type) + 1) + window_bytes_ +
+         histories_.get_size_bytes();
 }
 
 RetryRecords::Capture RetryRecords::capture_records() const {
   Capture capture;
+  capture.histories_ = histories_;
   capture.records_.reserve(records_.size());
   for (const auto& [client_id, record] : records_) {
     capture.records_.emplace_back(
@@ -172,7 +218,12 @@ RetryRecords::Capture RetryRecords::capture_records() const {
 void RetryRecords::Capture::write_records(ByteWriter& writer) {
   // Sorted, because the table's iteration order differs between runs.
   std::ranges::sort(records_, {}, [](const auto& entry) { return entry.first; });
-  writer.write_varint(records_.size());
+  // The histories take the place of a record of client ID 0, so older states are a special case.
+  writer.write_varint(records_.size() + !histories_.is_empty());
+  if (!histories_.is_empty()) {
+    writer.write_fixed(ClientId{});
+    histories_.write_histories(writer);
+  }
   for (const auto& [client_id, record] : records_) {
     writer.write_fixed(client_id);
     writer.write_fixed(record.expiry_seconds);
@@ -196,7 +247,12 @@ void RetryRecords::Capture::write_records(ByteWriter& writer) {
 RetryRecords RetryRecords::read_records(ByteReader& reader) {
   RetryRecords records;
   for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
-    const auto [entry, is_new] = records.records_.try_emplace(reader.read_fixed<ClientId>());
+    const auto client_id = reader.read_fixed<ClientId>();
+    if (!client_id) {
+      records.histories_ = ProducerHistories::read_histories(reader);
+      continue;
+    }
+    const auto [entry, is_new] = records.records_.try_emplace(client_id);
     if (!is_new) reader.mark_failed();
     ClientRecord& record = entry->second;
     record.expiry_seconds = reader.read_fixed<uint32_t>();

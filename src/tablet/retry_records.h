@@ -10,13 +10,14 @@
 #include <vector>
 
 #include "protocol/tserver_protocol.h"
+#include "tablet/producer_histories.h"
 
 namespace nyala {
 
 /// Per client: the highest applied sequence, and the results that the client may still ask for.
 ///
-/// Answers depend only on the recorded writes and on the `log_time` arguments, which must not
-/// decrease; never on when remove_expired_records runs. So all replicas decide alike.
+/// Whether rows apply depends only on the recorded writes and on the `log_time` arguments, which
+/// must not decrease; never on when remove_expired_records runs. So all replicas decide alike.
 /// Invariant: a record outlives every first_attempt that it has seen by kRetryWindow.
 /// Not thread-safe.
 class RetryRecords {
@@ -26,11 +27,14 @@ class RetryRecords {
   /// Returns the result of a write that must not apply, or nothing if it must.
   std::optional<TabletWriteResult> check_write(const WriteIdentity& identity,
                                                Timestamp log_time) const;
-  /// Requires that check_write has just returned nothing for the same arguments.
+  /// Requires that check_write has just returned nothing for the same arguments. The lifetime of
+  /// the record starts no earlier than `applied_time`, for a write that was held across skip_time.
   void record_write(const WriteIdentity& identity, Timestamp log_time,
-                    std::span<const RowOutcome> outcomes);
+                    std::span<const RowOutcome> outcomes, Timestamp applied_time = {});
   /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
   void remove_expired_records(Timestamp log_time);
+  /// Extends the records that exist at `start` by the interval to `end`.
+  void skip_time(Timestamp start, Timestamp end);
 
   /// True if some record expires within about kRetryWindow.
   bool has_expiring_records() const { return has_expiring_records_; }
@@ -72,10 +76,15 @@ class RetryRecords {
     std::optional<TabletWriteResult> find_result(uint64_t sequence) const;
   };
 
+  /// Returns the result of a write with a fingerprint that must not apply, if its history decides.
+  std::optional<TabletWriteResult> check_history(const WriteIdentity& identity,
+                                                 const ClientRecord* record,
+                                                 Timestamp log_time) const;
   void append_result(ClientRecord& record, const WriteIdentity& identity, StoredResult result);
   void remove_window(ClientRecord& record);
 
   absl::flat_hash_map<ClientId, ClientRecord> records_;
+  ProducerHistories histories_;
   size_t window_bytes_ = 0;
   Timestamp next_removal_time_;
   bool has_expiring_records_ = false;
@@ -89,6 +98,7 @@ class RetryRecords::Capture {
   friend class RetryRecords;
 
   std::vector<std::pair<ClientId, ClientRecord>> records_;
+  ProducerHistories histories_;
 };
 
 }  // namespace nyala

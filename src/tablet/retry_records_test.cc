@@ -52,6 +52,71 @@ class RetryRecordsTest : public testing::Test {
   int apply_count_ = 0;
 };
 
+class ProducerRecordsTest : public RetryRecordsTest {
+ protected:
+  WriteStatus send_rows(uint64_t sequence, uint64_t fingerprint, bool is_binding = false) {
+    WriteIdentity identity = make_identity(sequence, sequence);
+    identity.is_restartable = true;
+    identity.is_binding = is_binding;
+    identity.fingerprint = fingerprint;
+    return send_write(identity).status;
+  }
+
+  void reload_records() {
+    const std::string encoded = encode_records(records_);
+    ByteReader reader(encoded);
+    records_ = RetryRecords::read_records(reader);
+    ASSERT_TRUE(reader.is_at_end() && !reader.has_failed());
+  }
+};
+
+TEST_F(ProducerRecordsTest, reports_only_the_same_rows_as_delivered) {
+  for (const uint64_t sequence : {1, 3, 4}) send_rows(sequence, 100 + sequence);
+  reload_records();
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kAlreadyFinished);
+  EXPECT_EQ(send_rows(1, 7), WriteStatus::kSequenceReused);
+  EXPECT_EQ(send_rows(2, 102), WriteStatus::kFenced);
+  EXPECT_EQ(send_rows(4, 104), WriteStatus::kApplied);
+  EXPECT_EQ(send_rows(4, 7), WriteStatus::kSequenceReused);
+  EXPECT_EQ(apply_count_, 3);
+}
+
+TEST_F(ProducerRecordsTest, binds_sequences_in_any_order_and_apart_from_rows) {
+  for (const uint64_t sequence : {3, 1, 3}) {
+    EXPECT_EQ(send_rows(sequence, 100 + sequence, true), WriteStatus::kApplied);
+  }
+  reload_records();
+  EXPECT_EQ(send_rows(1, 7, true), WriteStatus::kSequenceReused);
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kApplied);
+  EXPECT_EQ(apply_count_, 3);
+}
+
+TEST_F(ProducerRecordsTest, bounds_the_history_and_admits_what_it_has_forgotten) {
+  constexpr uint64_t kCount = 5 * ProducerHistories::kSharedEntryCount;
+  for (uint64_t sequence = 1; sequence <= kCount; ++sequence) send_rows(sequence, sequence);
+  EXPECT_LT(records_.get_size_bytes(), 33 * ProducerHistories::kSharedEntryCount);
+  EXPECT_EQ(send_rows(1, 1), WriteStatus::kForgotten);
+  const uint64_t oldest = kCount - ProducerHistories::kSharedEntryCount;
+  EXPECT_EQ(send_rows(oldest, oldest), WriteStatus::kAlreadyFinished);
+  EXPECT_EQ(apply_count_, kCount);
+}
+
+TEST_F(ProducerRecordsTest, does_not_vouch_for_a_write_without_a_fingerprint) {
+  send_rows(1, 0);
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
+  EXPECT_EQ(send_rows(2, 102), WriteStatus::kApplied);
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
+}
+
+TEST_F(ProducerRecordsTest, skipped_time_adds_to_no_age) {
+  for (const uint64_t sequence : {1, 2}) send_rows(sequence, sequence);
+  records_.skip_time(log_time_, add_duration(log_time_, 24h * 30));
+  advance_time(24h * 30 + kRestartableClientWindow * 101 / 100);
+  EXPECT_EQ(send_rows(1, 1), WriteStatus::kAlreadyFinished);
+  advance_time(24h);
+  EXPECT_EQ(records_.get_client_count(), 0);
+}
+
 TEST_F(RetryRecordsTest, answers_a_retry_with_the_first_result) {
   const RowOutcomes outcomes{RowOutcome::kInserted, RowOutcome::kDuplicateKey};
   const TabletWriteResult single = send_write(make_identity(1, 1), {RowOutcome::kDeleted});

@@ -57,6 +57,15 @@ void SnapshotLeases::remove_lease(uint64_t lease_id) {
   timestamps_.erase(std::ranges::lower_bound(timestamps_, entry.mapped().timestamp));
 }
 
+void SnapshotLeases::skip_time(Timestamp start, Timestamp end) {
+  const Duration interval = get_physical_time(end) - get_physical_time(start);
+  expiries_.clear();
+  for (auto& [lease_id, lease] : leases_) {
+    lease.expiry = add_duration(lease.expiry, interval);
+    expiries_.emplace(lease.expiry, lease_id);
+  }
+}
+
 void SnapshotLeases::write_leases(ByteWriter& writer) const {
   writer.write_varint(leases_.size());
   for (const auto& [lease_id, lease] : leases_) {

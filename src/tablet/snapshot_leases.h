@@ -18,6 +18,8 @@ class SnapshotLeases {
                              Duration history_window);
   /// Returns true if a lease was removed.
   bool remove_expired_leases(Timestamp log_time);
+  /// Extends every lease by the interval from `start` to `end`.
+  void skip_time(Timestamp start, Timestamp end);
 
   /// Sorted and distinct.
   std::vector<Timestamp> get_leased_timestamps() const;

@@ -118,6 +118,11 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   NYALA_CHECK(entry.index == applied_index_ + 1 && entry.timestamp > log_time_,
               "index={} applied_index={} timestamp={} log_time={}", entry.index, applied_index_,
               entry.timestamp, log_time_);
+  if (entry.kind != EntryKind::kCommand) {
+    // The clock may have stepped, so the time before such an entry adds to no age.
+    leases_.skip_time(log_time_, entry.timestamp);
+    retry_records_.skip_time(log_time_, entry.timestamp);
+  }
   if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
   // A held write is checked against the records as of its own, earlier timestamp.
   retry_records_.remove_expired_records(
@@ -233,7 +238,7 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
   ASSIGN_OR_RETURN(const bool is_done,
                    apply_to_store(*store_, mode, timestamp, command.operations, outcomes));
   if (!is_done) return false;
-  retry_records_.record_write(command.identity, timestamp, outcomes);
+  retry_records_.record_write(command.identity, timestamp, outcomes, log_time_);
   empty_until_ = std::min(empty_until_, timestamp);
   result->commit_timestamp = timestamp;
   result->outcomes.assign(outcomes.begin(), outcomes.end());

@@ -127,6 +127,23 @@ def test_restarted_producer_applies_each_sequence_once(cluster, table_name, truc
     assert [row["version"] for row in read_rows(trucks)] == [5] * 20
 
 
+def test_resend_is_delivered_only_if_the_same_rows_were_applied(trucks):
+    def send_row(writer, key, sequence):
+        return writer.upsert({"id": [key], "version": [1]}, increment="version", sequence=sequence)
+
+    writer = trucks.create_writer(78)
+    for sequence in (1, 3):
+        send_row(writer, 0, sequence)
+    for key in range(1, 20):
+        with pytest.raises(nyala.WriteError, match="used before for other rows"):
+            send_row(trucks.create_writer(78), key, 1)
+    writer = trucks.create_writer(78)
+    assert send_row(writer, 0, 1).was_already_delivered
+    with pytest.raises(nyala.WriteError, match="NOT_APPLIED=1"):
+        send_row(writer, 0, 2)
+    assert [(row["id"], row["version"]) for row in read_rows(trucks)] == [(0, 2)]
+
+
 def test_streams_one_snapshot_into_duckdb_and_polars(trucks):
     trucks.insert({"id": range(200_000), "version": [1, None] * 100_000})
     reader = trucks.scan(["id"], [("version", "!=", None), ("id", ">=", 10)])

@@ -170,10 +170,14 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kIsolationFromPeers:
       return isolate_from_peers();
     case FaultKind::kClockJump: {
-      const auto bound = draw_element<Duration>(random_, {10ms, 300ms, 5s, 5h});
+      const auto bound = draw_element<Duration>(random_, {10ms, 300ms, 5s, 5h, 24h * 21});
       const Duration offset = draw_duration(random_, bound) - bound;
       spdlog::info("clock offset: {} ms", offset / 1ms);
-      return simulation_.get_machine(draw_host_name()).set_wall_clock_offset(offset);
+      // Several machines may share a wrong time source.
+      for (size_t count = draw_element<size_t>(random_, {1, 1, 5}); count > 0; --count) {
+        simulation_.get_machine(draw_host_name()).set_wall_clock_offset(offset);
+      }
+      return;
     }
     case FaultKind::kDeposedLeader:
       return depose_leader();

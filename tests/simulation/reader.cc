@@ -240,7 +240,7 @@ void Reader::check_result(const Result<void>& result, Timestamp timestamp, bool 
   ++workload_.statistics["read.too_old"];
   const bool is_in_window =
       workload_.get_age(timestamp) < workload_.scenario.history_window - kClockTolerance;
-  if ((is_held || is_in_window) && !workload_.scenario.has_fault(FaultKind::kClockJump) &&
+  if ((is_held || (is_in_window && !workload_.scenario.has_fault(FaultKind::kClockJump))) &&
       !workload_.scenario.has_truncation) {
     workload_.report_violation(fmt::format("a {} snapshot was refused: {}",
                                            is_in_window ? "recent" : "leased", result.error()));

@@ -179,6 +179,10 @@ void Writer::record_result(RecordedSubmission& submission, const WriteResult& re
       }
       continue;
     }
+    if (outcome == RowOutcome::kSkipped && !timestamp && !submission.has_uncertain_attempt[row]) {
+      workload_.report_violation("P1: a write that never applied was reported as delivered: " +
+                                 describe_write(record));
+    }
     if (timestamp) {
       record.outcome = outcome;
       record.commit_timestamp = timestamp;
