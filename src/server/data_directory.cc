@@ -52,6 +52,10 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
   // witnesses cannot raise an old disk's incarnation above the one that the witnesses know.
   if (!directory.identity_.token() || directory.identity_.is_incarnation_accepted()) {
     RETURN_IF_ERROR(directory.begin_incarnation());
+  } else {
+    // The last process may have ended before its token was durable. If witnesses learned a token
+    // that a power loss then removed, they would refuse the next one.
+    RETURN_IF_ERROR(directory.save_identity());
   }
   ASSIGN_OR_RETURN(const auto suspect_paths,
                    list_suspect_paths(file_system, directory.path_, directory.get_replicas_path()));
