@@ -9,6 +9,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
@@ -187,7 +188,8 @@ bool serves_client() { return AmRegularBackendProcess(); }
 
 void confirm_statement() {
   cpp_call([] {
-    if (current_check && !is_confirmed()) GenerationProbe().run_probe();
+    if (!current_check || is_confirmed() || get_transaction().is_committed()) return;
+    GenerationProbe().run_probe();
   });
 }
 

@@ -172,6 +172,21 @@ TableHandle open_table_for_scan(Relation relation) {
   return table;
 }
 
+TableHandle open_table_for_write(Relation relation) {
+  const PendingDefinition pending =
+      get_transaction().get_ddl().get_definition(RelationGetRelid(relation));
+  if (!pending.is_created && !pending.is_truncated &&
+      (pending.needs_new_tablet_schema || pending.has_added_range)) {
+    throw_unsupported(
+        fmt::format(
+            "cannot write table \"{}\" in the transaction that changed its columns or ranges",
+            RelationGetRelationName(relation)),
+        "Commit the change first. A table that the transaction created or truncated can be "
+        "written.");
+  }
+  return open_table_for_scan(relation);
+}
+
 double get_row_count_estimate(Relation relation) {
   const TableId id = get_relation_table(relation)->table_id;
   return id ? static_cast<double>(get_shared_state().get_table_slot(id).row_count) : 0;

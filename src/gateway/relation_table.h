@@ -47,6 +47,10 @@ void set_table_id(Oid relation_id, TableId table_id);
 /// if the gateway has not cached the table.
 TableHandle open_table_for_scan(Relation relation);
 
+/// The same for a statement that writes. Throws SQLSTATE 0A000 if this transaction's DDL of the
+/// table cannot be atomic with the write.
+TableHandle open_table_for_write(Relation relation);
+
 /// Returns the masters' estimate, some seconds old, or 0 if it is unknown. Uses no network.
 double get_row_count_estimate(Relation relation);
 

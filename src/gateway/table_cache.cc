@@ -11,7 +11,6 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/data_directory.h"
-#include "gateway/ddl/catalog_worker.h"
 #include "gateway/shared_state.h"
 
 namespace nyala {
@@ -65,8 +64,8 @@ TableHandle find_cached_table(TableId id) {
   return entry.table;
 }
 
-Result<TableHandle> fetch_table(TableId id, Duration timeout,
-                                std::chrono::milliseconds ready_timeout) {
+Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
+                                         std::chrono::milliseconds ready_timeout) {
   pb::GetTableRequest request;
   request.set_table_id(id.value);
   request.set_wait_ms(ready_timeout.count());
@@ -75,10 +74,17 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
       call_master(get_backend_client(), kGetTableMethod, request, timeout + ready_timeout));
   Result<TableHandle> placed_table = convert_table(response);
   // The client waits for new tablets to be placed, which must not delay the DDL log.
-  if (!placed_table && !is_catalog_worker()) placed_table = get_backend_client().open_table(id);
-  ASSIGN_OR_RETURN(TableHandle table, std::move(placed_table));
+  if (!placed_table && !AmBackgroundWorkerProcess()) {
+    placed_table = get_backend_client().open_table(id);
+  }
+  get_shared_state().get_table_slot(id).row_count = response.statistics().row_count();
+  return placed_table;
+}
+
+Result<TableHandle> fetch_table(TableId id, Duration timeout,
+                                std::chrono::milliseconds ready_timeout) {
+  ASSIGN_OR_RETURN(TableHandle table, fetch_uncached_table(id, timeout, ready_timeout));
   SharedState& shared_state = get_shared_state();
-  shared_state.get_table_slot(id).row_count = response.statistics().row_count();
   pg_call([&] {
     LWLockAcquire(shared_state.table_cache_lock, LW_EXCLUSIVE);
     cpp_call([&] { write_cache_file(*table); });

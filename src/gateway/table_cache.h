@@ -18,6 +18,10 @@ TableHandle find_cached_table(TableId id);
 Result<TableHandle> fetch_table(TableId id, Duration timeout,
                                 std::chrono::milliseconds ready_timeout = {});
 
+/// The same for a staged table, which nobody else uses.
+Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
+                                         std::chrono::milliseconds ready_timeout);
+
 void remove_cached_table(TableId id);
 
 /// The addresses of the tablet servers, for a gateway that knows no tablet.

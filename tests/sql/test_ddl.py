@@ -143,7 +143,7 @@ def test_rollback_undoes_ddl(table):
         ["INSERT INTO t VALUES (3)", "ALTER TABLE t ADD a numeric(4, 1) DEFAULT 1.25"],
         ["ALTER TABLE t ADD a int DEFAULT 5", "ALTER TABLE t ALTER a DROP DEFAULT"]
         + ["INSERT INTO t VALUES (3)"],
-        ["ALTER TABLE t DROP value, ADD value text", "INSERT INTO t VALUES (3, 'x')"],
+        ["TRUNCATE t", "ALTER TABLE t DROP value, ADD value text", "INSERT INTO t VALUES (3, 'x')"],
         ["ALTER TABLE t RENAME value TO v", "ALTER TABLE t RENAME id TO value", "DELETE FROM t"],
         ["ALTER TABLE t ADD a int NOT NULL DEFAULT 1", "ALTER TABLE t ALTER a DROP NOT NULL"]
         + ["UPDATE t SET a = NULL WHERE id = 1"],
@@ -151,11 +151,13 @@ def test_rollback_undoes_ddl(table):
         ["INSERT INTO t VALUES (3)", "TRUNCATE t", "INSERT INTO t VALUES (1, 1), (3, 3)"],
     ],
 )
-@pytest.mark.parametrize("is_one_transaction", [False, True])
-def test_schema_changes_match_postgresql(comparison, statements, is_one_transaction):
+@pytest.mark.parametrize(
+    "beginning", [[], ["BEGIN", "TRUNCATE t", "INSERT INTO t VALUES (1, 10), (2, 20)"]]
+)
+def test_schema_changes_match_postgresql(comparison, statements, beginning):
     comparison.create_table("t", "id int PRIMARY KEY, value int")
     comparison.compare_statement("INSERT INTO t VALUES (1, 10), (2, 20)")
-    for statement in ["BEGIN", *statements, "COMMIT"] if is_one_transaction else statements:
+    for statement in [*beginning, *statements, "COMMIT"] if beginning else statements:
         comparison.compare_statement(statement, prepare=False)
         comparison.compare_statement("SELECT * FROM t", prepare=False)
 

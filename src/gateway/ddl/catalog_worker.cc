@@ -13,11 +13,11 @@
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/log_follower.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/shared_state.h"
+#include "gateway/sql_execution.h"
 #include "gateway/table_access_method.h"
 #include "gateway/table_cache.h"
 

@@ -10,9 +10,9 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/native_changes.h"
 #include "gateway/ddl/restored_locks.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
 #include "gateway/shared_state.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <storage/latch.h>

@@ -2,16 +2,14 @@
 
 #include "gateway/ddl/ddl_transaction.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <set>
+#include <optional>
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/ddl/catalog_commit.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
-#include "gateway/table_cache.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -27,12 +25,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kMasterTimeout = 30s;
-constexpr auto kTabletCreationTimeout = 60s;
-
-struct PendingChange {
-  Oid relation_id = InvalidOid;
-  pb::TableChange change;
-};
 
 /// The elements are in execution order, so a subtransaction's are a suffix.
 template <class T>
@@ -54,6 +46,8 @@ struct TransactionalList {
 
 TransactionalList<LoggedStatement> pending_statements;
 TransactionalList<PendingChange> pending_changes;
+/// From PendingDdl::prepare_commit until the transaction ends.
+std::optional<CatalogCommit> running_commit;
 
 /// The access method is the object of the DDL lock, and its label is the applied position.
 ObjectAddress get_catalog_address() {
@@ -83,36 +77,6 @@ void wait_for_replay(uint64_t position) {
   }
 }
 
-pb::DdlEntry append_entry() {
-  pb::ChangeCatalogRequest request;
-  request.set_request_id(generate_request_id());
-  request.set_reader_id(get_shared_state().reader_id);
-  request.set_expected_position(read_applied_position());
-  if (!pending_statements.elements.empty()) {
-    request.set_sql_payload(encode_statements(pending_statements.elements));
-  }
-  for (const PendingChange& pending : pending_changes.elements) {
-    *request.add_changes() = pending.change;
-  }
-  Result<pb::ChangeCatalogResponse> response =
-      call_master(get_backend_client(), kChangeCatalogMethod, request, kMasterTimeout);
-  if (response) return response->entry();
-  switch (response.error().code) {
-    case ErrorCode::kConflict:
-      throw SqlError{.sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
-                     .message = "could not serialize DDL because of concurrent DDL elsewhere",
-                     .hint = "Nothing was changed. Retry the transaction."};
-    case ErrorCode::kCancelled:
-    case ErrorCode::kTimedOut:
-      QueryCancelPending = false;
-      throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
-                     .message = "outcome unknown: the DDL may or may not have been committed",
-                     .detail = format_as(response.error())};
-    default:
-      throw_error(response.error());
-  }
-}
-
 class RecordedDdl final : public PendingDdl {
  public:
   bool has_changes() const override { return has_pending_ddl(); }
@@ -120,11 +84,25 @@ class RecordedDdl final : public PendingDdl {
     return get_pending_definition(relation_id);
   }
   DdlCommit prepare_commit() override {
-    commit_ddl();
-    return {};
+    const std::vector<LoggedStatement>& statements = pending_statements.elements;
+    running_commit.emplace(pending_changes.elements,
+                           statements.empty() ? "" : encode_statements(statements),
+                           read_applied_position());
+    return running_commit->prepare_commit();
   }
-  void finish_commit() override {}
-  void discard_subtransaction(SubTransactionId id) override { discard_ddl(id); }
+  // If the local transaction fails now, the catalog worker replays the entry.
+  void finish_commit() override {
+    const pb::DdlEntry& entry = running_commit->get_entry();
+    if (changes_definitions(entry)) {
+      get_registration().record_definitions(entry.position());
+      mark_entry_applied(entry);
+    }
+    running_commit->wait_until_in_force();
+  }
+  void discard_subtransaction(SubTransactionId id) override {
+    discard_ddl(id);
+    if (id == TopSubTransactionId) running_commit.reset();
+  }
 };
 
 }  // namespace
@@ -190,6 +168,10 @@ PendingDefinition get_pending_definition(Oid relation_id) {
     definition.is_changed = true;
     definition.is_truncated |= pending.change.has_truncate_table();
     definition.has_added_column |= pending.change.has_add_column();
+    definition.is_created |= pending.change.has_create_table();
+    definition.needs_new_tablet_schema |= pending.change.has_add_column() ||
+                                          pending.change.has_drop_column() ||
+                                          pending.change.has_make_column_nullable();
     definition.has_added_range |= pending.change.has_add_range();
     definition.has_dropped_range |= pending.change.has_drop_range();
     const pb::PartitionSchema& partition_schema = pending.change.create_table().partition_schema();
@@ -198,32 +180,6 @@ PendingDefinition get_pending_definition(Oid relation_id) {
     }
   }
   return definition;
-}
-
-bool commit_ddl() {
-  if (!has_pending_ddl()) return false;
-  get_shared_state().committing_pid = MyProcPid;
-  const absl::Cleanup clear_pid = [] { get_shared_state().committing_pid = 0; };
-  // If the local transaction fails after this, the catalog worker replays the entry.
-  const pb::DdlEntry entry = append_entry();
-  mark_entry_applied(entry);
-  std::set<TableId> changed_tables;
-  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
-    const TableId id{applied.table().table_id()};
-    changed_tables.insert(id);
-    if (applied.change().has_drop_table()) changed_tables.erase(id);
-  }
-  // Until the fetch succeeds, the tablets that a truncation replaces may still accept writes.
-  for (const TableId id : changed_tables) {
-    const Result<TableHandle> table = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
-    if (table || table.error().code == ErrorCode::kNotFound) continue;
-    QueryCancelPending = false;
-    throw SqlError{
-        .sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
-        .message = "the DDL was committed, but has not yet taken effect on all tablets",
-        .detail = format_as(table.error()) + ". The transaction's writes were not applied."};
-  }
-  return true;
 }
 
 void mark_entry_applied(const pb::DdlEntry& entry) {

@@ -40,9 +40,6 @@ PendingDefinition get_pending_definition(Oid relation_id);
 /// Returns a value for ChangeCatalogRequest.request_id.
 uint64_t generate_request_id();
 
-/// Appends the recorded DDL to the log, and returns false if there is none. Throws SQLSTATE 40001
-/// if another gateway has appended since begin_ddl.
-bool commit_ddl();
 /// Records in the local catalog that the recorded DDL is `entry`, and forgets it.
 void mark_entry_applied(const pb::DdlEntry& entry);
 /// Forgets what a subtransaction and all later ones recorded. Raises no error.

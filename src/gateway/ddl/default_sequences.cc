@@ -5,10 +5,10 @@
 #include "gateway/ddl/default_sequences.h"
 
 #include "gateway/ddl/logged_statement.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_values.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <catalog/dependency.h>

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/error_bridge.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <access/xact.h>

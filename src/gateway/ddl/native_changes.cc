@@ -11,10 +11,10 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/default_sequences.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <catalog/namespace.h>

@@ -23,15 +23,17 @@ namespace {
 
 constexpr auto kFetchTimeout = std::chrono::seconds(30);
 
-/// Returns the current definition, or nullptr for a table that this transaction created.
-TableHandle fetch_relation_table(Relation relation) {
+/// Returns nullptr for a table that this transaction created.
+TableHandle open_relation_table(Relation relation, bool needs_current_ranges) {
   if (!is_nyala_relation(relation)) {
     throw SqlError{
         .sqlstate = ERRCODE_WRONG_OBJECT_TYPE,
         .message = fmt::format("\"{}\" is not a Nyala table", RelationGetRelationName(relation))};
   }
   const TableId id = get_relation_table(relation)->table_id;
-  return id ? get_or_throw(fetch_table(id, kFetchTimeout)) : nullptr;
+  if (!id) return nullptr;
+  const TableHandle cached = needs_current_ranges ? nullptr : find_cached_table(id);
+  return cached != nullptr ? cached : get_or_throw(fetch_table(id, kFetchTimeout));
 }
 
 ColumnSchema get_range_column(Relation relation, const TableHandle& table) {
@@ -76,7 +78,7 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
   begin_ddl();
   const OpenRelation table(relation_id, AccessShareLock);
   const ColumnSchema column =
-      get_range_column(table.get_relation(), fetch_relation_table(table.get_relation()));
+      get_range_column(table.get_relation(), open_relation_table(table.get_relation(), false));
   if (!is_addition && get_transaction().get_writes().has_writes(relation_id)) {
     throw_unsupported("cannot drop a range of a table that this transaction has written");
   }
@@ -89,7 +91,7 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
 
 void list_ranges(FunctionCallInfo fcinfo) {
   const OpenRelation relation(PG_GETARG_OID(0), AccessShareLock);
-  const TableHandle table = fetch_relation_table(relation.get_relation());
+  const TableHandle table = open_relation_table(relation.get_relation(), true);
   const Type type = get_range_column(relation.get_relation(), table).type;
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });
   if (table == nullptr) return;

@@ -10,11 +10,11 @@
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/default_sequences.h"
-#include "gateway/ddl/sql_execution.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
+#include "gateway/sql_execution.h"
 #include "protocol/sql_rules_message.h"
 
 extern "C" {

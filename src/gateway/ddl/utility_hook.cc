@@ -5,13 +5,13 @@
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay_checks.h"
-#include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_functions.h"
-#include "gateway/sequence/sequence_statements.h"
+#include "gateway/sql_execution.h"
 #include "gateway/write/copy_statement.h"
 
 extern "C" {

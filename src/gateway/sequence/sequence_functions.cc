@@ -6,8 +6,8 @@
 
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
-#include "gateway/sequence/sequence_statements.h"
 #include "gateway/sequence/sequence_values.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -49,6 +49,19 @@ UPDATE pg_proc SET prosupport = 'nyala.replace_function_call'::regproc
 absl::flat_hash_map<Oid, int64_t> current_values;
 /// The sequence of lastval, unless that is temporary.
 Oid last_sequence_id = InvalidOid;
+
+/// Runs ALTER SEQUENCE ... RESTART as the owner, so the caller checks privileges. Requires C++
+/// mode.
+void restart_sequence(Oid sequence_id, int64_t value) {
+  const Oid owner_id = OpenRelation(sequence_id, AccessShareLock).get_relation()->rd_rel->relowner;
+  Oid user_id = InvalidOid;
+  int security_context = 0;
+  GetUserIdAndSecContext(&user_id, &security_context);
+  // After an error, the abort restores the user.
+  SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE);
+  execute_sql(fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
+  SetUserIdAndSecContext(user_id, security_context);
+}
 
 // All of the following require PostgreSQL mode.
 

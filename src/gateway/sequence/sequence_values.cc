@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "gateway/backend_client.h"
-#include "gateway/ddl/logged_statement.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
@@ -173,10 +172,10 @@ ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& paramete
 
 }  // namespace
 
-void assign_sequence_id(Oid sequence_id) {
+void assign_sequence_id(Oid sequence_id, uint64_t statement_id) {
   const OpenRelation sequence(sequence_id, NoLock);
   const std::string label = fmt::format(
-      "{} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), get_statement_id()),
+      "{} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
       LocalSequenceRow(sequence.get_relation()).get_last_value());
   pg_call([&] {
     const ObjectAddress address{RelationRelationId, sequence_id, 0};

@@ -13,8 +13,8 @@
 namespace nyala {
 
 /// Gives the sequence a new ID, whose first value is the one that PostgreSQL has just stored for
-/// CREATE or RESTART.
-void assign_sequence_id(Oid sequence_id);
+/// CREATE or RESTART. `statement_id` is the same on every gateway.
+void assign_sequence_id(Oid sequence_id, uint64_t statement_id);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
 

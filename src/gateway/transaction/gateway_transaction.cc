@@ -55,7 +55,13 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
     return commit_per_row(writes_);
   }
-  DdlCommit ddl = has_ddl ? ddl_.prepare_commit() : DdlCommit{};
+  DdlCommit ddl;
+  try {
+    if (has_ddl) ddl = ddl_.prepare_commit();
+  } catch (const SqlError& error) {
+    has_conflict_ = is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE;
+    throw;
+  }
   if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
   const bool can_retry = is_retriable_ && !has_ddl;
   const std::optional<uint64_t> applied_count =

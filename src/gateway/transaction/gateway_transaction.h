@@ -58,6 +58,8 @@ class GatewayTransaction {
   const PlannedStmt* get_sole_write() const { return sole_write_; }
   /// True if the attempt's commit has failed because of a conflict, and had no DDL.
   bool has_conflict() const { return has_conflict_; }
+  /// True from the cluster's commit until the end of the local transaction.
+  bool is_committed() const { return guard_.is_active(); }
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
   /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.

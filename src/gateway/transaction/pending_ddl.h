@@ -14,7 +14,10 @@ namespace nyala {
 /// What the transaction has done to a table.
 struct PendingDefinition {
   bool is_changed = false;
+  bool is_created = false;
   bool is_truncated = false;
+  /// It has added or dropped a column, or NOT NULL, which the tablets learn after the commit.
+  bool needs_new_tablet_schema = false;
   bool has_added_column = false;
   bool has_added_range = false;
   bool has_dropped_range = false;

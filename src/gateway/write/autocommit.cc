@@ -226,6 +226,11 @@ bool can_run_plans(const Node* statement) {
          IsA(statement, ExplainStmt) || IsA(statement, CreateTableAsStmt);
 }
 
+/// Its commit can conflict with DDL on another gateway.
+bool is_ddl(Node* statement) {
+  return IsA(statement, TruncateStmt) || GetCommandLogLevel(statement) == LOGSTMT_DDL;
+}
+
 void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* destination,
@@ -238,7 +243,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
   has_declared_holdable_cursor |=
       IsA(statement, DeclareCursorStmt) &&
       (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
-  if (context != PROCESS_UTILITY_TOPLEVEL || !can_run_plans(statement) ||
+  if (context != PROCESS_UTILITY_TOPLEVEL || !(can_run_plans(statement) || is_ddl(statement)) ||
       !is_autocommit_statement(planned)) {
     return run_statement(is_read_only_tree);
   }

@@ -88,7 +88,7 @@ bool BatchBuilder::is_full() const {
 StatementWrites::StatementWrites(Relation relation, bool is_immediate)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
-      table_(open_table_for_scan(relation)),
+      table_(open_table_for_write(relation)),
       is_immediate_(is_immediate),
       first_operation_(get_transaction().get_writes().get_operation_count()) {}
 

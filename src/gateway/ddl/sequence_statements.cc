@@ -1,11 +1,11 @@
-#include "gateway/sequence/sequence_statements.h"
+#include "gateway/ddl/sequence_statements.h"
 
 #include <string_view>
 
-#include "gateway/ddl/sql_execution.h"
+#include "gateway/ddl/logged_statement.h"
 #include "gateway/error_bridge.h"
-#include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_values.h"
+#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <catalog/dependency.h>
@@ -27,7 +27,8 @@ bool has_option(const AlterSeqStmt* statement, std::string_view name) {
 void create_sequence(CreateSeqStmt* statement, const RunStatement& run_statement) {
   const bool is_present = OidIsValid(find_created_relation(statement->sequence));
   run_statement();
-  if (!is_present) assign_sequence_id(find_created_relation(statement->sequence));
+  if (!is_present)
+    assign_sequence_id(find_created_relation(statement->sequence), get_statement_id());
 }
 
 void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_statement) {
@@ -46,18 +47,7 @@ void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_statement) 
     CommandCounterIncrement();
     return RangeVarGetRelid(statement->sequence, NoLock, true);
   });
-  if (is_restart && OidIsValid(sequence_id)) assign_sequence_id(sequence_id);
-}
-
-void restart_sequence(Oid sequence_id, int64_t value) {
-  const Oid owner_id = OpenRelation(sequence_id, AccessShareLock).get_relation()->rd_rel->relowner;
-  Oid user_id = InvalidOid;
-  int security_context = 0;
-  GetUserIdAndSecContext(&user_id, &security_context);
-  // After an error, the abort restores the user.
-  SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE);
-  execute_sql(fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
-  SetUserIdAndSecContext(user_id, security_context);
+  if (is_restart && OidIsValid(sequence_id)) assign_sequence_id(sequence_id, get_statement_id());
 }
 
 void restart_owned_sequences(const TruncateStmt* statement) {

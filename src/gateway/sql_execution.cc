@@ -1,4 +1,4 @@
-#include "gateway/ddl/sql_execution.h"
+#include "gateway/sql_execution.h"
 
 #include <algorithm>
 #include <array>

@@ -1,0 +1,207 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/catalog_commit.h"
+
+#include <algorithm>
+#include <set>
+
+#include "gateway/backend_client.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/shared_state.h"
+#include "gateway/table_cache.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kMasterTimeout = 30s;
+constexpr auto kTabletCreationTimeout = 60s;
+constexpr auto kAbandonmentTimeout = 2s;
+
+pb::ChangeCatalogRequest make_request(uint64_t request_id) {
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(request_id);
+  request.set_reader_id(get_shared_state().reader_id);
+  return request;
+}
+
+Error explain_conflict(Error error) {
+  if (error.code != ErrorCode::kConflict) return error;
+  return {error.code, "could not serialize DDL because of concurrent DDL: " + error.message};
+}
+
+/// Keeps the catalog worker from ending this transaction for the sake of its own entry.
+void mark_backend_committing() { get_shared_state().committing_pid = MyProcPid; }
+
+pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
+  mark_backend_committing();
+  const Result<pb::ChangeCatalogResponse> response =
+      call_master(get_backend_client(), kChangeCatalogMethod, request, kMasterTimeout);
+  if (response) return response->entry();
+  const ErrorCode code = response.error().code;
+  if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut) {
+    throw_error(explain_conflict(response.error()));
+  }
+  QueryCancelPending = false;
+  throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+                 .message = "outcome unknown: the DDL may or may not have been committed",
+                 .detail = format_as(response.error())};
+}
+
+bool removes_tablets(const pb::TableChange& change) {
+  return change.has_truncate_table() || change.has_drop_range();
+}
+
+}  // namespace
+
+CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
+                             uint64_t expected_position) {
+  pb::ChangeCatalogRequest& request = state_->request = make_request(generate_request_id());
+  request.set_expected_position(expected_position);
+  request.set_sql_payload(std::move(sql_payload));
+  for (const PendingChange& pending : changes) {
+    relation_ids_.push_back(pending.relation_id);
+    *request.add_changes() = pending.change;
+  }
+}
+
+// If a decision is still in flight, the masters order the two requests, and the later has no
+// effect.
+CatalogCommit::~CatalogCommit() {
+  int own_pid = MyProcPid;
+  get_shared_state().committing_pid.compare_exchange_strong(own_pid, 0);
+  if (staged_table_ids_.empty() || state_->entry.position() != 0) return;
+  pb::ChangeCatalogRequest request = make_request(~state_->request.request_id() | 1);
+  for (const TableId id : staged_table_ids_) request.add_abandoned_table_ids(id.value);
+  // After a failure, the next DDL drops them.
+  std::ignore =
+      call_master(get_backend_client(), kChangeCatalogMethod, request, kAbandonmentTimeout);
+}
+
+DdlCommit CatalogCommit::prepare_commit() {
+  const bool has_writes = !get_transaction().get_writes().is_empty();
+  // A single removal is atomic by itself, and a drop alone must work without the tablets.
+  if (!has_writes && std::ranges::count_if(state_->request.changes(), removes_tablets) <= 1) {
+    // These leave the local catalog as it is, so no other DDL conflicts with them.
+    const auto changes_only_tablets = [](const pb::TableChange& change) {
+      return removes_tablets(change) || change.has_add_range();
+    };
+    if (state_->request.sql_payload().empty() &&
+        std::ranges::all_of(state_->request.changes(), changes_only_tablets)) {
+      state_->request.clear_expected_position();
+    }
+    state_->entry = append_entry(state_->request);
+    return {};
+  }
+  return {.write_targets = stage_tables(),
+          .participants = list_removed_tablets(has_writes),
+          .decide_in_catalog = make_decider()};
+}
+
+std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
+  pb::ChangeCatalogRequest staging = make_request(generate_request_id());
+  std::set<Oid> staged_relation_ids;
+  for (int index = 0; index < state_->request.changes_size(); ++index) {
+    const pb::TableChange& change = state_->request.changes(index);
+    if ((change.has_create_table() || change.has_truncate_table()) &&
+        get_transaction().get_writes().has_writes(relation_ids_[index]) &&
+        staged_relation_ids.insert(relation_ids_[index]).second) {
+      staging.add_staged_change_indexes(index);
+    }
+  }
+  if (staged_relation_ids.empty()) return {};
+  staging.set_expected_position(state_->request.expected_position());
+  *staging.mutable_changes() = state_->request.changes();
+  const pb::ChangeCatalogResponse response =
+      get_or_throw(call_master(get_backend_client(), kChangeCatalogMethod, staging, kMasterTimeout)
+                       .transform_error(explain_conflict));
+  for (const pb::DdlEntry::AppliedChange& staged : response.entry().changes()) {
+    staged_table_ids_.push_back({staged.table().table_id()});
+  }
+  std::map<Oid, TableHandle> targets;
+  for (const auto& [index, id] :
+       std::views::zip(staging.staged_change_indexes(), staged_table_ids_)) {
+    state_->request.mutable_changes(static_cast<int>(index))->set_staged_table_id(id.value);
+    Result<TableHandle> table = fetch_uncached_table(id, kMasterTimeout, kTabletCreationTimeout);
+    if (!table && table.error().code == ErrorCode::kNotFound) {
+      throw_error(explain_conflict({ErrorCode::kConflict, table.error().message}));
+    }
+    targets[relation_ids_[index]] = get_or_throw(std::move(table));
+  }
+  return targets;
+}
+
+std::vector<TableHandle> CatalogCommit::list_removed_tablets(bool includes_dropped_tables) const {
+  std::map<TableId, std::vector<const pb::TableChange*>> removals;
+  for (const pb::TableChange& change : state_->request.changes()) {
+    if (change.table_id() != 0 &&
+        (removes_tablets(change) || (includes_dropped_tables && change.has_drop_table()))) {
+      removals[{change.table_id()}].push_back(&change);
+    }
+  }
+  std::vector<TableHandle> tables;
+  for (const auto& [id, changes] : removals) {
+    // A later change of the tablets makes the commit fail, by its expected_position.
+    Table table = *get_or_throw(fetch_table(id, kMasterTimeout, kTabletCreationTimeout));
+    std::erase_if(table.tablets, [&](const TabletRoute& tablet) {
+      return std::ranges::all_of(changes, [&](const pb::TableChange* change) {
+        return change->has_drop_range() &&
+               convert_from_message(change->drop_range()) != tablet.partition.range;
+      });
+    });
+    tables.push_back(std::make_shared<const Table>(std::move(table)));
+  }
+  return tables;
+}
+
+CatalogDecider CatalogCommit::make_decider() const {
+  return [state = state_](TransactionId id, Timestamp min_timestamp, Callback<Timestamp> on_done) {
+    mark_backend_committing();
+    // An attempt that has failed for certain leaves no trace of the request ID.
+    pb::ChangeCatalogRequest request = state->request;
+    *request.mutable_transaction_id() = convert_to_message(id);
+    request.set_min_timestamp(std::max<uint64_t>(min_timestamp.value, 1));
+    get_backend_client().get_async_client().get_master_client().send_call(
+        kChangeCatalogMethod, request, kMasterTimeout,
+        [state, on_done = std::move(on_done)](Result<pb::ChangeCatalogResponse> response) mutable {
+          if (response) {
+            state->entry = response->entry();
+            return on_done(Timestamp{state->entry.commit_timestamp()});
+          }
+          Error error = explain_conflict(std::move(response).error());
+          if (error.code == ErrorCode::kTimedOut) error.code = ErrorCode::kOutcomeUnknown;
+          on_done(std::unexpected(std::move(error)));
+        });
+  };
+}
+
+void CatalogCommit::wait_until_in_force() const {
+  Result<void> result;
+  if (get_entry().has_transaction_id()) {
+    result = call_master(get_backend_client(), kChangeCatalogMethod,
+                         make_request(get_entry().request_id()), kMasterTimeout)
+                 .transform([](const auto&) {});
+  }
+  std::set<TableId> changed_tables;
+  for (const pb::DdlEntry::AppliedChange& applied : get_entry().changes()) {
+    const TableId id{applied.table().table_id()};
+    changed_tables.insert(id);
+    if (applied.change().has_drop_table()) changed_tables.erase(id);
+  }
+  for (const TableId id : changed_tables) {
+    if (!result) break;
+    const Result<TableHandle> table = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
+    if (!table && table.error().code != ErrorCode::kNotFound)
+      result = std::unexpected(table.error());
+  }
+  if (result) return;
+  QueryCancelPending = false;
+  throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+                 .message = "the transaction was committed, but is not yet in force everywhere",
+                 .detail = format_as(result.error())};
+}
+
+}  // namespace nyala

@@ -1,0 +1,57 @@
+// The commit of one transaction's DDL at the masters. Requires C++ mode.
+//
+// With writes, the catalog change is the decision of the tablets' transaction. The rows of a new or
+// truncated table go to a staged table, whose tablets that change attaches.
+// See journal/transactional-ddl.md.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "gateway/transaction/pending_ddl.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+struct PendingChange {
+  Oid relation_id = InvalidOid;
+  pb::TableChange change;
+};
+
+class CatalogCommit {
+ public:
+  /// `expected_position` is the last entry of the DDL log that the local catalog includes.
+  CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
+                uint64_t expected_position);
+  /// Drops the staged tables unless the change has committed. Raises no error.
+  ~CatalogCommit();
+  CatalogCommit(const CatalogCommit&) = delete;
+  CatalogCommit& operator=(const CatalogCommit&) = delete;
+
+  /// Implements PendingDdl::prepare_commit. If no tablet takes part, it commits the change itself,
+  /// and returns no decider.
+  DdlCommit prepare_commit();
+  /// Requires that the change has committed.
+  const pb::DdlEntry& get_entry() const { return state_->entry; }
+  /// Returns once no gateway or tablet serves the older catalog.
+  void wait_until_in_force() const;
+
+ private:
+  /// Shared with the decider's callback, which can outlive this object.
+  struct State {
+    pb::ChangeCatalogRequest request;
+    /// Has no position until the change has committed.
+    pb::DdlEntry entry;
+  };
+
+  std::map<Oid, TableHandle> stage_tables();
+  std::vector<TableHandle> list_removed_tablets(bool includes_dropped_tables) const;
+  CatalogDecider make_decider() const;
+
+  /// The relation of each change of the request.
+  std::vector<Oid> relation_ids_;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::vector<TableId> staged_table_ids_;
+};
+
+}  // namespace nyala
