@@ -4,6 +4,7 @@
 #include <array>
 
 #include "gateway/datum_conversion.h"
+#include "gateway/write/blind_program.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/row_constraints.h"
 #include "gateway/write/speculative_evaluation.h"
@@ -98,28 +99,38 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
     return;
   }
   if (plan.returning != NIL || plan.assumed_values != NIL || !can_speculate(plan, relation) ||
-      (plan.command == WriteCommand::kDelete ? plan.conditions != NIL : plan.assignments == NIL)) {
+      (plan.command != WriteCommand::kDelete && plan.assignments == NIL)) {
     return;
   }
   WritePlan blind_plan = plan;
   Bitmapset* known_attributes = nullptr;
   foreach_int(attribute, key_attributes) known_attributes =
       bms_add_member(known_attributes, attribute);
-  const auto add_value = [&](const std::optional<BlindValue>& value) {
-    if (!value || list_member_int(key_attributes, value->attribute)) return false;
-    if (value->action == UpdateAction::kSet) {
-      known_attributes = bms_add_member(known_attributes, value->attribute);
-    }
-    append_blind_value(blind_plan, *value);
-    return true;
-  };
+  const Bitmapset* checked_attributes = find_checked_attributes(relation, plan.assignments);
+  List* computed_assignments = NIL;
   foreach_node(TargetEntry, entry, plan.assignments) {
-    if (!add_value(match_assignment(entry, relation))) return;
+    if (list_member_int(key_attributes, entry->resno)) return;
+    const std::optional<BlindValue> value = match_assignment(entry, relation);
+    const bool is_known = value && value->action == UpdateAction::kSet;
+    if (is_known) known_attributes = bms_add_member(known_attributes, entry->resno);
+    if (is_known || (value && !bms_is_member(entry->resno, checked_attributes))) {
+      append_blind_value(blind_plan, *value);
+    } else {
+      computed_assignments = lappend(computed_assignments, entry);
+    }
   }
+  // A tablet evaluates guards before the program, so only leading conditions become guards.
+  List* conditions = NIL;
   foreach_ptr(Node, condition, plan.conditions) {
-    if (!add_value(match_guard(condition, relation))) return;
+    const std::optional<BlindValue> guard = match_guard(condition, relation);
+    if (guard && conditions == NIL && !list_member_int(key_attributes, guard->attribute)) {
+      append_blind_value(blind_plan, *guard);
+    } else {
+      conditions = lappend(conditions, condition);
+    }
   }
-  if (!bms_is_subset(find_checked_attributes(relation, plan.assignments), known_attributes)) return;
+  if (!plan_row_program(blind_plan, relation, conditions, computed_assignments, known_attributes))
+    return;
   plan = blind_plan;
   plan.is_blind = true;
 }

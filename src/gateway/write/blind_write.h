@@ -5,8 +5,8 @@
 
 namespace nyala {
 
-/// Sets is_blind and blind_values if every assignment sets or increments a column, every condition
-/// is a version guard, and neither RETURNING nor a CHECK constraint needs the existing row.
+/// Sets is_blind, blind_values and the program if the tablets can evaluate every assignment,
+/// condition and CHECK constraint that needs the existing row, and there is no RETURNING.
 /// Requires that the expressions of `plan` have been planned.
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes);
 

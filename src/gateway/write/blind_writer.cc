@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <array>
 
+#include "common/row_program.h"
+#include "common/type_categories.h"
 #include "common/value_validator.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/speculative_evaluation.h"
+
+extern "C" {
+#include <optimizer/optimizer.h>
+}
 
 namespace nyala {
 namespace {
@@ -29,6 +35,27 @@ bool negate_value(Type type, ValueView& value) {
   return ValueValidator(type).is_valid_value(value);
 }
 
+void renumber_values(Expression& expression, std::span<const size_t> value_indexes) {
+  for (Expression& argument : expression.arguments) renumber_values(argument, value_indexes);
+  if (expression.kind != ExpressionKind::kColumn) return;
+  if (const std::optional<size_t> index = find_value_index(expression)) {
+    expression = make_value_reference(value_indexes[*index], expression.type);
+  }
+}
+
+/// Returns the assignments of `plan` whose values the gateway evaluates. Requires PostgreSQL mode.
+List* list_evaluated_assignments(const WritePlan& plan, const WriteSpec& spec) {
+  List* assignments = NIL;
+  foreach_node(TargetEntry, entry, plan.assignments) {
+    const auto is_update = [&](const Assignment& assignment) {
+      return assignment.column == get_column_id(entry->resno) &&
+             assignment.update_action != UpdateAction::kKeep;
+    };
+    if (std::ranges::any_of(spec.assignments, is_update)) assignments = lappend(assignments, entry);
+  }
+  return assignments;
+}
+
 }  // namespace
 
 BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState* executor)
@@ -36,11 +63,12 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
   WriteSpec spec{.kind = get_operation_kind(plan.command)};
   if (is_insertion(plan.command)) add_inserted_columns(plan, spec);
   for (const BlindValue& value : list_blind_values(plan)) add_blind_value(value, spec);
+  if (plan.program != NIL) add_program(plan, spec);
   pg_call([&] {
     for (ValueSource& source : sources_) source.state = ExecInitExpr(source.expression, nullptr);
     if (std::ranges::none_of(sources_, &ValueSource::expression)) return;
-    update_constraints_ =
-        RowConstraints::create_for_update(writes.get_relation(), executor, plan.assignments);
+    update_constraints_ = RowConstraints::create_for_update(writes.get_relation(), executor,
+                                                            list_evaluated_assignments(plan, spec));
     updated_row_ = create_row_slot(writes.get_relation(), executor);
   });
   values_.resize(writes.get_schema().key_columns.size() + sources_.size());
@@ -60,7 +88,7 @@ void BlindWriter::add_inserted_columns(const WritePlan& plan, WriteSpec& spec) {
       if (stored != nullptr && is_null(stored->default_value)) continue;
     }
     spec.assignments.push_back({.column = column.id, .update_action = UpdateAction::kKeep});
-    sources_.push_back({.column = &column});
+    sources_.push_back({.column = &column, .type = column.type});
   }
 }
 
@@ -69,7 +97,9 @@ void BlindWriter::add_blind_value(const BlindValue& value, WriteSpec& spec) {
   auto* node = reinterpret_cast<Node*>(value.expression);
   const bool is_proposed_value =
       !value.is_negated && get_column_attribute(node, INNER_VAR) == value.attribute;
-  const ValueSource source{.column = writes_.get_schema().find_column(id),
+  const ColumnSchema* column = writes_.get_schema().find_column(id);
+  const ValueSource source{.column = column,
+                           .type = column->type,
                            .expression = is_proposed_value ? nullptr : value.expression,
                            .is_negated = value.is_negated};
   // One value can serve as the inserted value, the new value and the guard of a column.
@@ -94,10 +124,45 @@ void BlindWriter::add_blind_value(const BlindValue& value, WriteSpec& spec) {
   }
 }
 
+void BlindWriter::add_program(const WritePlan& plan, WriteSpec& spec) {
+  std::vector<size_t> value_indexes;
+  for (int index = 0; index < list_length(plan.program_inputs); index += 2) {
+    const Var* variable = list_nth_node(Var, plan.program_inputs, index + 1);
+    value_indexes.push_back(add_program_input(
+        static_cast<Expr*>(list_nth(plan.program_inputs, index)),
+        find_type(variable->vartype, variable->vartypmod).value_or(Type{}), spec));
+  }
+  RowProgram program =
+      static_cast<const RowProgram&>(*get_or_throw(decode_row_program(get_row_program(plan))));
+  for (Expression& condition : program.conditions) renumber_values(condition, value_indexes);
+  for (ComputedColumn& column : program.assignments) renumber_values(column.value, value_indexes);
+  for (RowCheck& check : program.checks) renumber_values(check.condition, value_indexes);
+  spec.program = encode_row_program(program);
+  has_version_guard_ |= !program.conditions.empty();
+}
+
+size_t BlindWriter::add_program_input(Expr* expression, Type type, WriteSpec& spec) {
+  auto* node = reinterpret_cast<Node*>(expression);
+  const ColumnId proposed_column = get_column_id(get_column_attribute(node, INNER_VAR));
+  for (size_t index = 0; index < spec.assignments.size(); ++index) {
+    const ValueSource& source = sources_[index];
+    if (source.is_negated || !is_subtype(source.type, type)) continue;
+    const auto is_same_value = [&] {
+      return equal(source.expression, expression) && !contain_volatile_functions(node);
+    };
+    if (source.expression == nullptr ? source.column->id == proposed_column
+                                     : pg_call(is_same_value))
+      return index;
+  }
+  spec.parameter_types.push_back(type);
+  sources_.push_back({.type = type, .expression = expression});
+  return sources_.size() - 1;
+}
+
 bool BlindWriter::evaluate_value(size_t assignment_index, const SourceRow& source_row,
                                  ValueView& value) {
   const ValueSource& source = sources_[assignment_index];
-  const int index = get_attribute_number(source.column->id) - 1;
+  const int index = source.column != nullptr ? get_attribute_number(source.column->id) - 1 : -1;
   Datum datum = 0;
   bool is_null_datum = false;
   if (source.state == nullptr) {
@@ -110,11 +175,12 @@ bool BlindWriter::evaluate_value(size_t assignment_index, const SourceRow& sourc
     const std::optional<ValueView> operand =
         is_null_datum
             ? ValueView{}
-            : convert_operand(source.column->type,
-                              exprType(reinterpret_cast<Node*>(source.expression)), datum);
+            : convert_operand(source.type, exprType(reinterpret_cast<Node*>(source.expression)),
+                              datum);
     if (!operand) return false;
     value = *operand;
-    if (source.is_negated && !negate_value(source.column->type, value)) return false;
+    if (source.is_negated && !negate_value(source.type, value)) return false;
+    if (source.column == nullptr) return true;
   }
   // No CHECK constraint uses an incremented column, so for that only the null flag matters.
   if (builder_->batch.spec.assignments[assignment_index].update_action != UpdateAction::kKeep) {

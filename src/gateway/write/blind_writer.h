@@ -23,12 +23,15 @@ class BlindWriter {
   void append_row();
   void flush_rows();
 
+  /// True if an operation can skip an existing row.
   bool has_version_guard() const { return has_version_guard_; }
 
  private:
-  /// How to compute the value of one assignment.
+  /// How to compute the value of one assignment or parameter.
   struct ValueSource {
+    /// Null for a parameter.
     const ColumnSchema* column = nullptr;
+    Type type;
     /// Null for the proposed row's value of `column`.
     Expr* expression = nullptr;
     ExprState* state = nullptr;
@@ -38,6 +41,10 @@ class BlindWriter {
   void add_inserted_columns(const WritePlan& plan, WriteSpec& spec);
   void add_blind_value(const BlindValue& value, WriteSpec& spec);
   bool evaluate_values(const SourceRow& source);
+  void add_program(const WritePlan& plan, WriteSpec& spec);
+  /// Returns the index of a value that has the result of `expression`, adding a parameter if
+  /// needed.
+  size_t add_program_input(Expr* expression, Type type, WriteSpec& spec);
   bool evaluate_value(size_t assignment_index, const SourceRow& source, ValueView& value);
 
   StatementWrites& writes_;

@@ -2,6 +2,8 @@
 
 #include <initializer_list>
 
+#include "gateway/datum_conversion.h"
+
 namespace nyala {
 namespace {
 
@@ -53,7 +55,7 @@ List* encode_write_plan(const WritePlan& plan) {
   for (List* element :
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_side_effects),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
-        plan.returning, plan.blind_values}) {
+        plan.returning, plan.blind_values, plan.program, plan.program_inputs}) {
     encoded = lappend(encoded, element);
   }
   return encoded;
@@ -71,6 +73,8 @@ WritePlan decode_write_plan(const List* encoded) {
           .returning = get_list(5),
           .is_blind = get_integer(2) != 0,
           .blind_values = get_list(6),
+          .program = get_list(7),
+          .program_inputs = get_list(8),
           .has_side_effects = get_integer(3) != 0};
 }
 
@@ -79,6 +83,18 @@ void append_blind_value(WritePlan& plan, const BlindValue& value) {
       lappend(plan.blind_values,
               make_integer_list(value.attribute, value.action, value.guard, value.is_negated)),
       value.expression);
+}
+
+void set_row_program(WritePlan& plan, std::string_view program, List* inputs) {
+  const Datum bytes = make_datum({TypeKind::kBinary}, program);
+  plan.program = lappend(NIL, makeConst(BYTEAOID, -1, InvalidOid, -1, bytes, false, false));
+  plan.program_inputs = inputs;
+}
+
+std::string_view get_row_program(const WritePlan& plan) {
+  if (plan.program == NIL) return {};
+  const Pointer bytes = DatumGetPointer(linitial_node(Const, plan.program)->constvalue);
+  return {VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes)};
 }
 
 std::vector<BlindValue> list_blind_values(const WritePlan& plan) {

@@ -8,6 +8,7 @@
 // a column of the row that INSERT proposes, and one with kTargetVarno a column of the table's row.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "common/row_operation.h"
@@ -56,6 +57,10 @@ struct WritePlan {
   bool is_blind = false;
   /// Read it with list_blind_values.
   List* blind_values = NIL;
+  /// Read it with get_row_program.
+  List* program = NIL;
+  /// For each value that the program refers to: its expression, then a Var with its type.
+  List* program_inputs = NIL;
   /// The statement calls a function that could itself write.
   bool has_side_effects = false;
 };
@@ -64,8 +69,11 @@ struct WritePlan {
 List* encode_write_plan(const WritePlan& plan);
 WritePlan decode_write_plan(const List* encoded);
 void append_blind_value(WritePlan& plan, const BlindValue& value);
+void set_row_program(WritePlan& plan, std::string_view program, List* inputs);
 
 std::vector<BlindValue> list_blind_values(const WritePlan& plan);
+/// Returns an encoded RowProgram whose value references count program_inputs, or "" for none.
+std::string_view get_row_program(const WritePlan& plan);
 
 /// Returns the attributes of range table entry `varno` that `node` uses, subqueries included. A
 /// whole-row reference gives all attributes, and a system column an error. Requires PostgreSQL
