@@ -27,6 +27,8 @@ VALUES = {
     "document": ["NULL", "'null'", """'{"a": 1.50}'"""],
 }
 SET_ALL = ", ".join(f"{name} = excluded.{name}" for name in VALUES)
+# The driver cannot represent infinite dates.
+READ_ROWS = "SELECT t::text FROM t"
 UPSERT_ACTIONS = [
     f"{SET_ALL} WHERE t.seq IS NULL OR t.seq < excluded.seq",
     f"{SET_ALL} WHERE coalesce(t.seq, 0) <= excluded.seq",
@@ -88,11 +90,11 @@ def compare_write(comparison, generator, statement):
     rows = ", ".join(draw_row(generator, key) for key in (1, 2, 3))
     comparison.compare_statement(make_upsert(rows, SET_ALL))
     if generator.random() < 0.3:
-        for step in ("BEGIN", statement, statement, "SELECT * FROM t", "COMMIT"):
+        for step in ("BEGIN", statement, statement, READ_ROWS, "COMMIT"):
             comparison.compare_statement(step)
     else:
         comparison.compare_statement(statement)
-    comparison.compare_tables()
+    comparison.compare_statement(READ_ROWS)
 
 
 @pytest.fixture

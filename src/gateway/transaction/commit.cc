@@ -113,9 +113,9 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   const CommitResult result = send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
   const std::optional<RejectedRow>& rejected = result.rejected_row;
   if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome)) {
-    if (rejected->cause) throw_error(*rejected->cause);
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);
-    throw make_row_error(relation.get_relation(), rejected->outcome, rejected->key);
+    throw make_row_error(relation.get_relation(), rejected->outcome, rejected->key,
+                         rejected->cause);
   }
   std::move(clear_after_error).Cancel();
   if (rejected) {

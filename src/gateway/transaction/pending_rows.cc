@@ -7,6 +7,7 @@
 
 #include "common/key_encoding.h"
 #include "exec/expression_builder.h"
+#include "exec/row_evaluator.h"
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -78,8 +79,48 @@ Row make_inserted_row(const Schema& schema, const WriteBatch& batch, size_t batc
   return row;
 }
 
-RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batch_row, Row& row) {
-  std::vector<std::pair<size_t, Value>> changes;
+/// New values by the index of their column.
+using RowChanges = std::vector<std::pair<size_t, Value>>;
+
+RowEvaluator& get_evaluator(std::string_view encoded_program) {
+  static std::optional<RowEvaluator> evaluator;
+  auto program = get_or_throw(decode_row_program(encoded_program));
+  if (!evaluator || &evaluator->get_program() != program.get())
+    evaluator.emplace(std::move(program));
+  return *evaluator;
+}
+
+/// `failure` is that of an increment, which a tablet finds after the program's assignments.
+RowOutcome run_program(const Schema& schema, const WriteBatch& batch, size_t batch_row,
+                       const Row& row, std::optional<RowOutcome> failure, RowChanges& changes,
+                       std::optional<Error>* cause) {
+  RowEvaluator& evaluator = get_evaluator(batch.spec.program);
+  const DecodedProgram& program = evaluator.get_program();
+  std::vector<ValueView> values;
+  for (const Column& column : std::span(batch.rows.columns).last(batch.spec.get_value_count())) {
+    values.push_back(column.get_value(batch_row));
+  }
+  const auto read_stored = [&](size_t index) {
+    return view_value(row[get_column_index(schema, program.stored_columns[index])]);
+  };
+  std::vector<ValueView> results(program.assignments.size());
+  RowOutcome outcome = evaluator.compute_row({values.data(), read_stored}, results.data());
+  for (size_t index = 0; index < results.size() && outcome == RowOutcome::kUpdated; ++index) {
+    const size_t column_index = get_column_index(schema, program.assignments[index].column);
+    if (is_null(results[index]) && !schema.columns[column_index].is_nullable)
+      return RowOutcome::kNullViolation;
+    changes.emplace_back(column_index, copy_value(results[index]));
+  }
+  if (outcome == RowOutcome::kUpdated) {
+    outcome = failure ? *failure : evaluator.check_row({values.data(), read_stored});
+  }
+  if (cause != nullptr) *cause = evaluator.take_error();
+  return outcome;
+}
+
+RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batch_row, Row& row,
+                      std::optional<Error>* cause) {
+  RowChanges changes;
   std::optional<RowOutcome> failure;
   auto column = batch.rows.columns.begin() + schema.key_columns.size();
   for (const Assignment& assignment : batch.spec.assignments) {
@@ -94,7 +135,10 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
       changes.emplace_back(index, std::move(sum).value_or(Value{}));
     }
   }
-  if (failure) return *failure;
+  const RowOutcome outcome = batch.spec.program.empty() ? failure.value_or(RowOutcome::kUpdated)
+                                                        : run_program(schema, batch, batch_row, row,
+                                                                      failure, changes, cause);
+  if (outcome != RowOutcome::kUpdated) return outcome;
   for (auto& [index, value] : changes) row[index] = std::move(value);
   return RowOutcome::kUpdated;
 }
@@ -246,7 +290,7 @@ void apply_histories(const Schema& schema, std::span<RowHistory> histories, bool
 }  // namespace
 
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
-                           std::optional<Row>& row) {
+                           std::optional<Row>& row, std::optional<Error>* cause) {
   const OperationKind kind = batch.spec.kind;
   if (!row) {
     if (kind == OperationKind::kUpdate || kind == OperationKind::kDelete)
@@ -255,7 +299,7 @@ RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t
     return RowOutcome::kInserted;
   }
   if (kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
-  const RowOutcome outcome = update_row(schema, batch, batch_row, *row);
+  const RowOutcome outcome = update_row(schema, batch, batch_row, *row, cause);
   if (kind != OperationKind::kDelete || outcome != RowOutcome::kUpdated) return outcome;
   row.reset();
   return RowOutcome::kDeleted;

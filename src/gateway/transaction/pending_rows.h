@@ -14,8 +14,9 @@
 namespace nyala {
 
 /// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.
+/// `cause` receives the error of a failed program.
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
-                           std::optional<Row>& row);
+                           std::optional<Row>& row, std::optional<Error>* cause = nullptr);
 
 struct RowRequest {
   /// Encoded, in any order and with any duplicates.

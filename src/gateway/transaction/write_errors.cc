@@ -50,7 +50,8 @@ void throw_submission_error(Oid relation_id, const Table& table, const Error& er
   throw_error(error);
 }
 
-SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key) {
+SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,
+                        const std::optional<Error>& cause) {
   const char* relation_name = RelationGetRelationName(relation);
   switch (outcome) {
     case RowOutcome::kDuplicateKey: {
@@ -69,10 +70,26 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view 
                                      relation_name),
               .table_name = relation_name};
     case RowOutcome::kOverflow:
-      return {
-          .sqlstate = ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
-          .message = fmt::format("an increment in relation \"{}\" is out of range", relation_name),
-          .table_name = relation_name};
+    case RowOutcome::kDatetimeOverflow:
+      return {.sqlstate = outcome == RowOutcome::kOverflow ? ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE
+                                                           : ERRCODE_DATETIME_VALUE_OUT_OF_RANGE,
+              .message = cause ? cause->message
+                               : fmt::format("a new value in relation \"{}\" is out of range",
+                                             relation_name),
+              .detail = describe_key(relation, key) + ".",
+              .table_name = relation_name};
+    case RowOutcome::kDivisionByZero:
+      return {.sqlstate = ERRCODE_DIVISION_BY_ZERO,
+              .message = "division by zero",
+              .detail = describe_key(relation, key) + "."};
+    case RowOutcome::kCheckViolation:
+      return {.sqlstate = ERRCODE_CHECK_VIOLATION,
+              .message = fmt::format("new row for relation \"{}\" violates {}", relation_name,
+                                     cause ? fmt::format("check constraint \"{}\"", cause->message)
+                                           : "a check constraint"),
+              .detail = describe_key(relation, key) + ".",
+              .table_name = relation_name,
+              .constraint_name = cause ? cause->message : ""};
     case RowOutcome::kRowTooLarge:
       return {.sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
               .message = fmt::format("a row of relation \"{}\" would exceed {} MiB", relation_name,

@@ -9,8 +9,10 @@
 
 namespace nyala {
 
-/// Describes the row with the encoded `key`, whose outcome is an error.
-SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key);
+/// Describes the row with the encoded `key`, whose outcome is an error. `cause` is the error of
+/// its program, if that is known.
+SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,
+                        const std::optional<Error>& cause = std::nullopt);
 
 SqlError make_conflict_error();
 SqlError make_missing_range_error(Relation relation);

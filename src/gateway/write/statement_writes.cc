@@ -1,7 +1,9 @@
 #include "gateway/write/statement_writes.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "common/row_program.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
@@ -34,6 +36,17 @@ OutcomeSet get_skipped_outcomes(OperationKind kind) {
   return {RowOutcome::kSkipped, RowOutcome::kNotFound};
 }
 
+bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
+  std::vector<uint32_t> rows(batch.rows.row_count);
+  std::iota(rows.begin(), rows.end(), 0);
+  std::string encoded;
+  OperationEncoder(batch).append_run(encoded, rows);
+  OperationReader reader;
+  reader.reset_input(encoded);
+  reader.advance_run();
+  return get_applied_outcomes(batch.spec.kind).has_all(find_possible_outcomes(schema, reader));
+}
+
 std::vector<uint32_t> find_rows_in_ranges(const Table& table, const ColumnBatch& rows) {
   const std::span ranges(table.tablets.data(),
                          table.tablets.size() / table.partition_schema.bucket_count);
@@ -57,11 +70,12 @@ std::vector<uint32_t> find_rows_in_ranges(const Table& table, const ColumnBatch&
 BatchBuilder::BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options)
     : batch{.spec = std::move(spec)}, options(options) {
   std::vector<Column>& columns = batch.rows.columns;
-  columns.reserve(schema.key_columns.size() + batch.spec.assignments.size());
+  columns.reserve(schema.key_columns.size() + batch.spec.get_value_count());
   for (const ColumnId id : schema.key_columns) columns.emplace_back(schema.find_column(id)->type);
   for (const Assignment& assignment : batch.spec.assignments) {
     columns.emplace_back(schema.find_column(assignment.column)->type);
   }
+  for (const Type type : batch.spec.parameter_types) columns.emplace_back(type);
 }
 
 void BatchBuilder::append_row(std::span<const ValueView> values) {
@@ -113,7 +127,9 @@ void StatementWrites::validate_rows(WriteBatch& batch) {
   check_range_partitions(batch);
 }
 
-bool StatementWrites::needs_prediction(const WriteSpec& spec) const {
+bool StatementWrites::needs_prediction(const WriteBatch& batch) const {
+  const WriteSpec& spec = batch.spec;
+  if (!is_immediate_ && !spec.program.empty()) return !is_always_applied(get_schema(), batch);
   const bool is_unconditional =
       spec.kind == OperationKind::kUpsert &&
       std::ranges::all_of(spec.assignments, [](const Assignment& assignment) {
@@ -149,6 +165,10 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
       request.columns.push_back(assignment.column);
     }
   }
+  if (!batch.spec.program.empty()) {
+    request.columns.append_range(
+        get_or_throw(decode_row_program(batch.spec.program))->stored_columns);
+  }
   if (builder.options.is_plain_insert) check_distinct_keys(request.keys);
   auto pending_rows = read_pending_rows(relation_, std::move(request));
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
@@ -158,9 +178,11 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
   for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
     key.clear();
     append_row_key(key, batch.rows, get_schema().key_columns.size(), row);
-    const RowOutcome outcome = apply_operation(get_schema(), batch, row, pending_rows[key].row);
+    std::optional<Error> cause;
+    const RowOutcome outcome =
+        apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
     if (!builder.options.allowed_outcomes.has_outcome(outcome)) {
-      throw make_row_error(relation_, outcome, key);
+      throw make_row_error(relation_, outcome, key, cause);
     }
     is_row_applied[row] = is_applied(outcome);
   }
@@ -200,7 +222,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
     full.options.allowed_outcomes.add_outcome(RowOutcome::kDuplicateKey);
   }
   validate_rows(full.batch);
-  if (needs_prediction(full.batch.spec)) {
+  if (needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full));
     if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);
   }

@@ -16,7 +16,7 @@ namespace nyala {
 struct BatchBuilder {
   BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options);
 
-  /// `values` are the key, then one value per assignment.
+  /// `values` are the key, then one value per assignment and parameter.
   void append_row(std::span<const ValueView> values);
   bool is_full() const;
 
@@ -56,7 +56,7 @@ class StatementWrites {
  private:
   void validate_rows(WriteBatch& batch);
   void check_range_partitions(WriteBatch& batch);
-  bool needs_prediction(const WriteSpec& spec) const;
+  bool needs_prediction(const WriteBatch& batch) const;
   void check_distinct_keys(std::span<const std::string> keys);
   /// Returns for each row whether it would be applied now.
   std::vector<bool> predict_outcomes(const BatchBuilder& builder);
