@@ -132,7 +132,9 @@ Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
                        evaluator->evaluate_operations(group.operations, may_block, outcomes));
       if (!is_done) return false;
       reply.rejection = find_rejection(group, outcomes);
-      if (reply.rejection) return true;
+      if (!reply.rejection) continue;
+      reply.error = evaluator->get_first_error();
+      return true;
     }
   }
   return true;

@@ -142,12 +142,15 @@ def draw_number(generator, depth):
     return f"({left} {form} {right})" if len(form) == 1 else f"{form}({left}, {right})"
 
 
-def test_generated_expressions(table):
-    generator = random.Random(3)
+@pytest.mark.parametrize("seed", range(3))
+def test_generated_expressions(table, seed):
+    generator = random.Random(seed)
     blind_count = 0
     for _ in range(400):
         column = generator.choice(["seq", "a", "b", "price", "ratio"])
         action = f"{column} = {draw_number(generator, 3)}"
+        if column == "price":  # A numeric column cannot hold the NaN of a float.
+            action = action.replace("ratio", "price")
         if generator.random() < 0.5:
             action += f" WHERE {draw_condition(generator, 1)}"
         statement = make_upsert(draw_row(generator, 1), action)
