@@ -59,8 +59,8 @@ std::vector<RowOutcome> find_node_failures(const Expression& expression) {
 
 /// Returns false if the expression has a kind that only scans have.
 bool collect_facts(const Expression& expression, DecodedProgram& program) {
-  if (expression.kind == kColumn && !std::ranges::contains(program.references, expression)) {
-    program.references.push_back(expression);
+  if (expression.kind == kColumn) {
+    program.references.emplace_back(expression.column, expression.type);
     if (!find_value_index(expression))
       program.stored_columns.push_back(get_stored_column(expression));
   }
@@ -95,6 +95,8 @@ Result<void> analyze_program(DecodedProgram& program) {
     RETURN_IF_ERROR(add_root(check.condition, true));
     program.possible_failures.push_back(RowOutcome::kCheckViolation);
   }
+  std::ranges::sort(program.references, {}, &std::pair<ColumnId, Type>::first);
+  program.references.erase(std::ranges::unique(program.references).begin(), program.references.end());
   remove_duplicates(program.stored_columns);
   remove_duplicates(program.possible_failures);
   return {};
@@ -127,50 +129,58 @@ Result<DecodedProgram> parse_program(std::string_view encoded) {
   return program;
 }
 
-Result<const ColumnSchema*> get_column(const Schema& schema, ColumnId id) {
-  if (const ColumnSchema* column = schema.find_column(id)) return column;
+std::unexpected<Error> make_column_error(const Schema& schema, ColumnId id) {
   return make_error(ErrorCode::kSchemaMismatch, "column ID {} is not in schema version {}", id,
                     schema.version);
 }
 
-Result<void> validate_reference(const Schema& schema, const WriteSpec& spec,
-                                const Expression& reference) {
-  const std::optional<size_t> index = find_value_index(reference);
-  if (index >= spec.get_value_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "row program refers to value {} of {}", *index,
-                      spec.get_value_count());
+Result<void> validate_references(const Schema& schema, const WriteSpec& spec,
+                                 const DecodedProgram& program) {
+  Expression reference;
+  for (const auto& [reference_id, reference_type] : program.references) {
+    reference.column = reference_id;
+    const std::optional<size_t> index = find_value_index(reference);
+    if (index && *index >= spec.get_value_count()) {
+      return make_error(ErrorCode::kInvalidArgument, "row program refers to value {} of {}", *index,
+                        spec.get_value_count());
+    }
+    Type type;
+    if (index && *index >= spec.assignments.size()) {
+      type = spec.parameter_types[*index - spec.assignments.size()];
+    } else {
+      const ColumnId id = index ? spec.assignments[*index].column : get_stored_column(reference);
+      const ColumnSchema* column = schema.find_column(id);
+      if (column == nullptr) return make_column_error(schema, id);
+      type = column->type;
+    }
+    if (type != reference_type && !is_subtype(type, reference_type)) {
+      return make_error(ErrorCode::kSchemaMismatch, "row program reads a value of type {} as {}",
+                        type, reference_type);
+    }
   }
-  Type type;
-  if (index >= spec.assignments.size()) {
-    type = spec.parameter_types[*index - spec.assignments.size()];
-  } else {
-    const ColumnId id = index ? spec.assignments[*index].column : get_stored_column(reference);
-    ASSIGN_OR_RETURN(const ColumnSchema* column, get_column(schema, id));
-    type = column->type;
-  }
-  if (is_subtype(type, reference.type)) return {};
-  return make_error(ErrorCode::kSchemaMismatch, "row program reads a value of type {} as {}", type,
-                    reference.type);
+  return {};
 }
 
 Result<void> validate_assignments(const Schema& schema, const WriteSpec& spec,
                                   const RowProgram& program) {
-  absl::InlinedVector<ColumnId, 64> updated_columns;
+  if (program.assignments.empty()) return {};
+  absl::InlinedVector<bool, 64> is_taken(schema.columns.size());
+  const auto get_index = [&](ColumnId id) { return schema.find_column(id) - schema.columns.data(); };
+  for (const ColumnId id : schema.key_columns) is_taken[get_index(id)] = true;
   for (const Assignment& assignment : spec.assignments) {
-    if (assignment.update_action != UpdateAction::kKeep)
-      updated_columns.push_back(assignment.column);
+    if (assignment.update_action != UpdateAction::kKeep) is_taken[get_index(assignment.column)] = true;
   }
   for (const auto& [id, value] : program.assignments) {
-    ASSIGN_OR_RETURN(const ColumnSchema* column, get_column(schema, id));
-    if (schema.is_key_column(id) || std::ranges::contains(updated_columns, id)) {
+    const ColumnSchema* column = schema.find_column(id);
+    if (column == nullptr) return make_column_error(schema, id);
+    if (std::exchange(is_taken[column - schema.columns.data()], true)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "column \"{}\" is a key column or is assigned twice", column->name);
     }
-    if (!is_subtype(value.type, column->type)) {
+    if (value.type != column->type && !is_subtype(value.type, column->type)) {
       return make_error(ErrorCode::kSchemaMismatch, "column \"{}\": expected {}, got {}",
                         column->name, column->type, value.type);
     }
-    updated_columns.push_back(id);
   }
   return {};
 }
@@ -235,9 +245,7 @@ Result<void> validate_row_program(const Schema& schema, const WriteSpec& spec) {
                       "row program does not suit its operation: kind={} parameter_count={}",
                       std::to_underlying(spec.kind), spec.parameter_types.size());
   }
-  for (const Expression& reference : program->references) {
-    RETURN_IF_ERROR(validate_reference(schema, spec, reference));
-  }
+  RETURN_IF_ERROR(validate_references(schema, spec, *program));
   return validate_assignments(schema, spec, *program);
 }
 

@@ -73,8 +73,8 @@ bool is_derived_value(ColumnId column, const Expression& value);
 
 /// A program whose expressions follow the type rules, and facts about it.
 struct DecodedProgram : RowProgram {
-  /// Distinct kColumn expressions.
-  std::vector<Expression> references;
+  /// The distinct references, each as its Expression::column and its type.
+  std::vector<std::pair<ColumnId, Type>> references;
   /// Sorted and distinct.
   std::vector<ColumnId> stored_columns;
   /// The outcomes that an expression or a check can fail with.

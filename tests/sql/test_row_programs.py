@@ -169,6 +169,24 @@ def test_whole_row_guard(comparison):
             comparison.compare_tables()
 
 
+def test_returning_is_blind_unless_it_needs_the_stored_row(table):
+    generator = random.Random(4)
+    for ending, expects_blind in (
+        ("RETURNING id, upper(note), new.note, 1 / (id - 2)", True),
+        ("RETURNING a", False),
+        ("RETURNING seq", False),
+        ("RETURNING old.note", False),
+        ("RETURNING t::text", False),
+        ("RETURNING (SELECT old.id)", False),
+        ("WHERE t.flag RETURNING id", False),
+    ):
+        for key in (1, 2, 3, 9) * 2:
+            action = f"note = excluded.note, a = coalesce(t.a, excluded.a) {ending}"
+            statement = make_upsert(draw_row(generator, key), action)
+            assert is_blind(table.connection, statement) == expects_blind, statement
+            compare_write(table, generator, statement)
+
+
 def test_parameters_of_a_prepared_statement(table):
     table.compare_statement("INSERT INTO t (id, code, price) VALUES (1, 'old', 10)")
     statement = (

@@ -101,23 +101,30 @@ BLIND_STATEMENTS = [
     "DELETE FROM items WHERE EXISTS (SELECT FROM pairs WHERE number = items.id)",
 ]
 
-EVALUATED_STATEMENTS = [
-    UPSERT + "label = (SELECT max(name) FROM pairs)",
-    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
-    UPSERT + "label = excluded.label RETURNING *, old.label, new.label",
-    UPSERT + "version = greatest(items.version, excluded.version), label = items.label || '+'",
+# These are blind because the tablet evaluates them. With RETURNING, the gateway does.
+PROGRAM_STATEMENTS = [
     UPSERT + "label = excluded.label WHERE items.label IS DISTINCT FROM 'two'",
     UPSERT + "label = 'x' WHERE items IS DISTINCT FROM excluded",
     UPSERT + "low = 2",
-    UPSERT + "id = excluded.id",
     "INSERT INTO items (id) VALUES (7), (7) ON CONFLICT (id)"
     " DO UPDATE SET version = items.version * 2",
     "UPDATE items SET version = version * 2 WHERE id = 1",
     "UPDATE items SET low = high, high = low WHERE id IN (2, 3)",
     "UPDATE items SET low = low + 1 WHERE id IN (1, 2)",
+    "UPDATE items SET label = 'x' WHERE id = 1 AND version = 11",
+    "DELETE FROM items WHERE id IN (1, 2) AND version < 15",
+]
+BLIND_STATEMENTS += PROGRAM_STATEMENTS
+
+EVALUATED_STATEMENTS = [
+    *(f"{statement} RETURNING old.id" for statement in PROGRAM_STATEMENTS),
+    UPSERT + "label = (SELECT max(name) FROM pairs)",
+    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
+    UPSERT + "label = excluded.label RETURNING *, old.label, new.label",
+    UPSERT + "version = greatest(items.version, excluded.version), label = items.label || '+'",
+    UPSERT + "id = excluded.id",
     "UPDATE items SET id = 1, label = 'x' WHERE id = 1",
     "UPDATE items SET label = 'x' WHERE id = 1 AND version = 10 RETURNING *",
-    "UPDATE items SET label = 'x' WHERE id = 1 AND version = 11",
     "UPDATE items SET label = 'x' WHERE version > 15 RETURNING id, old.label, label",
     "UPDATE items SET label = 'x' WHERE id = 1 OR version = 30",
     "UPDATE items SET version = 100 / (version - 30)",
@@ -126,7 +133,6 @@ EVALUATED_STATEMENTS = [
     "UPDATE items SET label = name FROM pairs WHERE version = value * 10 RETURNING id, pairs.*",
     "UPDATE items SET label = 'x' WHERE version < 25 + random()",
     "DELETE FROM items WHERE id = 1 RETURNING *, new.id",
-    "DELETE FROM items WHERE id IN (1, 2) AND version < 15",
     "DELETE FROM items WHERE label IS NULL OR ratio > 1",
 ]
 
@@ -168,14 +174,15 @@ def test_statements_match_postgresql_twice_in_a_transaction(tables, subtests, is
             tables.compare_tables()
 
 
-def test_explain_names_the_write_method(tables):
+def test_explain_names_the_write_method(tables, subtests):
     for statements, method in (
         (BLIND_STATEMENTS, "Blind Write"),
         (EVALUATED_STATEMENTS, "Compare and Set"),
     ):
         for statement in statements:
             plan = fetch_value(tables.connection, f"EXPLAIN (FORMAT JSON) {statement}")
-            assert plan[0]["Plan"]["Method"] == method, statement
+            with subtests.test(statement):
+                assert plan[0]["Plan"]["Method"] == method, statement
     tables.compare_tables()
 
 

@@ -6,7 +6,7 @@
 namespace nyala {
 
 /// Sets is_blind, blind_values and the program if the tablets can evaluate every assignment,
-/// condition and CHECK constraint that needs the existing row, and there is no RETURNING.
+/// condition and CHECK constraint that needs the existing row, and RETURNING does not need it.
 /// Requires that the expressions of `plan` have been planned.
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes);
 
