@@ -96,7 +96,8 @@ Result<void> analyze_program(DecodedProgram& program) {
     program.possible_failures.push_back(RowOutcome::kCheckViolation);
   }
   std::ranges::sort(program.references, {}, &std::pair<ColumnId, Type>::first);
-  program.references.erase(std::ranges::unique(program.references).begin(), program.references.end());
+  program.references.erase(std::ranges::unique(program.references).begin(),
+                           program.references.end());
   remove_duplicates(program.stored_columns);
   remove_duplicates(program.possible_failures);
   return {};
@@ -165,10 +166,13 @@ Result<void> validate_assignments(const Schema& schema, const WriteSpec& spec,
                                   const RowProgram& program) {
   if (program.assignments.empty()) return {};
   absl::InlinedVector<bool, 64> is_taken(schema.columns.size());
-  const auto get_index = [&](ColumnId id) { return schema.find_column(id) - schema.columns.data(); };
+  const auto get_index = [&](ColumnId id) {
+    return schema.find_column(id) - schema.columns.data();
+  };
   for (const ColumnId id : schema.key_columns) is_taken[get_index(id)] = true;
   for (const Assignment& assignment : spec.assignments) {
-    if (assignment.update_action != UpdateAction::kKeep) is_taken[get_index(assignment.column)] = true;
+    if (assignment.update_action != UpdateAction::kKeep)
+      is_taken[get_index(assignment.column)] = true;
   }
   for (const auto& [id, value] : program.assignments) {
     const ColumnSchema* column = schema.find_column(id);

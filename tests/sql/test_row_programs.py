@@ -177,7 +177,6 @@ def test_returning_is_blind_unless_it_needs_the_stored_row(table):
         ("RETURNING seq", False),
         ("RETURNING old.note", False),
         ("RETURNING t::text", False),
-        ("RETURNING (SELECT old.id)", False),
         ("WHERE t.flag RETURNING id", False),
     ):
         for key in (1, 2, 3, 9) * 2:

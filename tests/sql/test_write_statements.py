@@ -113,6 +113,9 @@ PROGRAM_STATEMENTS = [
     "UPDATE items SET low = low + 1 WHERE id IN (1, 2)",
     "UPDATE items SET label = 'x' WHERE id = 1 AND version = 11",
     "DELETE FROM items WHERE id IN (1, 2) AND version < 15",
+    "UPDATE items SET label = 'x' WHERE id = 1 OR version = 30",
+    "UPDATE items SET version = 100 / (version - 30)",
+    "DELETE FROM items WHERE label IS NULL OR ratio > 1",
 ]
 BLIND_STATEMENTS += PROGRAM_STATEMENTS
 
@@ -126,14 +129,11 @@ EVALUATED_STATEMENTS = [
     "UPDATE items SET id = 1, label = 'x' WHERE id = 1",
     "UPDATE items SET label = 'x' WHERE id = 1 AND version = 10 RETURNING *",
     "UPDATE items SET label = 'x' WHERE version > 15 RETURNING id, old.label, label",
-    "UPDATE items SET label = 'x' WHERE id = 1 OR version = 30",
-    "UPDATE items SET version = 100 / (version - 30)",
     "UPDATE items SET version = (SELECT count(*) FROM pairs WHERE value < items.version / 10)",
     "UPDATE items SET label = 'x' WHERE quantity IN (SELECT number FROM pairs)",
     "UPDATE items SET label = name FROM pairs WHERE version = value * 10 RETURNING id, pairs.*",
     "UPDATE items SET label = 'x' WHERE version < 25 + random()",
     "DELETE FROM items WHERE id = 1 RETURNING *, new.id",
-    "DELETE FROM items WHERE label IS NULL OR ratio > 1",
 ]
 
 

@@ -101,12 +101,15 @@ bool uses_old_row(Node* node, void*) {
 bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attributes) {
   if (plan.returning == NIL) return true;
   auto* returning = reinterpret_cast<Node*>(plan.returning);
-  if (plan.command != WriteCommand::kUpsert || plan.conditions != NIL || uses_old_row(returning, nullptr)) return false;
+  if (plan.command != WriteCommand::kUpsert || plan.conditions != NIL ||
+      uses_old_row(returning, nullptr))
+    return false;
   Bitmapset* unknown_attributes = find_used_attributes(returning, kTargetVarno, relation);
   foreach_int(attribute, key_attributes) {
     // The stored key may be the other floating-point zero.
     const Oid type = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->atttypid;
-    if (type != FLOAT4OID && type != FLOAT8OID) unknown_attributes = bms_del_member(unknown_attributes, attribute);
+    if (type != FLOAT4OID && type != FLOAT8OID)
+      unknown_attributes = bms_del_member(unknown_attributes, attribute);
   }
   foreach_node(TargetEntry, entry, plan.assignments) {
     if (get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) == entry->resno) {
@@ -124,7 +127,8 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
     plan.is_blind = plan.command == WriteCommand::kInsert || plan.returning == NIL;
     return;
   }
-  if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL || !can_speculate(plan, relation) ||
+  if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL ||
+      !can_speculate(plan, relation) ||
       (plan.command != WriteCommand::kDelete && plan.assignments == NIL)) {
     return;
   }
