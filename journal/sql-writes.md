@@ -1,7 +1,7 @@
 # Writes through SQL
 
-**Problem.** Tablets offer blind operations and per-row compare-and-set, without locks or atomicity
-across rows. SQL users expect exact row counts, `RETURNING`, rollback, no lost update and to read their
+**Problem.** Tablets offered blind operations and per-row compare-and-set, without locks or atomicity
+across rows. ([sql-commits.md](sql-commits.md) has since replaced the retries and the commit below.) SQL users expect exact row counts, `RETURNING`, rollback, no lost update and to read their
 own writes. The fast forms must still reach 250,000 rows/s through one gateway.
 
 ## One source query, two methods

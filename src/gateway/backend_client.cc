@@ -16,16 +16,6 @@ namespace nyala {
 namespace {
 
 char* master_addresses = nullptr;
-Duration cancellation_delay{};
-std::optional<std::chrono::steady_clock::time_point> cancellation_time;
-
-bool is_interrupted() {
-  if (ProcDiePending || !QueryCancelPending) return ProcDiePending != 0;
-  if (cancellation_delay == Duration{}) return true;
-  const auto now = std::chrono::steady_clock::now();
-  if (!cancellation_time) cancellation_time = now;
-  return now - *cancellation_time >= cancellation_delay;
-}
 
 ConnectOptions make_connect_options() {
   ConnectOptions options;
@@ -36,7 +26,7 @@ ConnectOptions make_connect_options() {
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }
-  options.is_interrupted = is_interrupted;
+  options.is_interrupted = [] { return QueryCancelPending || ProcDiePending; };
   return options;
 }
 
@@ -68,13 +58,6 @@ void preload_client_libraries() {
 BlockingClient& get_backend_client() {
   static BlockingClient* const client = create_backend_client();
   return *client;
-}
-
-CancellationDelay::CancellationDelay(Duration delay) { cancellation_delay = delay; }
-
-CancellationDelay::~CancellationDelay() {
-  cancellation_delay = {};
-  cancellation_time.reset();
 }
 
 }  // namespace nyala

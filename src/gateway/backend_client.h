@@ -18,13 +18,4 @@ void preload_client_libraries();
 /// PostgreSQL's own error. Requires C++ mode.
 BlockingClient& get_backend_client();
 
-/// While it exists, a call returns kCancelled only `delay` after the cancellation.
-class CancellationDelay {
- public:
-  explicit CancellationDelay(Duration delay);
-  ~CancellationDelay();
-  CancellationDelay(const CancellationDelay&) = delete;
-  CancellationDelay& operator=(const CancellationDelay&) = delete;
-};
-
 }  // namespace nyala

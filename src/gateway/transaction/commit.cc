@@ -14,10 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A commit that is interrupted has an unknown outcome, so it gets this long to finish.
-constexpr auto kCancellationDelay = 1s;
-/// Extends the timeout, because the tablets execute all rows before a commit returns.
-constexpr auto kTimeoutPerRow = 10us;
 /// Each attempt follows a truncation or another change that replaced the tablets of a table.
 constexpr int kMaxRouteAttemptCount = 8;
 constexpr auto kTabletReadyTimeout = 5s;
@@ -52,7 +48,6 @@ Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk
     if (result.error().code == ErrorCode::kSchemaMismatch) return std::unexpected(result.error());
     throw_submission_error(chunk->relation_id, *table, result.error());
   }
-  const CancellationDelay delay(kCancellationDelay);
   return get_backend_client().commit_writes(*cluster_transaction, std::move(options));
 }
 
@@ -75,14 +70,12 @@ CommitResult get_commit_result(Result<CommitResult> result) {
 /// Follows the tables to new tablets, where the checks apply just as well. DDL is sent only once.
 CommitResult send_commit(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
                          DdlCommit ddl, bool reserves_rejected_keys) {
-  const Duration timeout =
-      get_commit_timeout() + static_cast<int64_t>(buffer.get_row_count()) * kTimeoutPerRow;
   const int max_attempt_count = ddl.decide_in_catalog ? 1 : kMaxRouteAttemptCount;
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
   for (int attempt_count = 1;; ++attempt_count) {
     Result<CommitResult> result =
         send_chunks(buffer, chunks, ddl.write_targets,
-                    {.timeout = timeout,
+                    {.timeout = get_commit_timeout(),
                      .reserves_rejected_keys = reserves_rejected_keys,
                      .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr)});
     if (!is_outdated_route(result) || attempt_count == max_attempt_count) {
