@@ -415,6 +415,10 @@ def test_commit_per_row_has_no_conflicts(writer, open_session):
     writer.execute(f"BEGIN; UPDATE t SET {READ_INCREMENT}")
     open_session().execute(INCREMENT)
     assert observe_statement(writer, "COMMIT") == "40001"
+    writer.execute("BEGIN; INSERT INTO t VALUES (30, 0) ON CONFLICT DO NOTHING")
+    writer.execute(f"UPDATE t SET {READ_INCREMENT} WHERE id = 30")
+    open_session().execute("INSERT INTO t VALUES (30, 7)")
+    assert observe_statement(writer, "COMMIT") == "40001"
 
 
 def test_killed_gateway_leaves_no_partial_commit(create_cluster):

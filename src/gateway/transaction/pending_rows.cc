@@ -256,7 +256,9 @@ void apply_buffered_operation(const Schema& schema, OperationIndex operation, Pe
   const RowOutcome outcome = apply_operation(schema, *buffer.load_batch(chunk),
                                              operation - chunk.first_operation, pending.row);
   if (is_applied(outcome)) pending.last_operation = operation;
-  pending.is_determined |= is_insert || outcome == RowOutcome::kDeleted;
+  // Without nyala.atomic_commit, the commit does not require the predicted outcome.
+  const bool is_required = !chunk.options.allowed_outcomes.has_outcome(RowOutcome::kSkipped);
+  pending.is_determined |= is_required && (is_insert || outcome == RowOutcome::kDeleted);
 }
 
 /// Turns the stored rows in `rows` into the rows that the transaction sees.
