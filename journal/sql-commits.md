@@ -93,3 +93,16 @@ unchanged. A row count uses it regardless, and saves the round trip too.
 Rows stay in the gateway's buffer and its spill file until the commit, and are staged from there.
 Staging while the statement runs would overlap the two, but savepoints and reads of own writes need the
 buffer anyway. One `INSERT` of 10 million two-column rows took 7.3 s, and the backend peaked at 253 MB.
+
+## The benchmark
+
+`nyala bench --profile smoke --duration 8 --via sql`, alternating, at 10,000 rows/s. A batch is up to four
+statements in sequence. Every run passed its checks, and no commit was aborted.
+
+| `--atomic-commit` | Batch p50, ms | Batch p99, ms | `status_board` p50, ms |
+|---|---|---|---|
+| `on` | 57, 47, 57 | 131, 92, 123 | 16, 12, 19 |
+| `off` | 24, 23, 24 | 82, 48, 77 | 8, 6, 6 |
+
+Twice the round trips give about twice the latency. Queries slow down as well, presumably because they
+wait for undecided commits. The `dense` profile was not run on this overloaded machine.
