@@ -102,7 +102,11 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
       make_completion(tablet_id)(std::move(dropped));
     });
   };
-  if (!command.must_drain()) return drop_replica();
+  // A new leading master has to learn of an earlier drop. Without this replica, the others may be
+  // unable to drain.
+  const auto status = core_.get_host().get_replica_status(tablet_id);
+  const bool is_dropped = status && status->state == ReplicaState::kDropped;
+  if (!command.must_drain() || is_dropped) return drop_replica();
   service_.drain_tablet(tablet_id, std::move(drop_replica));
 }
 

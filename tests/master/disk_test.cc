@@ -399,6 +399,24 @@ TEST_F(DiskTest, a_server_that_has_rebooted_creates_tablets_while_a_peer_is_down
   EXPECT_TRUE(insert_rows(create_table("newer", 2), 0, 5));
 }
 
+TEST_F(DiskTest, a_truncation_completes_after_a_power_loss_with_one_replica_dropped) {
+  start_with_rows(1);
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(++last_request_id_);
+  pb::TableChange& change = *request.add_changes();
+  change.set_table_name("events");
+  change.mutable_truncate_table();
+  client_->get_master_client().send_call(kChangeCatalogMethod, request, 1s, [](const auto&) {});
+  // Only server 1 gets the drop commands.
+  set_disconnected(get_tserver(0), cluster_->get_masters(), true);
+  get_tserver(2).get_machine().set_paused(true);
+  run_for(2500ms);
+  cluster_->get_simulation().unblock_links();
+  for (SimulatedNode& node : cluster_->get_tservers()) reboot_machine(node);
+  reboot_machine(get_master(0));
+  EXPECT_TRUE(check_ok(get_table("events", 30s)).is_ready());
+}
+
 TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(2);
