@@ -230,8 +230,9 @@ Result<void> ClusterLayout::create_files() const {
   for (const PeerRole role : {PeerRole::kServer, PeerRole::kAdmin}) {
     const fs::path output_directory = credentials / format_as(role);
     if (fs::exists(output_directory / "certificate.pem", error)) continue;
-    RETURN_IF_ERROR(
-        issue_credentials(authority, role, output_directory, {"localhost", "127.0.0.1"}));
+    std::vector<std::string> host_names;
+    if (may_serve(role)) host_names = {"localhost", "127.0.0.1"};
+    RETURN_IF_ERROR(issue_credentials(authority, role, output_directory, host_names));
   }
   if (fs::file_size(get_http_password_path(), error) > 0 && !error) return {};
   return write_password_file(get_http_password_path());

@@ -28,8 +28,9 @@ Result<void> create_all_credentials(const CredentialsArguments& arguments) {
   const fs::path directory = arguments.directory;
   RETURN_IF_ERROR(create_certificate_authority(directory / "authority"));
   for (const PeerRole role : kRoles) {
-    RETURN_IF_ERROR(issue_credentials(directory / "authority", role, directory / format_as(role),
-                                      arguments.host_names));
+    RETURN_IF_ERROR(
+        issue_credentials(directory / "authority", role, directory / format_as(role),
+                          may_serve(role) ? arguments.host_names : std::vector<std::string>()));
   }
   RETURN_IF_ERROR(write_password_file(directory / "http_password"));
   fmt::println(
@@ -105,7 +106,8 @@ void add_credentials_command(CLI::App& app) {
   for (CLI::App* command : {&create, &issue}) {
     command
         ->add_option("--hosts", arguments->host_names,
-                     "Names or IP addresses for browsers and SQL drivers to verify, as A,B,...")
+                     "Names or IP addresses of the servers and gateways, for browsers and SQL "
+                     "drivers to verify, as A,B,...")
         ->delimiter(',')
         ->allow_extra_args(false);
   }

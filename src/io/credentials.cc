@@ -160,6 +160,32 @@ Result<void> write_revocation_file(const std::string& directory,
   return {};
 }
 
+/// The authorities of versions before 0.3.0 may not sign one, and get none.
+Result<void> write_revocation_list(const std::string& directory, const Identity& authority,
+                                   const std::vector<Certificate>& revoked) {
+  X509* const issuer = authority.certificate.get();
+  if ((X509_get_key_usage(issuer) & KU_CRL_SIGN) == 0) return {};
+  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
+  // Like the certificates, the list is valid for as long as the authority.
+  ASN1_TIME* const start_time = X509_getm_notBefore(issuer);
+  bool is_valid = X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
+                  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer)) &&
+                  X509_CRL_set1_lastUpdate(list.get(), start_time) &&
+                  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer));
+  for (const Certificate& certificate : revoked) {
+    X509_REVOKED* const entry = X509_REVOKED_new();
+    is_valid = X509_CRL_add0_revoked(list.get(), entry) && is_valid &&
+               X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate.get())) &&
+               X509_REVOKED_set_revocationDate(entry, start_time);
+  }
+  if (!is_valid || X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) == 0) {
+    return make_openssl_error("create the revocation list");
+  }
+  return write_private_file(directory + '/' + kRevocationListFileName, [&](BIO* output) {
+    return PEM_write_bio_X509_CRL(output, list.get());
+  });
+}
+
 }  // namespace
 
 Result<void> create_certificate_authority(const std::string& authority_directory) {
@@ -170,19 +196,27 @@ Result<void> create_certificate_authority(const std::string& authority_directory
   ASSIGN_OR_RETURN(const Identity authority,
                    create_identity("authority",
                                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                    {NID_key_usage, "critical,keyCertSign"},
+                                    {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                     {NID_subject_key_identifier, "hash"}},
                                    nullptr));
   RETURN_IF_ERROR(write_key(authority_directory + "/ca-key.pem", authority));
+  RETURN_IF_ERROR(write_revocation_list(authority_directory, authority, {}));
   return write_certificate(authority_directory + "/ca.pem", authority);
 }
 
 Result<void> issue_credentials(const std::string& authority_directory, PeerRole role,
                                const std::string& output_directory,
                                const std::vector<std::string>& host_names) {
+  if (!may_serve(role) && !host_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} credentials are only for clients, and so name no hosts", role);
+  }
   ASSIGN_OR_RETURN(const Identity authority, read_authority(authority_directory));
-  Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                           {NID_authority_key_identifier, "keyid"}};
+  Extensions extensions = {
+      {NID_basic_constraints, "critical,CA:FALSE"},
+      {NID_key_usage, "critical,digitalSignature"},
+      {NID_ext_key_usage, may_serve(role) ? "serverAuth,clientAuth" : "clientAuth"},
+      {NID_authority_key_identifier, "keyid"}};
   std::string alternative_names;
   for (const std::string& host_name : host_names) {
     in6_addr address{};
@@ -218,7 +252,8 @@ Result<void> revoke_certificate(const std::string& authority_directory,
   }
   ASSIGN_OR_RETURN(std::vector<Certificate> revoked, read_revocation_file(authority_directory));
   revoked.push_back(std::move(given[0]));
-  return write_revocation_file(authority_directory, revoked);
+  RETURN_IF_ERROR(write_revocation_file(authority_directory, revoked));
+  return write_revocation_list(authority_directory, authority, revoked);
 }
 
 Result<void> copy_revocation_file(const std::string& authority_directory,

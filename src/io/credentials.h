@@ -20,11 +20,19 @@ namespace nyala {
 /// The certificates that the holder refuses, concatenated.
 inline constexpr char kRevocationFileName[] = "revoked.pem";
 
+/// The same as a CRL in the authority directory, for SQL drivers.
+inline constexpr char kRevocationListFileName[] = "crl.pem";
+
+/// True for the roles of servers and gateways. TLS clients accept no other certificate from a
+/// server, whatever host they expect.
+constexpr bool may_serve(PeerRole role) { return role >= PeerRole::kAdmin; }
+
 /// Returns kAlreadyExists rather than replace an authority.
 Result<void> create_certificate_authority(const std::string& authority_directory);
 
 /// `host_names` (DNS names or IP addresses) matter only to clients that verify them, such as
 /// browsers and PostgreSQL drivers; Nyala's own connections verify the authority and the role.
+/// They require may_serve(role).
 Result<void> issue_credentials(const std::string& authority_directory, PeerRole role,
                                const std::string& output_directory,
                                const std::vector<std::string>& host_names = {});

@@ -33,7 +33,7 @@ class RealEnvironmentTest : public testing::Test {
     if (!std::filesystem::exists(authority_directory))
       check_ok(create_certificate_authority(authority_directory));
     std::string output_directory = fmt::format("{}/{}", authority_directory, role);
-    check_ok(issue_credentials(authority_directory, role, output_directory, {"localhost", "::1"}));
+    check_ok(issue_credentials(authority_directory, role, output_directory));
     return output_directory;
   }
 

@@ -2,6 +2,8 @@
 
 import shutil
 
+import psycopg
+import pytest
 from cluster.checked_load import create_counters, run_checked_load
 from cluster_control import run_nyala
 
@@ -68,3 +70,35 @@ def test_replacing_the_authority_fails_no_request(create_cluster, tmp_path):
     assert list_tables_as(cluster, new / "read-only").returncode == 0
     (old / "admin" / "ca.pem").write_text(both_authorities)
     assert "refused these credentials" in list_tables_as(cluster, old / "admin").stderr
+
+
+def test_only_an_unrevoked_gateway_certificate_passes_verification(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    secrets = tmp_path / "secrets"
+    run_nyala("credentials", "create", secrets, "--hosts=127.0.0.1,gateway.test")
+    tls_directory = cluster.directory / "gateway-0" / "tls"
+
+    def present_certificate(role):
+        cluster.stop_nodes("gateway-0")
+        shutil.copytree(secrets / role, tls_directory, dirs_exist_ok=True)
+        cluster.start_nodes("gateway-0")
+
+    def verify_gateway(mode):
+        authority = secrets / "authority"
+        cluster.open_connection(
+            sslmode=mode, sslrootcert=str(authority / "ca.pem"), sslcrl=str(authority / "crl.pem")
+        ).close()
+
+    for role in ("read-only", "read-write"):
+        present_certificate(role)
+        for mode in ("verify-ca", "verify-full"):
+            with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+                verify_gateway(mode)
+        arguments = ("issue", secrets, "--role", role, "--hosts=a", "--output", tmp_path / role)
+        assert "name no hosts" in run_nyala("credentials", *arguments, check=False).stderr
+
+    present_certificate("admin")
+    verify_gateway("verify-full")
+    run_nyala("credentials", "revoke", secrets, secrets / "admin" / "certificate.pem")
+    with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+        verify_gateway("verify-full")
