@@ -7,6 +7,7 @@
 #include "gateway/local_features.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
+#include "gateway/status_worker.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/autocommit.h"
@@ -32,6 +33,7 @@ void _PG_init() {
   nyala::register_catalog_worker();
   nyala::install_catalog_check_hooks();
   nyala::install_autocommit_hooks();
+  nyala::register_status_worker();
   MarkGUCPrefixReserved("nyala");
 }
 

@@ -96,6 +96,12 @@ class RpcClient::Impl {
 
   void enable_relays(RelayFinder find_relays) { routes_.emplace(network_, std::move(find_relays)); }
 
+  void report_failure(const Address& address) {
+    if (!routes_) return;
+    routes_->report_failure(address);
+    start_tick_timer();
+  }
+
   bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
 
   std::function<void(const Address&, bool is_refused)> on_disconnect;
@@ -182,10 +188,7 @@ class RpcClient::Impl {
     const Address address = std::move(channel.address);
     const bool is_refused = channel.connection->is_refused() && !is_relayed(address);
     close_channel(address, error);
-    if (routes_ && error.code != ErrorCode::kPermissionDenied) {
-      routes_->report_failure(address);
-      start_tick_timer();
-    }
+    if (error.code != ErrorCode::kPermissionDenied) report_failure(address);
     if (on_disconnect) on_disconnect(address, is_refused);
   }
 
@@ -235,6 +238,8 @@ size_t RpcClient::get_queued_bytes(const Address& address) const {
 }
 
 void RpcClient::close_connection(const Address& address) {
+  // The owner may give up on each connection before its silence counts as a failure.
+  impl_->report_failure(address);
   impl_->close_channel(address,
                        {ErrorCode::kConnectionLost, "closed the connection to " + address});
 }

@@ -18,12 +18,7 @@ auto list_table_tablet_ids(const pb::TableRecord& table) {
 pb::TableStatistics sum_statistics(const ClusterView& view, const pb::TableRecord& table) {
   pb::TableStatistics statistics;
   for (const TabletId tablet_id : list_table_tablet_ids(table)) {
-    const TabletView& tablet = view.get_tablet(tablet_id);
-    statistics.set_row_count(statistics.row_count() + tablet.row_count);
-    statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes);
-    statistics.set_tablet_count(statistics.tablet_count() + 1);
-    statistics.set_unreported_tablet_count(statistics.unreported_tablet_count() +
-                                           !tablet.has_statistics);
+    add_tablet_statistics(view.get_tablet(tablet_id), statistics);
   }
   return statistics;
 }
@@ -59,6 +54,14 @@ void add_table_health(const Catalog& catalog, const ClusterView& view, const pb:
 }
 
 }  // namespace
+
+void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
+  statistics.set_row_count(statistics.row_count() + tablet.row_count);
+  statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes);
+  statistics.set_tablet_count(statistics.tablet_count() + 1);
+  statistics.set_unreported_tablet_count(statistics.unreported_tablet_count() +
+                                         !tablet.has_statistics);
+}
 
 void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
                        uint32_t replication_factor, pb::TabletHealth& health) {

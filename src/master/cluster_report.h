@@ -14,6 +14,7 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
 
 pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view);
 
+void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
 void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
                        uint32_t replication_factor, pb::TabletHealth& health);
 

@@ -27,7 +27,7 @@ void add_count_problem(Status& status, bool is_critical, size_t count, std::stri
               fmt::format("{} {}{} {}", count, noun, count == 1 ? " is" : "s are", state));
 }
 
-void add_server_problems(Status& status) {
+void add_server_problems(const ClusterView& view, Status& status) {
   if (std::ranges::none_of(status.servers(), &pb::ServerStatus::is_live)) {
     add_problem(status, true, "no tablet server is live");
   }
@@ -36,8 +36,11 @@ void add_server_problems(Status& status) {
     add_problem(status, false, fmt::format("master {} is down", master.member().address()));
   }
   for (const pb::ServerStatus& server : status.servers()) {
-    if (server.is_live() || server.is_replaced()) continue;
-    add_problem(status, false, fmt::format("tablet server {} is down", server.address()));
+    if (!server.is_live() && !server.is_replaced()) {
+      add_problem(status, false, fmt::format("tablet server {} is down", server.address()));
+    } else if (server.is_live() && view.get_server({server.server_id()}).is_disk_full) {
+      add_problem(status, false, fmt::format("the disk of {} is full", server.address()));
+    }
   }
 }
 
@@ -138,14 +141,14 @@ void describe_open_scans(const Catalog& catalog, const ClusterView& view,
   response.mutable_open_scans()->Add(scans.begin(), scans.end());
 }
 
-void describe_problems(const Catalog& catalog, Status& response) {
+void describe_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
   const pb::TabletHealth& health = response.health();
   add_count_problem(response, true, health.unavailable_count(), "tablet", "unavailable");
   add_count_problem(response, true, health.leaderless_count(), "tablet", "leaderless");
   add_count_problem(response, false, health.under_replicated_count(), "tablet", "under-replicated");
   add_count_problem(response, false, response.waiting_replicas_size(), "replica",
                     "waiting for a disk check");
-  add_server_problems(response);
+  add_server_problems(view, response);
   add_gateway_problems(catalog, response);
   add_link_problems(response);
   auto& problems = *response.mutable_problems();

@@ -23,6 +23,7 @@ void describe_open_scans(const Catalog& catalog, const ClusterView& view,
                          const MasterOptions& options, pb::GetClusterStatusResponse& response);
 
 /// Requires that every other field is set.
-void describe_problems(const Catalog& catalog, pb::GetClusterStatusResponse& response);
+void describe_problems(const Catalog& catalog, const ClusterView& view,
+                       pb::GetClusterStatusResponse& response);
 
 }  // namespace nyala

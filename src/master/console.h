@@ -1,13 +1,31 @@
-// The read-only web console. Its files are in console/, and are compiled into the master.
+// The read-only web console: static files, and JSON from the leading master.
 #pragma once
+
+#include <map>
 
 #include "protocol/master_client.h"
 #include "server/server.h"
 
 namespace nyala {
 
-/// Serves the console's files, /api/status and /api/tables. The data comes from the leading master
-/// through `masters`, so every master serves the same console.
-void serve_console_page(MasterClient& masters, const std::string& path, HttpCallback on_response);
+/// Thread ownership: the event loop.
+class Console {
+ public:
+  /// `masters` must outlive this object.
+  Console(Environment& environment, const ServerOptions& options, MasterClient& masters);
+
+  void serve_page(const std::string& path, HttpCallback on_response);
+
+ private:
+  /// Returns the known consoles, and asks the masters for theirs in the background.
+  HttpResponse list_consoles();
+  void record_console(const Address& master_address, const Address& http_address);
+
+  MasterClient& masters_;
+  const Address own_address_;
+  RpcClient rpc_client_;
+  /// By the address of the master.
+  std::map<Address, Address> http_addresses_;
+};
 
 }  // namespace nyala

@@ -35,6 +35,22 @@ pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
   return position;
 }
 
+std::set<Address> choose_relay_addresses(
+    const Catalog& catalog, const ClusterView& view,
+    const std::vector<pb::GetClusterStatusResponse::BrokenLink>& links) {
+  constexpr size_t kRelayCount = 3;
+  std::set<Address> addresses;
+  if (links.empty()) return addresses;
+  for (const auto& link : links) addresses.insert({link.first_address(), link.second_address()});
+  const size_t max_size = addresses.size() + kRelayCount;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (addresses.size() < max_size && view.is_server_live(server_id)) {
+      addresses.insert(server.address());
+    }
+  }
+  return addresses;
+}
+
 void publish_health(MetricRegistry& registry, const pb::TabletHealth& health, size_t live_count,
                     size_t broken_link_count, bool is_leader) {
   const auto set_gauge = [&](std::string_view name, const std::string& help, size_t value) {
@@ -218,8 +234,9 @@ void Coordinator::update_health() {
   const size_t live_count =
       std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
                             [&](ServerId server_id) { return view.is_server_live(server_id); });
-  publish_health(environment_.get_metrics(), health, live_count,
-                 list_broken_links(get_catalog(), view).size(), true);
+  const auto links = list_broken_links(get_catalog(), view);
+  term_->relay_addresses = choose_relay_addresses(get_catalog(), view, links);
+  publish_health(environment_.get_metrics(), health, live_count, links.size(), true);
 }
 
 void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,

@@ -29,6 +29,8 @@ class Coordinator {
   ReconcilerState& get_reconciler_state() { return term_->reconciler_state; }
   /// As of the last pass, every tablet was fully replicated.
   bool is_fully_replicated() const { return term_->is_fully_replicated; }
+  /// HeartbeatResponse.relay_addresses, as of the last pass.
+  const std::set<Address>& get_relay_addresses() const { return term_->relay_addresses; }
 
   /// Runs `on_done` with success, possibly inside this call, once `is_satisfied` holds or `timeout`
   /// has elapsed. The condition is checked after each pass and in check_waiters.
@@ -47,6 +49,7 @@ class Coordinator {
     ClusterView view;
     ReconcilerState reconciler_state;
     bool is_fully_replicated = false;
+    std::set<Address> relay_addresses;
     MonotonicTime next_position_update_time;
     /// The tables that the DDL log through `examined_version` has changed, until they are ready.
     std::set<TableId> changing_table_ids;

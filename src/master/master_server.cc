@@ -32,6 +32,7 @@ class MasterServer final : public Server {
       : environment_(environment),
         options_(options),
         master_client_(environment, server_options.master_addresses),
+        console_(environment, server_options, master_client_),
         replica_(environment, {.on_leadership_change =
                                    std::bind_front(&Coordinator::set_leadership, &coordinator_),
                                .on_apply =
@@ -59,6 +60,7 @@ class MasterServer final : public Server {
                         count_known_voters(core_->get_host()));
     }
     master_client_.add_addresses(core_->list_peer_addresses());
+    core_->set_relay_addresses(master_client_.get_addresses());
     start_disk_check();
     return {};
   }
@@ -72,7 +74,7 @@ class MasterServer final : public Server {
   }
 
   void serve_page(const std::string& path, HttpCallback on_response) override {
-    serve_console_page(master_client_, path, std::move(on_response));
+    console_.serve_page(path, std::move(on_response));
   }
 
  private:
@@ -214,6 +216,7 @@ class MasterServer final : public Server {
   Environment& environment_;
   const MasterOptions options_;
   MasterClient master_client_;
+  Console console_;
   CatalogReplica replica_;
   Coordinator coordinator_;
   std::unique_ptr<ServerCore> core_;

@@ -7,6 +7,7 @@
 #include "master/cluster_report.h"
 #include "master/cluster_status.h"
 #include "master/master_group.h"
+#include "master/table_description.h"
 #include "master/tablet_recovery.h"
 #include "server/membership_conversion.h"
 
@@ -37,6 +38,10 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
   gate.register_handler(kHeartbeatMethod, kUnverified, *this, &ServerService::process_heartbeat);
   gate.register_handler(kGetClusterStatusMethod, kConfirmedLeader, *this,
                         &ServerService::get_cluster_status);
+  gate.register_handler(kReportGatewayMethod, kLeader, *this,
+                        &ServerService::process_gateway_report);
+  gate.register_handler(kDescribeTableMethod, kConfirmedLeader, *this,
+                        &ServerService::get_table_description);
   gate.register_handler(kListMastersMethod, kAnyMaster, *this, &ServerService::list_masters);
   gate.register_handler(kSetServerModeMethod, kLeader, *this, &ServerService::set_server_mode);
   gate.register_handler(kRecoverTabletsMethod, kConfirmedLeader, *this,
@@ -155,6 +160,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
     const std::vector<pb::IdRange> ranges = catalog.list_retired_ids();
     response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
   }
+  response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
+                                          coordinator_.get_relay_addresses().end());
   describe_masters(response);
   reply(response);
 }
@@ -193,8 +200,22 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
                  core_.get_host().get_peers(), response);
   describe_gateways(view, coordinator_.get_options(), response);
   describe_open_scans(catalog, view, coordinator_.get_options(), response);
-  describe_problems(catalog, response);
+  describe_problems(catalog, view, response);
   reply(response);
+}
+
+void ServerService::process_gateway_report(const pb::ReportGatewayRequest& request,
+                                           Reply<pb::ReportGatewayResponse> reply) {
+  coordinator_.get_view().apply_gateway_report(request.address(), request.open_scans());
+  reply(pb::ReportGatewayResponse());
+}
+
+void ServerService::get_table_description(const pb::DescribeTableRequest& request,
+                                          Reply<pb::DescribeTableResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  reply(catalog.find_table({request.table_id()}, {}).and_then([&](const pb::TableRecord* table) {
+    return make_table_description(catalog, coordinator_.get_view(), *table);
+  }));
 }
 
 void ServerService::list_masters(const pb::ListMastersRequest&,

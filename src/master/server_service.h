@@ -3,6 +3,7 @@
 
 #include "master/coordinator.h"
 #include "master/leader_gate.h"
+#include "protocol/console_methods.h"
 
 namespace nyala {
 
@@ -19,6 +20,10 @@ class ServerService {
   void process_heartbeat(const pb::HeartbeatRequest& request, Reply<pb::HeartbeatResponse> reply);
   void get_cluster_status(const pb::GetClusterStatusRequest& request,
                           Reply<pb::GetClusterStatusResponse> reply);
+  void process_gateway_report(const pb::ReportGatewayRequest& request,
+                              Reply<pb::ReportGatewayResponse> reply);
+  void get_table_description(const pb::DescribeTableRequest& request,
+                             Reply<pb::DescribeTableResponse> reply);
   void list_masters(const pb::ListMastersRequest& request, Reply<pb::ListMastersResponse> reply);
   void set_server_mode(const pb::SetServerModeRequest& request,
                        Reply<pb::SetServerModeResponse> reply);

@@ -73,6 +73,11 @@ std::vector<Address> PeerTransport::list_relay_addresses() const {
   for (const auto& [server_id, peer] : peers_) {
     if (peer.is_heard && !peer.is_relayed) addresses.push_back(peer.address);
   }
+  for (const Address& address : relay_addresses_) {
+    if (address != options_.address && !std::ranges::contains(addresses, address)) {
+      addresses.push_back(address);
+    }
+  }
   return addresses;
 }
 

@@ -80,7 +80,10 @@ class PeerTransport {
   /// Returns the empty string for an unknown server.
   Address get_peer_address(ServerId server_id) const;
   std::vector<PeerStatus> get_peers() const;
-  /// Returns the peers that may relay a connection to another one.
+  void set_relay_addresses(std::vector<Address> addresses) {
+    relay_addresses_ = std::move(addresses);
+  }
+  /// Returns the servers that may relay a connection to a peer.
   std::vector<Address> list_relay_addresses() const;
 
  private:
@@ -152,6 +155,7 @@ class PeerTransport {
   ServerHealth health_;
   size_t full_peer_count_ = 0;
   std::map<ServerId, Peer> peers_;
+  std::vector<Address> relay_addresses_;
   absl::flat_hash_map<ServerId, Peer*> peer_index_;
   std::vector<Peer*> peers_with_frames_;
   std::vector<LogEntry> received_entries_;

@@ -218,6 +218,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   WalPosition get_wal_position() const override { return context_->wal->get_durable_position(); }
 
+  void set_relay_addresses(std::vector<Address> addresses) override {
+    context_->transport->set_relay_addresses(std::move(addresses));
+  }
   std::vector<PeerStatus> get_peers() const override { return context_->transport->get_peers(); }
 
   void set_write_pressure(uint8_t percent) override { write_pressure_percent_ = percent; }

@@ -296,6 +296,8 @@ class ReplicaHost {
   virtual WalPosition get_wal_position() const = 0;
   /// Returns the servers that share a group with this one or have contacted it, ordered by ID.
   virtual std::vector<PeerStatus> get_peers() const = 0;
+  /// Names servers that may relay traffic to a peer, in addition to the other peers.
+  virtual void set_relay_addresses(std::vector<Address> addresses) = 0;
   /// Returns the memory that log entries use, for the server's memory limit.
   virtual size_t get_log_memory_bytes() const = 0;
 

@@ -36,6 +36,7 @@ class TabletService {
   virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;
   /// Must be cheap; the counts may be estimates.
   virtual TabletSummary get_tablet_summary(Replica& replica) = 0;
+  virtual const std::vector<pb::OpenScans>& get_open_scans() const = 0;
 };
 
 class ClusterMember : public Server {

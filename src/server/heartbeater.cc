@@ -108,6 +108,8 @@ void Heartbeater::send_heartbeat() {
   request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
   request.set_refuses_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
+  request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
+                                    service_.get_open_scans().end());
   request.set_is_relayed(master_client_.is_relayed());
   request.set_relayed_connection_count(core_.get_rpc_server().count_relayed_connections());
   add_peers(request);
@@ -194,6 +196,8 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   witness.observe_master_positions(response->master_positions());
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
+  core_.set_relay_addresses(
+      {response->relay_addresses().begin(), response->relay_addresses().end()});
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {
     retired_id_count_ = response->retired_id_count();

@@ -23,7 +23,8 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
     RETURN_IF_ERROR(core->replace_identity(opened.error().message));
   }
   core->rpc_server_.serve_as_relay([&server = *core](const Address& target) {
-    return std::ranges::contains(server.list_peer_addresses(), target);
+    return std::ranges::contains(server.relay_addresses_, target) ||
+           std::ranges::contains(server.list_peer_addresses(), target);
   });
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
   spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",
@@ -64,6 +65,7 @@ Result<void> ServerCore::open_host() {
                                                      std::move(host_options)));
   ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id()));
   host_ = std::move(host);
+  host_->set_relay_addresses(relay_addresses_);
   verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));
   return {};
 }
@@ -91,6 +93,11 @@ pb::CheckClaimRequest ServerCore::make_claim() const {
   claim.set_token(identity.token());
   claim.set_wal_position(host_->get_wal_position().value);
   return request;
+}
+
+void ServerCore::set_relay_addresses(std::vector<Address> addresses) {
+  relay_addresses_ = addresses;
+  host_->set_relay_addresses(std::move(addresses));
 }
 
 std::vector<Address> ServerCore::list_peer_addresses() const {

@@ -38,6 +38,8 @@ class ServerCore {
   pb::CheckClaimRequest make_claim() const;
   /// Returns the distinct addresses of the other members of this server's Raft groups.
   std::vector<Address> list_peer_addresses() const;
+  /// Names servers that relay for this one, and to which it relays, although they are no peers.
+  void set_relay_addresses(std::vector<Address> addresses);
   /// Continues with a new identity and an empty host. Requires that the host is passive.
   Result<void> replace_identity(std::string_view reason);
 
@@ -52,6 +54,7 @@ class ServerCore {
   ServerOptions options_;
   DataDirectory directory_;
   StateMachineFactory& factory_;
+  std::vector<Address> relay_addresses_;
   RpcServer rpc_server_;
   std::unique_ptr<ReplicaHost> host_;
   Witness witness_;

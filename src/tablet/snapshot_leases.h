@@ -27,6 +27,10 @@ class SnapshotLeases {
   Timestamp get_next_expiry() const {
     return expiries_.empty() ? kMaxTimestamp : expiries_.begin()->first;
   }
+  /// kMaxTimestamp if there is no lease.
+  Timestamp get_oldest_timestamp() const {
+    return timestamps_.empty() ? kMaxTimestamp : timestamps_.front();
+  }
   size_t get_lease_count() const { return leases_.size(); }
 
   void write_leases(ByteWriter& writer) const;

@@ -275,6 +275,7 @@ StateSummary TabletState::get_summary() const {
           .has_expiring_retry_records =
               retry_records_.has_expiring_records() || transactions_.has_records(),
           .lease_count = leases_.get_lease_count(),
+          .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
           .next_lease_expiry = leases_.get_next_expiry(),
           .first_unexecuted_time = queue.get_first_unexecuted_time(),
           .first_undecided_time = queue.get_first_undecided_time(),

@@ -28,6 +28,7 @@ struct StateSummary {
   size_t retry_record_bytes = 0;
   bool has_expiring_retry_records = false;
   size_t lease_count = 0;
+  Timestamp oldest_leased_timestamp = kMaxTimestamp;
   Timestamp next_lease_expiry = kMaxTimestamp;
 
   /// No snapshot from this timestamp on is complete, because work waits for a decision or for

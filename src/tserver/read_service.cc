@@ -133,8 +133,11 @@ void ReadService::start_read(Read read) {
   ++started_count_;
   read.call_token = read.responder.track_call();
   read.arrival_time = resources_.environment.get_loop().get_monotonic_time();
-  resources_.metrics.running_scans.Set(static_cast<double>(++running_count_));
-  if (running_count_ > kMaxReadCount) {
+  const std::vector<TabletId>& tablet_ids = read.request.tablets;
+  read.registration = running_reads_.emplace(running_reads_.end(), read.arrival_time,
+                                             tablet_ids.empty() ? TabletId{} : tablet_ids.front());
+  resources_.metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
+  if (running_reads_.size() > kMaxReadCount) {
     return finish_read(read, make_error(ErrorCode::kResourceExhausted,
                                         "the server is running {} reads", kMaxReadCount));
   }
@@ -287,7 +290,8 @@ void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, c
 
 void ReadService::finish_read(const Read& read, const Result<std::string>& response) {
   TabletServerMetrics& metrics = resources_.metrics;
-  metrics.running_scans.Set(static_cast<double>(--running_count_));
+  running_reads_.erase(read.registration);
+  metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
   metrics.scan_latency.Observe(convert_to_seconds(
       resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
   if (response) return read.responder.send_response(*response);

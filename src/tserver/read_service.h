@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "tserver/decision_wait.h"
@@ -19,12 +20,19 @@ class ReadService {
   /// Further reads are rejected with kResourceExhausted.
   static constexpr size_t kMaxReadCount = 4096;
 
+  struct RunningRead {
+    MonotonicTime arrival_time;
+    /// One of its tablets, or 0 if it has none.
+    TabletId tablet_id;
+  };
+
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
               TabletRegistry& registry, const MemoryBudget& budget, TabletServerMetrics& metrics);
 
   size_t get_memory_bytes() const { return resources_.memory_bytes; }
   uint64_t get_started_count() const { return started_count_; }
+  const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
 
  private:
   struct Read {
@@ -38,6 +46,7 @@ class ReadService {
     std::weak_ptr<void> call_token;
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
+    std::list<RunningRead>::iterator registration;
   };
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
@@ -66,7 +75,7 @@ class ReadService {
   TabletRegistry& registry_;
   ReadResources resources_;
   QueryAdmission admission_;
-  size_t running_count_ = 0;
+  std::list<RunningRead> running_reads_;
   uint64_t started_count_ = 0;
 };
 

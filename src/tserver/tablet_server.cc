@@ -8,6 +8,7 @@
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
 #include "tserver/decision_service.h"
+#include "tserver/open_scans.h"
 #include "tserver/read_service.h"
 #include "tserver/scrubber.h"
 #include "tserver/transaction_resolver.h"
@@ -116,6 +117,8 @@ class TabletServer final : public Server, public TabletService {
     return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes};
   }
 
+  const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
+
  private:
   void poll_tablets() {
     scheduler_.poll_tablets(host_->read_clock());
@@ -123,6 +126,9 @@ class TabletServer final : public Server, public TabletService {
     host_->set_storage_full(scheduler_.is_disk_full());
     balance_memory();
     update_tablet_metrics();
+    open_scans_ =
+        summarize_open_scans(*read_service_, registry_,
+                             environment_.get_loop().get_monotonic_time(), host_->read_clock());
     const uint64_t activity_count =
         registry_.get_apply_count() + read_service_->get_started_count();
     const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count &&
@@ -208,6 +214,8 @@ class TabletServer final : public Server, public TabletService {
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;
   uint64_t last_activity_count_ = 0;
+  /// As of the last poll.
+  std::vector<pb::OpenScans> open_scans_;
   Address own_address_;
   std::vector<Address> master_addresses_;
   /// These five are set by start_service.

@@ -3,9 +3,7 @@
 import base64
 import contextlib
 import json
-import os
 import re
-import shutil
 import subprocess
 import urllib.error
 import urllib.request
@@ -85,25 +83,6 @@ def test_the_servers_export_every_metric_of_the_console(cluster):
     names = set(re.findall(r'"(nyala_\w+)', script))
     assert len(names) > 10
     assert names <= set(re.findall(r"# TYPE (\w+)", metrics))
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")
-def test_the_console_shows_servers_and_escapes_table_names(cluster, tmp_path):
-    command = [
-        "chromium",
-        *(["--no-sandbox"] if os.geteuid() == 0 else []),
-        *("--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"),
-        *("--disable-quic", "--disable-component-update", "--disable-sync"),
-        *(f"--user-data-dir={tmp_path}", "--virtual-time-budget=1000", "--dump-dom"),
-        cluster.get_status()["console_url"],
-    ]
-    with cluster.open_connection() as connection:
-        connection.execute('CREATE TABLE "<b>bold</b>" (id int PRIMARY KEY)')
-        page = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
-        connection.execute('DROP TABLE "<b>bold</b>"')
-    assert "&lt;b&gt;bold&lt;/b&gt;" in page
-    assert "3 of 3" in page
-    assert cluster.get_node("tserver-2")["address"] in page
 
 
 def test_a_configured_master_enforces_credentials_and_the_http_password(free_addresses, tmp_path):

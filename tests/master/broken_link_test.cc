@@ -87,6 +87,15 @@ TEST_F(BrokenLinkTest, the_status_shows_tablets_without_a_connected_majority) {
   expect_progress(20s);
 }
 
+TEST_F(BrokenLinkTest, a_server_without_replicas_relays_for_a_tablet_that_lost_its_third) {
+  start_with_table(1, 3);
+  set_link_broken("tserver0", "tserver1", true);
+  restart_with_disk(get_tserver(2), nullptr);
+  expect_progress(10s);
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(get_tserver(2)).replica_count(), 12);
+}
+
 TEST_F(BrokenLinkTest, replicas_leave_a_broken_link_and_stay_away_until_it_works) {
   start_with_table(1, 5);
   ASSERT_GT(count_shared_tablets(get_tserver(0), get_tserver(1)), 0);

@@ -2,6 +2,10 @@
 "use strict";
 
 const REFRESH_INTERVAL_MS = 2000;
+// Above the two seconds for which the page's master tries to reach the leading one.
+const REQUEST_TIMEOUT_MS = 3000;
+const MAX_DATA_AGE_MS = 5500;
+const MAX_LISTED_PROBLEM_COUNT = 20;
 const CHART_WINDOW_MS = 5 * 60 * 1000;
 const MIN_CHART_WINDOW_MS = 30 * 1000;
 
@@ -16,6 +20,7 @@ const formatBytes = (bytes) =>
   formatScaled(Math.round(bytes), 1024, [" B", " KiB", " MiB", " GiB", " TiB"]);
 const formatSeconds = (seconds) => formatScaled(seconds * 1000, 1000, [" ms", " s"]);
 const formatByteRate = (bytes) => `${formatBytes(bytes)}/s`;
+const formatAge = (ms) => (ms < 120000 ? `${Math.floor(ms / 1000)} s` : `${Math.floor(ms / 60000)} min`);
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
 
 const getMetric = (server, name) => server.metrics.find((each) => each.name === name)?.value ?? 0;
@@ -27,24 +32,39 @@ const CHARTS = [
   ["Rows written per second", "nyala_written_rows_total:rate", sumValues, formatCount],
   ["Write p99, slowest server", "nyala_write_seconds:p99", findMaximum, formatSeconds],
   ["Rows scanned per second", "nyala_scanned_rows_total:rate", sumValues, formatCount],
-  ["Query p99, slowest server", "nyala_scan_seconds:p99", findMaximum, formatSeconds],
+  ["Scan request p99, slowest server", "nyala_scan_seconds:p99", findMaximum, formatSeconds],
   ["Safe-time wait p99, slowest server", "nyala_safe_time_wait_seconds:p99", findMaximum, formatSeconds],
   ["Memory", "nyala_memory_bytes", sumValues, formatBytes],
   ["Old row versions", "nyala_history_bytes", sumValues, formatBytes],
   ["Unflushed writes", "nyala_unflushed_bytes", sumValues, formatBytes],
   ["Delta depth: most rowsets awaiting a merge", "nyala_merge_backlog", findMaximum, formatCount],
   ["Most rowsets in one replica", "nyala_max_rowsets", findMaximum, formatCount],
-  ["Running scans", "nyala_running_scans", sumValues, formatCount],
+  ["Running scan requests", "nyala_running_scans", sumValues, formatCount],
   ["Replica copy traffic", "nyala_copy_sent_bytes_total:rate", sumValues, formatByteRate],
 ].map(([title, metric, combineValues, formatValue]) => ({
   title, metric, combineValues, formatValue, samples: [],
 }));
+
+// `updateTime` is on the wall clock, which unlike performance.now() runs while the computer sleeps.
+const pageState = { updateTime: Date.now(), error: null, consoles: [], refreshNumber: 0 };
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
   element.append(...children);
   return element;
+}
+
+function createLink(href, text) {
+  return Object.assign(createElement("a", "", text), { href });
+}
+
+const createTableLink = (id, name) => createLink(`#table=${id}`, name);
+
+// Returns null until the master has told its console's address.
+function createConsoleLink(masterAddress) {
+  const found = pageState.consoles.find((each) => each.master_address === masterAddress);
+  return found ? createLink(`${location.protocol}//${found.http_address}/`, found.http_address) : null;
 }
 
 function createShape(tag, attributes, ...children) {
@@ -60,11 +80,12 @@ function createPanel(label, value, valueClass, ...details) {
 }
 
 // Returns a text and the class that colors it.
-function describeHealth(health) {
-  if (health.unavailable_count) return [`${health.unavailable_count} unavailable`, "bad"];
-  if (health.leaderless_count) return [`${health.leaderless_count} leaderless`, "bad"];
+function describeHealth(health, includesCount = true) {
+  const describeCount = (count, state) => (includesCount ? `${count} ${state}` : state);
+  if (health.unavailable_count) return [describeCount(health.unavailable_count, "unavailable"), "bad"];
+  if (health.leaderless_count) return [describeCount(health.leaderless_count, "leaderless"), "bad"];
   if (health.under_replicated_count) {
-    return [`${health.under_replicated_count} under-replicated`, "warning"];
+    return [describeCount(health.under_replicated_count, "under-replicated"), "warning"];
   }
   return ["healthy", "good"];
 }
@@ -83,7 +104,7 @@ function describeMasterState(master, leaderId) {
   return master.member.is_learner ? ["joining", "warning"] : ["follower", ""];
 }
 
-// `columns` maps a heading to a function that returns a text, or a text and a class.
+// `columns` maps a heading to a function that returns a text, a node, or a text and a class.
 function drawTable(id, rows, columns) {
   const createCell = (content) =>
     Array.isArray(content) ? createElement("td", content[1], content[0]) : createElement("td", "", content);
@@ -111,30 +132,44 @@ function drawChart(chart, servers, now) {
   return createPanel(chart.title, chart.formatValue(value), "", plot, axis);
 }
 
-function drawSummary({ servers, health }) {
+function drawSummary({ servers, health, open_scans: scans }) {
   const liveCount = servers.filter((server) => server.is_live).length;
   const sumMetric = (name) => sumValues(servers.map((server) => getMetric(server, name)));
   document.getElementById("summary").replaceChildren(
     createPanel("Live tablet servers", `${liveCount} of ${servers.length}`,
-      liveCount < servers.length ? "warning" : ""),
+      liveCount === 0 ? "bad" : liveCount < servers.length ? "warning" : ""),
     createPanel("Tablets", health.tablet_count, ""),
     createPanel("Unavailable", health.unavailable_count, health.unavailable_count ? "bad" : ""),
     createPanel("Under-replicated", health.under_replicated_count,
       health.under_replicated_count ? "warning" : ""),
     createPanel("Running copies", health.moving_count, ""),
-    createPanel("Running scans", sumMetric("nyala_running_scans"), ""),
+    createPanel("Oldest open query", scans.length ? formatAge(scans[0].max_age_ms) : "none", ""),
     createPanel("Disk, all replicas", formatBytes(sumMetric("nyala_disk_bytes")), ""));
 }
 
+// A partial sum would look like a smaller table.
+const showStatistic = (name, formatValue) => ({ statistics }) =>
+  statistics.unreported_tablet_count ? ["unknown", "warning"] : formatValue(Number(statistics[name]));
+
+const STATISTICS_COLUMNS = {
+  "Estimated rows": showStatistic("row_count", (count) => `\u2264 ${formatCount(count)}`),
+  "Size of one replica": showStatistic("disk_bytes", formatBytes),
+};
+
 function drawTables(status, tables) {
   drawTable("tables", tables, {
-    Name: (entry) => entry.table.name,
+    Name: (entry) => createTableLink(entry.table.table_id, entry.table.name),
     Health: (entry) => describeHealth(entry.health),
     Tablets: (entry) => entry.health.tablet_count,
     Replicas: (entry) => entry.table.replication_factor,
-    Rows: (entry) => formatCount(Number(entry.statistics.row_count)),
-    "Size of one replica": (entry) => formatBytes(Number(entry.statistics.disk_bytes)),
+    ...STATISTICS_COLUMNS,
     "History window": (entry) => `${entry.table.history_window_ms / 1000} s`,
+  });
+  drawTable("scans", status.open_scans, {
+    Table: (scans) => createTableLink(scans.table_id, scans.table_name),
+    State: (scans) => (scans.is_lease ? "held by a cursor or transaction" : "running"),
+    Count: (scans) => scans.count,
+    Oldest: (scans) => formatAge(scans.max_age_ms),
   });
   const showMetric = (name, formatValue) => (server) =>
     server.is_live ? formatValue(getMetric(server, name)) : "";
@@ -146,7 +181,7 @@ function drawTables(status, tables) {
     Leaders: (server) => server.leader_count,
     "Rows/s": showMetric("nyala_written_rows_total:rate", formatCount),
     "Write p99": showMetric("nyala_write_seconds:p99", formatSeconds),
-    "Query p99": showMetric("nyala_scan_seconds:p99", formatSeconds),
+    "Scan request p99": showMetric("nyala_scan_seconds:p99", formatSeconds),
     Scans: showMetric("nyala_running_scans", formatCount),
     "Most rowsets": showMetric("nyala_max_rowsets", formatCount),
     Memory: showMetric("nyala_memory_bytes", formatBytes),
@@ -157,6 +192,33 @@ function drawTables(status, tables) {
     Address: (master) => master.member.address,
     State: (master) => describeMasterState(master, status.leader_id),
     "Server ID": (master) => formatId(master.member.server_id),
+    Console: (master) => createConsoleLink(master.member.address) ?? "",
+  });
+  drawTable("gateways", status.gateways, {
+    Address: (gateway) => gateway.address,
+    State: (gateway) => (gateway.is_live ? ["live", "good"] : ["down", "bad"]),
+  });
+}
+
+// `table` is null if it does not exist.
+function drawTablePage(table) {
+  document.getElementById("table-name").textContent = table?.name ?? "This table does not exist";
+  drawTable("columns", table?.columns ?? [], {
+    Name: (column) => column.name,
+    Type: (column) => column.type,
+    Nullable: (column) => (column.is_nullable ? "yes" : "no"),
+    "Primary key position": (column) => column.key_position || "",
+  });
+  const createReplicaLabel = (replica) => createElement("span", replica.is_healthy ? "" : "bad",
+    replica.address, replica.is_leader ? " (leader)" : "", replica.is_learner ? " (copying)" : "",
+    replica.is_healthy || replica.is_learner ? "" : " (down)", "\u2003");
+  drawTable("tablets", table?.tablets ?? [], {
+    ID: (tablet) => tablet.tablet_id,
+    Health: (tablet) => describeHealth(tablet.health, false),
+    Bucket: (tablet) => tablet.bucket,
+    Range: (tablet) => tablet.range,
+    Replicas: (tablet) => createElement("span", "", ...tablet.replicas.map(createReplicaLabel)),
+    ...STATISTICS_COLUMNS,
   });
 }
 
@@ -166,31 +228,82 @@ function drawBadge([text, className]) {
   badge.className = `badge ${className}`;
 }
 
+function drawProblems(problems) {
+  const [first = ["healthy", "good"], ...others] = problems;
+  drawBadge([first[0] + (others.length ? `, and ${others.length} more` : ""), first[1]]);
+  const list = document.getElementById("problems");
+  list.hidden = problems.length === 0;
+  list.replaceChildren(...problems.slice(0, MAX_LISTED_PROBLEM_COUNT)
+    .map(([text, className]) => createElement("li", className, text)));
+}
+
+// Has its own timer, so that it does not depend on any request ending.
+function drawStaleness() {
+  const ageMs = Date.now() - pageState.updateTime;
+  const isStale = pageState.error !== null || ageMs > MAX_DATA_AGE_MS;
+  const banner = document.getElementById("stale");
+  document.body.classList.toggle("stale", isStale);
+  banner.hidden = !isStale;
+  if (!isStale) return banner.replaceChildren();
+  drawBadge(["stale", "bad"]);
+  // The links are created once, so that a redraw does not swallow a click.
+  if (!banner.hasChildNodes()) {
+    const links = pageState.consoles.filter((each) => !each.is_local)
+      .map((each) => createConsoleLink(each.master_address));
+    banner.append(createElement("span", ""), links.length ? " Other consoles:" : "", ...links);
+  }
+  banner.firstChild.textContent =
+    `These figures are ${formatAge(ageMs)} old. ${pageState.error ?? "This master does not respond."}`;
+}
+
+// Returns null for status 404.
 async function fetchJson(path) {
   // Without credentials in the address, which fetch refuses.
-  const response = await fetch(new URL(path, location.origin + location.pathname));
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+    throw new Error("This master does not respond.");
+  });
+  if (response.status === 404) return null;
+  if (response.status === 503) throw new Error("This master cannot reach a leading master.");
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
 
-async function refreshPage() {
-  const errorText = document.getElementById("error");
-  try {
-    const [status, { tables }] = await Promise.all(["api/status", "api/tables"].map(fetchJson));
-    const now = performance.now();
-    document.getElementById("cluster").textContent = `cluster ${formatId(status.cluster_id)}`;
-    document.getElementById("charts").replaceChildren(
-      ...CHARTS.map((chart) => drawChart(chart, status.servers, now)));
-    drawBadge(describeHealth(status.health));
-    drawSummary(status);
-    drawTables(status, tables);
-    errorText.hidden = true;
-  } catch (error) {
-    drawBadge(["no leading master", "bad"]);
-    errorText.textContent = `The figures below are not current: ${error.message}`;
-    errorText.hidden = false;
-  }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+function drawPage(status, details, showsTable) {
+  const now = performance.now();
+  document.getElementById("cluster").textContent = `cluster ${formatId(status.cluster_id)}`;
+  document.getElementById("charts").replaceChildren(
+    ...CHARTS.map((chart) => drawChart(chart, status.servers, now)));
+  drawProblems(status.problems.map((each) => [each.description, each.is_critical ? "bad" : "warning"]));
+  document.getElementById("overview").hidden = showsTable;
+  document.getElementById("table-page").hidden = !showsTable;
+  if (showsTable) return drawTablePage(details);
+  drawSummary(status);
+  drawTables(status, details.tables);
 }
 
+// A later call supersedes this one and its timer.
+async function refreshPage() {
+  const refreshNumber = ++pageState.refreshNumber;
+  const isSuperseded = () => refreshNumber !== pageState.refreshNumber;
+  const tableId = /^#table=(\d+)$/.exec(location.hash)?.[1];
+  try {
+    const [status, details] = await Promise.all([
+      fetchJson("api/status"),
+      fetchJson(tableId ? `api/tables/${tableId}` : "api/tables"),
+      fetchJson("api/consoles").then((response) => (pageState.consoles = response.consoles)),
+    ]);
+    if (isSuperseded()) return;
+    drawPage(status, details, tableId !== undefined);
+    Object.assign(pageState, { updateTime: Date.now(), error: null });
+  } catch (error) {
+    if (isSuperseded()) return;
+    pageState.error = error.message;
+  }
+  drawStaleness();
+  setTimeout(() => isSuperseded() || refreshPage(), REFRESH_INTERVAL_MS);
+}
+
+addEventListener("hashchange", refreshPage);
+setInterval(drawStaleness, 500);
 refreshPage();

@@ -1,0 +1,121 @@
+#include "client/master_call.h"
+#include "protocol/console_methods.h"
+
+#include "gateway/status_worker.h"
+
+#include <unistd.h>
+
+#include "gateway/backend_client.h"
+#include "gateway/data_directory.h"
+#include "gateway/ddl/ddl_replay.h"
+
+extern "C" {
+#include <catalog/pg_database_d.h>
+#include <executor/spi.h>
+#include <postmaster/bgworker.h>
+#include <postmaster/postmaster.h>
+#include <storage/latch.h>
+#include <tcop/tcopprot.h>
+#include <utils/snapmgr.h>
+#include <utils/wait_classes.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr long kReportIntervalMs = 1000;
+constexpr Duration kReportTimeout = std::chrono::seconds(3);
+
+/// A statement, a cursor and a transaction all lock the tables that they use until they end.
+constexpr char kOpenScansSql[] = R"(
+SELECT CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END,
+       state <> 'active', count(DISTINCT pid),
+       greatest(0, 1000 * extract(epoch FROM clock_timestamp() -
+                min(CASE state WHEN 'active' THEN query_start ELSE xact_start END)))::bigint
+FROM pg_locks JOIN pg_stat_get_activity(NULL) USING (pid)
+     JOIN pg_class ON pg_class.oid = relation JOIN pg_am ON pg_am.oid = relam
+     JOIN pg_namespace ON pg_namespace.oid = relnamespace
+WHERE amname = 'nyala' AND backend_type = 'client backend' AND xact_start IS NOT NULL
+GROUP BY 1, 2)";
+
+std::string get_gateway_address() {
+  std::string host = ListenAddresses;
+  if (host == "*" || host == "0.0.0.0" || host == "::") {
+    char name[HOST_NAME_MAX + 1] = {};
+    gethostname(name, HOST_NAME_MAX);
+    host = name;
+  }
+  return fmt::format("{}:{}", host, PostPortNumber);
+}
+
+void add_open_scans(pb::ReportGatewayRequest& request) {
+  pg_call([] {
+    PushActiveSnapshot(GetTransactionSnapshot());
+    SPI_connect();
+    SPI_execute(kOpenScansSql, true, 0);
+  });
+  for (uint64_t row_index = 0; row_index < SPI_processed; ++row_index) {
+    const auto get_text = [&](int column_number) -> std::string {
+      return pg_call([&] {
+        return SPI_getvalue(SPI_tuptable->vals[row_index], SPI_tuptable->tupdesc, column_number);
+      });
+    };
+    pb::OpenScans& scans = *request.add_open_scans();
+    scans.set_table_name(get_text(1));
+    scans.set_is_lease(get_text(2) == "t");
+    scans.set_count(std::stoul(get_text(3)));
+    scans.set_max_age_ms(std::stoull(get_text(4)));
+  }
+  pg_call([] {
+    SPI_finish();
+    PopActiveSnapshot();
+  });
+}
+
+void wait_for_interval() {
+  pg_call([] {
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kReportIntervalMs,
+              PG_WAIT_EXTENSION);
+    ResetLatch(MyLatch);
+    CHECK_FOR_INTERRUPTS();
+  });
+}
+
+[[noreturn]] void run_status_worker() {
+  pb::ReportGatewayRequest request;
+  request.set_address(get_gateway_address());
+  // The catalog worker renames the database at its start, and a gateway serves nobody before that.
+  while (access(gateway_files::kReadyMarker, F_OK) != 0) wait_for_interval();
+  pg_call([] {
+    BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
+    SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
+    SetConfigOption("search_path", "pg_catalog", PGC_SUSET, PGC_S_OVERRIDE);
+  });
+  for (;; wait_for_interval()) {
+    request.clear_open_scans();
+    run_transaction([&] { add_open_scans(request); });
+    // The masters show a gateway whose reports fail as down.
+    std::ignore = call_master(get_backend_client(), kReportGatewayMethod, request, kReportTimeout);
+  }
+}
+
+}  // namespace
+
+void register_status_worker() {
+  BackgroundWorker worker{.bgw_name = "nyala status worker",
+                          .bgw_type = "nyala status worker",
+                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
+                          .bgw_restart_time = 1,
+                          .bgw_function_name = "nyala_run_status_worker"};
+  snprintf(worker.bgw_library_name, MAXPGPATH, "%s/%s", DataDir, gateway_files::kExtension);
+  RegisterBackgroundWorker(&worker);
+}
+
+}  // namespace nyala
+
+extern "C" PGDLLEXPORT void nyala_run_status_worker(Datum) {
+  pqsignal(SIGTERM, die);
+  BackgroundWorkerUnblockSignals();
+  nyala::cpp_call(nyala::run_status_worker);
+}

@@ -1,0 +1,197 @@
+"""The console in Chromium, through playwright-core. .ci/run installs both."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from cluster_control import REPOSITORY_DIRECTORY, wait_until
+
+NODE_MODULES = REPOSITORY_DIRECTORY / "build/node/node_modules"
+CHROMIUM = shutil.which("chromium")
+
+pytestmark = pytest.mark.skipif(
+    not (CHROMIUM and (NODE_MODULES / "playwright-core").exists()) and "CI" not in os.environ,
+    reason="needs chromium and playwright-core",
+)
+
+
+class Page:
+    def __init__(self, url):
+        self.process = subprocess.Popen(
+            ["node", Path(__file__).parent / "browser.js", CHROMIUM, url],
+            env=os.environ | {"NODE_PATH": str(NODE_MODULES)},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    def call_method(self, *method_and_arguments):
+        print(json.dumps(method_and_arguments), file=self.process.stdin, flush=True)
+        response = json.loads(self.process.stdout.readline())
+        assert response["errors"] == []
+        return response.get("value")
+
+    def evaluate_all(self, selector, expression):
+        """Returns `expression` for each `node` that matches `selector`."""
+        nodes = f"[...document.querySelectorAll({json.dumps(selector)})]"
+        return self.call_method("evaluate", f"{nodes}.map((node) => {expression})")
+
+    def get_text(self, selector):
+        return "\n".join(self.evaluate_all(selector, "node.textContent"))
+
+    def get_rows(self, table_id):
+        cells = "[...node.cells].map((cell) => cell.textContent)"
+        return self.evaluate_all(f"#{table_id} tr:has(td)", cells)
+
+    def wait_for_badge(self, text):
+        wait_until(lambda: self.get_text("#health").startswith(text))
+
+    def wait_for_problem(self, text):
+        wait_until(lambda: text in self.get_text("#problems"))
+        assert self.get_text("#health") != "healthy"
+
+
+@pytest.fixture
+def open_console(tmp_path):
+    """Opens the console of master-0, and leaves a last screenshot in the test's directory."""
+    pages = []
+
+    def open_page(cluster):
+        address = cluster.get_node("master-0")["http_address"]
+        pages.append(Page(f"http://nyala:{cluster.get_status()['http_password']}@{address}/"))
+        pages[-1].wait_for_badge("healthy")
+        return pages[-1]
+
+    yield open_page
+    for page in pages:
+        with page.process:
+            page.call_method("screenshot", {"path": str(tmp_path / "console.png")})
+
+
+@pytest.mark.parametrize("fault", ["pause_nodes", "kill_nodes"])
+def test_the_page_of_a_failed_master_is_stale_and_links_to_the_others(
+    create_cluster, open_console, fault
+):
+    cluster = create_cluster(masters=3)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    page = open_console(cluster)
+    wait_until(lambda: len(page.evaluate_all("#masters a", "node.href")) == 3)
+    page.call_method("evaluate", "scrollTo(0, document.body.scrollHeight)")
+    getattr(cluster, fault)("master-0")
+    cluster.kill_nodes("tserver-0", "tserver-1")
+
+    page.wait_for_badge("stale")
+    assert "This master" in page.get_text("#stale")
+    assert page.call_method("evaluate", "scrollY") > 0
+    for box in page.evaluate_all("#health, #stale", "node.getBoundingClientRect().toJSON()"):
+        assert 0 <= box["top"] < box["bottom"] < 720
+    assert sorted(page.evaluate_all("#stale a", "node.host")) == sorted(
+        cluster.get_node(name)["http_address"] for name in ("master-1", "master-2")
+    )
+
+    page.call_method("click", "#stale a")
+    page.wait_for_problem("tablets are unavailable")
+    page.wait_for_problem(f"master {cluster.get_node('master-0')['address']} is down")
+    cluster.resume_nodes("master-0")
+
+
+def test_the_page_recovers_with_its_master(create_cluster, open_console):
+    cluster = create_cluster(masters=1)
+    page = open_console(cluster)
+    cluster.pause_nodes("master-0")
+    page.wait_for_badge("stale")
+    cluster.resume_nodes("master-0")
+    page.wait_for_badge("healthy")
+    assert page.evaluate_all("#stale", "node.hidden") == [True]
+
+
+def test_an_empty_cluster_with_a_dead_process_is_not_healthy(create_cluster, open_console):
+    cluster = create_cluster(masters=3)
+    page = open_console(cluster)
+    wait_until(lambda: page.get_rows("gateways"))
+    assert "3 of 3" in page.get_text("#summary")
+    assert cluster.get_node("tserver-2")["address"] in page.get_text("#servers")
+    for names, problem in [
+        (["gateway-0"], "no gateway is live"),
+        (cluster.list_node_names("tserver"), "no tablet server is live"),
+        (["master-2"], f"master {cluster.get_node('master-2')['address']} is down"),
+    ]:
+        cluster.kill_nodes(*names)
+        page.wait_for_problem(problem)
+        assert problem in cluster.run_command("status").stdout
+        cluster.start_nodes(*names)
+        page.wait_for_badge("healthy")
+
+
+def test_long_queries_and_cursors_are_listed_with_table_and_age(create_cluster, open_console):
+    cluster = create_cluster(masters=1)
+    page = open_console(cluster)
+
+    def get_age_seconds(table, state):
+        rows = [row for row in page.get_rows("scans") if row[0] == table and state in row[1]]
+        return int(rows[0][3].removesuffix(" s")) if rows else 0
+
+    with cluster.open_connection() as sleeper, cluster.open_connection() as holder:
+        for table in ("slow", "held"):
+            holder.execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
+            holder.execute(f"INSERT INTO {table} VALUES (1), (2)")
+        holder.execute("BEGIN; DECLARE rows CURSOR FOR SELECT * FROM held; FETCH 1 FROM rows")
+        with ThreadPoolExecutor() as pool:
+            query = pool.submit(sleeper.execute, "SELECT pg_sleep(300) FROM slow")
+            try:
+                wait_until(lambda: get_age_seconds("slow", "running") >= 3)
+                wait_until(lambda: get_age_seconds("held", "cursor") >= 3)
+            finally:
+                sleeper.cancel()
+            assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
+    wait_until(lambda: page.get_rows("scans") == [])
+
+
+def test_a_table_page_shows_columns_and_tablets_as_text(create_cluster, open_console):
+    cluster = create_cluster(masters=1)
+    with cluster.open_connection() as connection:
+        connection.execute(
+            'CREATE TABLE "<b>t</b>" (id int, day date, "<img src=x>" numeric(8, 3),'
+            " PRIMARY KEY (id, day)) PARTITION BY RANGE (day) WITH (tablets = 2)"
+        )
+        connection.execute(
+            "SELECT nyala.add_range_partition('\"<b>t</b>\"', '2026-01-01', '2026-02-01')"
+        )
+    page = open_console(cluster)
+    page.call_method("click", "#tables a")
+    wait_until(lambda: page.get_text("#table-name") == "<b>t</b>")
+    assert page.get_rows("columns") == [
+        ["id", "integer", "no", "1"],
+        ["day", "date", "no", "2"],
+        ["<img src=x>", "numeric(8,3)", "yes", ""],
+    ]
+    tablets = page.get_rows("tablets")
+    assert [row[1:4] for row in tablets] == [
+        ["healthy", bucket, "[2026-01-01, 2026-02-01)"] for bucket in "01"
+    ]
+    for row in tablets:
+        assert len(re.findall(r":\d+", row[4])) == 3
+        assert row[4].count("(leader)") == 1
+    assert page.evaluate_all("b, img", "node.tagName") == []
+
+
+def test_row_counts_are_marked_as_bounds_or_unknown(create_cluster, open_console):
+    cluster = create_cluster(masters=1)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE events (id int PRIMARY KEY)")
+        connection.execute("INSERT INTO events SELECT generate_series(1, 500)")
+    page = open_console(cluster)
+    wait_until(lambda: page.get_rows("tables")[0][4] == "≤ 500")
+    assert "Estimated rows" in page.get_text("#tables th")
+    cluster.kill_nodes("tserver-0", "tserver-1", "master-0")
+    cluster.start_nodes("master-0", wait=False)
+    page.wait_for_problem("tablets are unavailable")
+    wait_until(lambda: page.get_rows("tables")[0][4] == "unknown")
+    assert "unknown" in cluster.run_command("tables").stdout
