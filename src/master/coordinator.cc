@@ -18,6 +18,9 @@ constexpr Duration kBusyPassInterval = 100ms;
 constexpr Duration kPassSpacingPerTablet = 10us;
 /// A statement waits for the passes over its tables, so these may use half of the event loop.
 constexpr Duration kTablePassSpacingPerTablet = 2us;
+/// For kIdlePassInterval after a catalog change, full passes are this much rarer: most reports then
+/// concern the change, and each full pass would delay the next one.
+constexpr int kChangeSpacingFactor = 10;
 /// Bounds how much newer than the last persisted position an undetected old disk can be.
 constexpr Duration kPositionUpdateInterval = 900ms;
 constexpr size_t kMaxWaiterCount = 10000;
@@ -128,6 +131,7 @@ void Coordinator::schedule_table_pass() {
   const auto& ddl_log = get_catalog().get_ddl_log();
   for (; term_->examined_version < ddl_log.size(); ++term_->examined_version) {
     for (const auto& change : ddl_log[term_->examined_version].changes()) {
+      term_->change_time = loop_.get_monotonic_time();
       term_->changing_table_ids.insert({change.table().table_id()});
     }
   }
@@ -168,7 +172,9 @@ void Coordinator::run_table_pass() {
 void Coordinator::start_pass_timer(Duration delay) {
   const MonotonicTime now = loop_.get_monotonic_time();
   const auto tablet_count = static_cast<int64_t>(get_catalog().get_tablets().size());
-  const Duration spacing = std::min(kPassSpacingPerTablet * tablet_count, kIdlePassInterval);
+  const int factor = now < term_->change_time + kIdlePassInterval ? kChangeSpacingFactor : 1;
+  const Duration spacing =
+      std::min(factor * kPassSpacingPerTablet * tablet_count, kIdlePassInterval);
   const MonotonicTime deadline = std::max(now + delay, last_pass_time_ + spacing);
   if (pass_timer_) {
     if (pass_deadline_ <= deadline) return;

@@ -54,6 +54,7 @@ class Coordinator {
     /// The tables that the DDL log through `examined_version` has changed, until they are ready.
     std::set<TableId> changing_table_ids;
     uint64_t examined_version = 0;
+    MonotonicTime change_time;
     MonotonicTime next_table_pass_time;
   };
 

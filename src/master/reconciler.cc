@@ -41,7 +41,6 @@ class ReconciliationPass {
       const auto table = catalog_.get_tables().find(table_id);
       if (table != catalog_.get_tables().end()) tables.push_back(&table->second);
     }
-    for (const pb::TableRecord* table : tables) add_table_load(*table);
     for (ServerLoad& server : load_.get_servers()) {
       server.total = state_.server_totals[server.server_id];
     }
@@ -56,13 +55,18 @@ class ReconciliationPass {
   }
 
  private:
-  /// Placement needs the counts of the table's existing tablets.
-  void add_table_load(const pb::TableRecord& table) {
-    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table)) return;
+  /// Adds the counts that placement needs of the table's existing tablets, which the servers'
+  /// totals include already.
+  void add_table_counts(const pb::TableRecord& table) {
+    const TableId table_id{table.definition().table_id()};
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const TabletId tablet_id : list_tablet_ids(table, range)) {
-        load_.add_tablet(tablet_id, {table.definition().table_id()},
-                         catalog_.get_tablets().at(tablet_id).membership());
+        const pb::Membership& membership = catalog_.get_tablets().at(tablet_id).membership();
+        for (const pb::Member& member : membership.members()) {
+          ReplicaCounts& counts = load_.get_server({member.server_id()}).tables[table_id];
+          ++counts.replica_count;
+          counts.leader_count += member.server_id() == membership.preferred_leader();
+        }
       }
     }
   }
@@ -168,6 +172,8 @@ class ReconciliationPass {
   }
 
   void place_new_ranges(const pb::TableRecord& table) {
+    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table)) return;
+    if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
       if (range.has_initial_table()) continue;
       const auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},

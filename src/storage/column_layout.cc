@@ -47,18 +47,17 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
 
 std::shared_ptr<const ColumnLayout> LayoutRegistry::get_layout(
     Schema schema, const std::shared_ptr<const ColumnLayout>& previous) {
-  std::string encoded_schema = encode_schema(schema);
+  std::pair key(encode_schema(schema), previous.get());
   const std::scoped_lock lock(mutex_);
-  for (auto [entry, end] = entries_.equal_range(encoded_schema); entry != end; ++entry) {
-    const Entry& candidate = entry->second;
-    if (candidate.has_previous != (previous != nullptr) || candidate.previous.lock() != previous) {
-      continue;
-    }
-    if (auto layout = candidate.layout.lock()) return layout;
+  if (entries_.size() >= sweep_size_) {
+    std::erase_if(entries_, [](const auto& entry) { return entry.second.layout.expired(); });
+    sweep_size_ = 2 * entries_.size() + 1;
   }
-  std::erase_if(entries_, [](const auto& entry) { return entry.second.layout.expired(); });
-  auto layout = std::make_shared<const ColumnLayout>(std::move(schema), previous.get(), account_);
-  entries_.emplace(std::move(encoded_schema), Entry{previous, previous != nullptr, layout});
+  Entry& entry = entries_[std::move(key)];
+  std::shared_ptr<const ColumnLayout> layout = entry.layout.lock();
+  if (layout && entry.previous.lock() == previous) return layout;
+  layout = std::make_shared<const ColumnLayout>(std::move(schema), previous.get(), account_);
+  entry = {previous, layout};
   return layout;
 }
 

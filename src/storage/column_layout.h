@@ -91,14 +91,15 @@ class LayoutRegistry {
   struct Entry {
     /// Expired also if there was no previous layout.
     std::weak_ptr<const ColumnLayout> previous;
-    bool has_previous = false;
     std::weak_ptr<const ColumnLayout> layout;
   };
 
   MemoryAccount& account_;
   std::mutex mutex_;
-  /// By encoded schema.
-  std::multimap<std::string, Entry> entries_;
+  /// By encoded schema and previous layout, whose address may since have been reused.
+  std::map<std::pair<std::string, const ColumnLayout*>, Entry> entries_;
+  /// Expired entries are removed when the registry has this size.
+  size_t sweep_size_ = 0;
 };
 
 }  // namespace nyala::storage
