@@ -37,3 +37,26 @@ only 4 copies per target run at once, so an early start wastes little. It is 30 
 - The same test found a move that never ended, because another member than its source had been removed. It blocked that
   tablet's repair until the next failover.
 - A server with a hung disk kept sending heartbeats, so its tablets stayed one replica short. It now falls silent.
+
+## The cost of one change
+
+In 0.2.0, each further 200 `add_range_partition` calls took 9, 22, 39 and 68 s, and `CREATE TABLE` grew likewise. A change needs
+several passes in turn, and passes were spaced by 10 µs per tablet of the cluster. `bench/catalog_growth.py` times rounds of 200
+changes. These are single runs with 3 tablet servers, on 32 cores at a load of 70 to 115, and so are rough:
+
+| Version | `CREATE TABLE`, s | `add_range_partition`, s |
+|---|---|---|
+| Changed tables get passes of their own | 10.9, 13.6, 20.2, 24.7 | 14.6, 33.8 |
+| And the three changes below | 8.8, 9.0, 10.7, 11.2 | 11.5, 22.6, 27.8, 36.1 |
+
+The first step was expected to be enough. `perf` showed three more costs:
+
+- The reports of each change still triggered full passes, which took half of the master's event loop. They are now ten times
+  rarer during the second after a change.
+- A table's pass counted its replicas for placement each time, and not only when it placed a range.
+- The tablets of each range have their own column layout, and every schema change of every range scanned all layouts: a third
+  of a tablet server's time. The registry is now keyed by the previous layout, and swept when it has doubled.
+
+Adding a range still costs time linear in the *table's* tablets, because each must commit the new schema version before the range
+accepts writes. That is what stops a client with old routes from missing the range. Telling only the adjacent ranges would not
+cover a scan of a list of keys; a separate version for routes would need a check in every scan, and was not built.
