@@ -28,9 +28,14 @@ void RaftGroup::trust_state() {
 }
 
 void RaftGroup::repeat_state_requests(bool includes_responders) {
-  std::erase_if(requested_ids_, [&](ServerId server_id) {
-    return includes_responders || !member_states_.contains(server_id);
-  });
+  // A replica without a configuration knows its group only by these IDs.
+  for (const ServerId server_id : std::exchange(requested_ids_, {})) {
+    if (!member_states_.contains(server_id)) {
+      send_state_request(server_id);
+    } else if (!includes_responders) {
+      requested_ids_.insert(server_id);
+    }
+  }
   if (is_unverified()) advance_verification();
 }
 
