@@ -28,7 +28,7 @@ Result<std::vector<WriteBatch>> read_batches(const std::string& path, const Sche
   std::vector<WriteBatch> batches;
   for (auto next_rows : *reader) {
     ASSIGN_OR_RETURN(const auto rows, convert_result(std::move(next_rows)));
-    ASSIGN_OR_RETURN(batches.emplace_back(), converter.convert_batch(*rows, 0));
+    ASSIGN_OR_RETURN(batches.emplace_back(), converter.convert_batch(*rows, 0, {}));
   }
   return batches;
 }
