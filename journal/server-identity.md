@@ -122,6 +122,10 @@ the second while the first still waited, as an operator would. Readiness now inc
 `nyala trust-disk` first ended the waiting at once. Run a moment after the missing server had returned, it lost 65 of 300 rows on real
 processes, because that server's responses were still being synced. It now excuses only the voters that are down.
 
+The simulator, with images of any age, found three more faults, none of which lost data. A start that failed between a rename and its
+sync left a token that a power loss then removed, so an intact disk was refused as old. A replica without a log never repeated a lost
+request. And the replicas of a dropped tablet waited for one that was already deleted, of which a restarted master never learned.
+
 **Not covered.** A group with one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
 its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
 
