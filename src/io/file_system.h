@@ -14,8 +14,6 @@
 namespace nyala {
 
 inline constexpr size_t kDiskBlockBytes = 4096;
-/// With its header, such a metadata file fills one sector, and a write of one sector is atomic.
-inline constexpr size_t kMaxInPlaceMetadataBytes = 496;
 
 /// Thread-safe. Methods block, so servers call them on an Executor. A file stays readable after it
 /// is removed. Errors: kResourceExhausted, kDiskFull and kIoError; see resource_errors.h.
@@ -69,8 +67,7 @@ class FileSystem {
 };
 
 /// Replaces `path` atomically and durably with a magic number, `format_version`, a checksum and
-/// `contents`. A file of at most kMaxInPlaceMetadataBytes of contents that keeps its size needs no
-/// free space.
+/// `contents`.
 Result<void> write_metadata_file(FileSystem& file_system, const std::string& path,
                                  uint32_t format_version, std::string_view contents);
 

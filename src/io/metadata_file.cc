@@ -8,21 +8,6 @@ namespace {
 
 constexpr std::string_view kMagic = "NYMD";
 
-Result<void> write_file(FileSystem& file_system, const std::string& path, std::string_view bytes) {
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kCreate));
-  RETURN_IF_ERROR(file->write_bytes(0, bytes));
-  return file->sync_data();
-}
-
-/// Fails with `disk_full_error` unless `path` has the size of `bytes`.
-Result<void> overwrite_file(FileSystem& file_system, const std::string& path,
-                            std::string_view bytes, const Error& disk_full_error) {
-  const auto file = file_system.open_file(path, OpenMode::kReadWrite);
-  if (!file || (*file)->get_size() != bytes.size()) return std::unexpected(disk_full_error);
-  RETURN_IF_ERROR((*file)->write_bytes(0, bytes));
-  return (*file)->sync_data();
-}
-
 }  // namespace
 
 Result<void> write_metadata_file(FileSystem& file_system, const std::string& path,
@@ -35,15 +20,10 @@ Result<void> write_metadata_file(FileSystem& file_system, const std::string& pat
   writer.write_raw(contents);
 
   const std::string temporary_path = path + ".tmp";
-  const Result<void> written = write_file(file_system, temporary_path, bytes);
-  if (written) {
-    RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
-  } else if (written.error().code == ErrorCode::kDiskFull &&
-             contents.size() <= kMaxInPlaceMetadataBytes) {
-    RETURN_IF_ERROR(overwrite_file(file_system, path, bytes, written.error()));
-  } else {
-    return written;
-  }
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kCreate));
+  RETURN_IF_ERROR(file->write_bytes(0, bytes));
+  RETURN_IF_ERROR(file->sync_data());
+  RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
   return file_system.sync_directory(std::filesystem::path(path).parent_path());
 }
 

@@ -29,10 +29,15 @@ class CatalogReplica::Machine final : public StateMachine {
 
   void propose_entry(const pb::CatalogEntry& entry, CompletionCallback on_done) {
     auto proposal = std::make_shared<Proposal>(std::move(on_done));
+    // A tablet server that restarts on a full disk has to register before it can serve reads.
+    const ProposalClass proposal_class =
+        entry.has_register_server() ? ProposalClass::kReserved : ProposalClass::kNormal;
     const Result<LogPosition> position = replica_->propose_entry(
-        SharedBytes(entry.SerializeAsString()), [proposal](Result<void> committed) {
+        SharedBytes(entry.SerializeAsString()),
+        [proposal](Result<void> committed) {
           proposal->on_done(committed ? std::move(proposal->result) : std::move(committed));
-        });
+        },
+        proposal_class);
     if (!position) return proposal->on_done(std::unexpected(position.error()));
     proposals_[position->index] = proposal;
   }

@@ -4,6 +4,8 @@
 
 #include "io/rpc.h"
 
+#include "io/reserved_metadata_file.h"
+
 namespace nyala {
 namespace {
 
@@ -65,8 +67,8 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
 
 Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
   Result<pb::ServerIdentity> stored =
-      read_metadata_file(environment_->get_file_system(), path_ + "/identity",
-                         kDirectoryFormatVersion)
+      read_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
+                                  kDirectoryFormatVersion)
           .and_then(parse_message<pb::ServerIdentity>);
   if (stored) {
     if (stored->role() != role) {
@@ -123,8 +125,8 @@ Result<void> DataDirectory::replace_identity() {
 }
 
 Result<void> DataDirectory::save_identity() const {
-  return write_metadata_file(environment_->get_file_system(), path_ + "/identity",
-                             kDirectoryFormatVersion, identity_.SerializeAsString());
+  return write_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
+                                      kDirectoryFormatVersion, identity_.SerializeAsString());
 }
 
 void DataDirectory::remove_suspect_data() {

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "io/reserved_metadata_file.h"
+#include "io/resource_errors.h"
+
 namespace nyala {
 namespace {
 
@@ -13,7 +16,10 @@ constexpr uint32_t kFenceFormatVersion = 1;
 FenceFile::FenceFile(Environment& environment, RpcServer& rpc_server, std::string path)
     : environment_(environment), rpc_server_(rpc_server), path_(std::move(path)) {
   const Result<std::string> contents =
-      read_metadata_file(environment.get_file_system(), path_, kFenceFormatVersion);
+      read_reserved_metadata_file(environment.get_file_system(), path_, kFenceFormatVersion);
+  if (!contents && is_resource_error(contents.error())) {
+    environment.abort_process(add_context(contents.error(), "read the gateway fence").error());
+  }
   if (uint64_t fence = 0; contents && absl::SimpleAtoi(*contents, &fence)) durable_fence_ = fence;
   rpc_server_.raise_fence(durable_fence_);
 }
@@ -22,8 +28,8 @@ void FenceFile::raise_fence(uint64_t fence) {
   rpc_server_.raise_fence(fence);
   if (fence <= durable_fence_ || std::exchange(is_saving_, true)) return;
   environment_.get_executor().submit_task(TaskPriority::kLongScan, [this, fence] {
-    Result<void> saved = write_metadata_file(environment_.get_file_system(), path_,
-                                             kFenceFormatVersion, std::to_string(fence));
+    Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
+                                                      kFenceFormatVersion, std::to_string(fence));
     environment_.get_loop().post_task([this, fence, saved = std::move(saved)] {
       is_saving_ = false;
       if (!saved) return spdlog::warn("cannot save the gateway fence: {}", saved.error());

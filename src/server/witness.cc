@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "io/reserved_metadata_file.h"
+#include "io/resource_errors.h"
+
 namespace nyala {
 namespace {
 
@@ -27,7 +30,7 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
                  Callbacks callbacks)
     : environment_(environment), path_(std::move(path)), callbacks_(std::move(callbacks)) {
   const Result<pb::WitnessState> state =
-      read_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
+      read_reserved_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
           .and_then(parse_message<pb::WitnessState>);
   if (state) {
     for (const pb::IncarnationClaim& claim : state->claims()) {
@@ -36,6 +39,9 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     catalog_version_ = state->catalog_version();
     master_positions_ = state->master_positions();
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
+  } else if (is_resource_error(state.error())) {
+    // The state may be intact, and an empty one would accept an old disk.
+    environment.abort_process(add_context(state.error(), "read the witness state").error());
   } else if (state.error().code != ErrorCode::kNotFound) {
     spdlog::warn("discarding the witness state: {}", state.error());
   }
@@ -127,8 +133,8 @@ void Witness::start_save() {
   environment_.get_executor().submit_task(
       TaskPriority::kLongScan,
       [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
-        Result<void> saved = write_metadata_file(environment_.get_file_system(), path_,
-                                                 kWitnessFormatVersion, contents);
+        Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
+                                                          kWitnessFormatVersion, contents);
         environment_.get_loop().post_task(std::bind_front(std::move(finish_save), saved));
       });
 }

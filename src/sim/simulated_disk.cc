@@ -173,6 +173,12 @@ Result<std::vector<std::string>> SimulatedDisk::list_directory(const std::string
 }
 
 bool SimulatedDisk::corrupt_file(std::string_view path_part, Random& random) {
+  for (const auto& [path, inode] : entries_) {
+    if (inode && !inode->get_contents().empty() && path.ends_with(fmt::format("/{}", path_part))) {
+      inode->flip_bit(random);
+      return true;
+    }
+  }
   std::vector<Inode*> candidates;
   for (const auto& [path, inode] : entries_) {
     if (inode && path.contains(path_part) && !inode->get_contents().empty())

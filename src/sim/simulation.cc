@@ -43,6 +43,7 @@ struct Hardware {
   DiskFaults disk_faults;
   Duration wall_clock_offset{};
   Duration executor_delay{};
+  std::optional<Error> abort_reason;
 };
 
 class SimulatedProcess final : public Environment, private EventLoop, private Executor {
@@ -69,6 +70,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
 
   void abort_process(const Error& reason) override {
     spdlog::debug("{} stops: {}", hardware_.host_name, reason);
+    if (events_->is_alive) hardware_.abort_reason = reason;
     on_abort_();
   }
 
@@ -142,12 +144,14 @@ class Machine final : public SimulatedMachine {
   Environment& start_process(Task destroy_components) override {
     NYALA_CHECK(!is_running(), "host_name={}", hardware_.host_name);
     kill_process();
+    hardware_.abort_reason.reset();
     destroy_components_ = std::move(destroy_components);
     process_ =
         std::make_unique<SimulatedProcess>(world_, hardware_, [this] { crash_within_task(false); });
     return *process_;
   }
   bool is_running() const override { return process_ && process_->get_events()->is_alive; }
+  std::optional<Error> get_abort_reason() const override { return hardware_.abort_reason; }
 
   void kill_process() override {
     const bool is_power_loss = std::exchange(is_losing_power_, false);

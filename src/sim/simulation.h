@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/environment.h"
@@ -35,6 +36,8 @@ class SimulatedMachine {
   /// destroy every object that uses the environment.
   virtual Environment& start_process(Task destroy_components) = 0;
   virtual bool is_running() const = 0;
+  /// Returns the argument of Environment::abort_process, if the last process has ended that way.
+  virtual std::optional<Error> get_abort_reason() const = 0;
   /// Like kill -9: connections are reset and unsynced writes survive. Not from the process's tasks.
   virtual void kill_process() = 0;
   /// Unsynced writes are lost or torn, and peers notice nothing until the next start_process.
@@ -58,7 +61,8 @@ class SimulatedMachine {
   /// Each file operation fails with `code` with `probability`. A failed write may have changed some
   /// sectors. A failed sync loses a random part of the unsynced writes, and the next one succeeds.
   virtual void set_file_errors(ErrorCode code, double probability) = 0;
-  /// Flips one bit in a random non-empty file whose path contains `path_part`. False if none does.
+  /// Flips one bit in the non-empty file that is named `path_part`, or else in a random one whose
+  /// path contains it. False if there is none.
   virtual bool corrupt_file(std::string_view path_part) = 0;
   virtual std::shared_ptr<const DiskImage> save_disk() = 0;
   /// Requires that no process runs. A null image is an empty disk.

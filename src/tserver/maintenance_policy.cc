@@ -57,6 +57,18 @@ std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> ca
   return FlushChoice{static_cast<size_t>(best - candidates.begin()), score >= kUrgentFlushScore};
 }
 
+std::vector<size_t> list_due_flushes(std::span<const MaintenanceCandidate> candidates,
+                                     const MaintenanceOptions& options) {
+  const auto get_score = [&](size_t index) { return get_flush_score(candidates[index], options); };
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const double score = get_score(index);
+    if (score >= 1 && score < kUrgentFlushScore) indexes.push_back(index);
+  }
+  std::ranges::stable_sort(indexes, {}, get_score);
+  return indexes;
+}
+
 std::optional<size_t> choose_compaction(std::span<const MaintenanceCandidate> candidates) {
   const auto best = std::ranges::max_element(
       candidates, {}, [](const auto& candidate) { return candidate.store.compaction_score; });

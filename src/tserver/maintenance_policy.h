@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "storage/tablet_store.h"
 #include "tablet/tablet_state.h"
@@ -50,6 +51,10 @@ struct FlushChoice {
 /// log trimming, then the tablet that is furthest beyond a threshold.
 std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> candidates,
                                         double write_pressure, const MaintenanceOptions& options);
+
+/// Returns the indexes of the candidates whose flush is due but not urgent, the most overdue last.
+std::vector<size_t> list_due_flushes(std::span<const MaintenanceCandidate> candidates,
+                                     const MaintenanceOptions& options);
 
 /// Returns the index of the candidate with the highest compaction score, if that is at least 1.
 std::optional<size_t> choose_compaction(std::span<const MaintenanceCandidate> candidates);

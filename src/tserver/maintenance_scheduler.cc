@@ -126,6 +126,7 @@ void MaintenanceScheduler::handle_write_pressure() {
 }
 
 void MaintenanceScheduler::start_operations() {
+  due_flushes_.clear();
   registry_.refresh_memory_usage();
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   if ((flush_retry_time_ && now < *flush_retry_time_) || is_rate_limited(now)) return;
@@ -162,10 +163,26 @@ void MaintenanceScheduler::start_operations() {
     start_flush(*tablets[choice->candidate_index], choice->is_urgent);
     candidates[choice->candidate_index] = {};
   }
+  for (const size_t index : list_due_flushes(candidates, options_)) {
+    due_flushes_.push_back(tablets[index]->get_tablet_id());
+  }
   if (running_flush_count_ == 0) {
     flush_retry_time_.reset();
     is_disk_full_ = false;
   }
+}
+
+bool MaintenanceScheduler::start_due_flush() {
+  if (due_flushes_.empty() || running_flush_count_ != 0 ||
+      registry_.get_write_pressure() >= kFlushPressure ||
+      is_rate_limited(environment_.get_loop().get_monotonic_time())) {
+    return false;
+  }
+  Tablet* tablet = registry_.find_tablet(due_flushes_.back());
+  due_flushes_.pop_back();
+  if (tablet == nullptr || tablet->is_in_maintenance()) return false;
+  start_flush(*tablet, /*is_urgent=*/false);
+  return true;
 }
 
 void MaintenanceScheduler::count_io_errors(TabletId tablet_id, const Result<void>& result,
@@ -182,28 +199,28 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
   const TaskPriority priority = is_urgent ? TaskPriority::kWrite : TaskPriority::kMaintenance;
   const FlushRelease release{tablet.get_store()->get_status().buffer_bytes,
                              tablet.get_unflushed_bytes()};
-  tablet.start_flush(
-      priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
-        --running_flush_count_;
-        count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
-        if (flushed) {
-          metrics_.flushes.Increment();
-          flush_retry_time_.reset();
-          is_disk_full_ = false;
-          last_release_ = release;
-          last_release_.time = environment_.get_loop().get_monotonic_time();
-          TabletSchedule& schedule = get_schedule(tablet_id);
-          schedule.jitter_factor = draw_jitter_factor();
-          schedule.first_unflushed_time.reset();
-          schedule.next_cleanup_time =
-              environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
-        } else if (is_resource_error(flushed.error())) {
-          if (!flush_retry_time_) spdlog::warn("a flush will be repeated: {}", flushed.error());
-          is_disk_full_ = flushed.error().code == ErrorCode::kDiskFull;
-          flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
-        }
-        start_operations();
-      });
+  tablet.start_flush(priority, [this, release, is_urgent,
+                                tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
+    --running_flush_count_;
+    count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
+    if (flushed) {
+      metrics_.flushes.Increment();
+      flush_retry_time_.reset();
+      is_disk_full_ = false;
+      last_release_ = release;
+      last_release_.time = environment_.get_loop().get_monotonic_time();
+      TabletSchedule& schedule = get_schedule(tablet_id);
+      schedule.jitter_factor = draw_jitter_factor();
+      schedule.first_unflushed_time.reset();
+      schedule.next_cleanup_time =
+          environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
+    } else if (is_resource_error(flushed.error())) {
+      if (!flush_retry_time_) spdlog::warn("a flush will be repeated: {}", flushed.error());
+      is_disk_full_ = flushed.error().code == ErrorCode::kDiskFull;
+      flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
+    }
+    if (!flushed || is_urgent || !start_due_flush()) start_operations();
+  });
 }
 
 void MaintenanceScheduler::start_compaction(Tablet& tablet) {

@@ -59,7 +59,10 @@ class MaintenanceScheduler {
   bool is_rate_limited(MonotonicTime now);
   /// Returns the share of last_release_ that writers do not get yet.
   double get_withheld_share() const;
+  /// Examines every tablet.
   void start_operations();
+  /// Starts the next of due_flushes_. Returns false if start_operations has to decide instead.
+  bool start_due_flush();
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);
   /// Fails the replica if `result` is one of too many consecutive I/O errors.
@@ -76,6 +79,9 @@ class MaintenanceScheduler {
   const size_t max_compaction_count_;
 
   absl::btree_map<TabletId, TabletSchedule> schedules_;
+  /// What the last start_operations left waiting, the next one last. Without it, a flush of every
+  /// tablet would examine every tablet after each.
+  std::vector<TabletId> due_flushes_;
   size_t running_flush_count_ = 0;
   size_t running_compaction_count_ = 0;
   bool is_pressure_check_pending_ = false;

@@ -29,6 +29,16 @@ TEST(MemoryBudget, keeps_the_sum_of_all_maxima_below_the_limit) {
   }
 }
 
+TEST(MaintenancePolicy, lists_the_flushes_that_are_due_but_not_urgent) {
+  const MaintenanceOptions options;
+  const uint64_t threshold_bytes = options.flush_threshold_bytes;
+  const MaintenanceCandidate candidates[] = {{.is_flush_requested = true},
+                                             {.unflushed_bytes = threshold_bytes / 2},
+                                             {.unflushed_bytes = 3 * threshold_bytes},
+                                             {.unflushed_bytes = threshold_bytes}};
+  EXPECT_EQ(list_due_flushes(candidates, options), (std::vector<size_t>{3, 0}));
+}
+
 TEST(MemoryBudget, gives_unused_memory_to_the_block_cache) {
   const MemoryBudget budget(1000 * kMebibyte);
   EXPECT_EQ(budget.get_block_cache_bytes({}) - budget.get_block_cache_bytes({.scan_bytes = 1000}),

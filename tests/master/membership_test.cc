@@ -121,6 +121,24 @@ TEST_F(MembershipTest, reads_and_drops_continue_while_every_disk_is_full) {
   EXPECT_TRUE(wait_until([&] { return get_tserver(0).get_metric("nyala_tablet_replicas") == 0; }));
 }
 
+TEST_F(MembershipTest, a_cluster_restarts_on_full_disks_and_serves_reads) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_with_rows(3, 3, 3);
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster_->get_masters()) nodes.push_back(&node);
+  for (SimulatedNode& node : cluster_->get_tservers()) nodes.push_back(&node);
+  for (SimulatedNode* node : nodes) node->get_machine().set_disk_full(true);
+  for (size_t restart = 0; restart < 3; ++restart) {
+    run_for(1min);
+    for (SimulatedNode* node : nodes) node->get_machine().cut_power();
+    for (SimulatedNode* node : nodes) ASSERT_TRUE(node->start_server());
+    ASSERT_EQ(count_rows(open_table("events")), kRowCount) << "restart=" << restart;
+  }
+  for (SimulatedNode* node : nodes) node->get_machine().set_disk_full(false);
+  EXPECT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
 TEST_F(MembershipTest, a_client_finds_a_leading_master_whose_address_it_lacks) {
   start_with_rows(3, 3, 1);
   SimulatedNode& follower = get_master(&find_leading_master() == &get_master(0) ? 1 : 0);

@@ -50,6 +50,9 @@ void FaultInjector::supervise_processes() {
   };
   for (SimulatedNode* node : nodes_) {
     if (is_due(node->get_host_name())) restart_node(*node);
+    if (node->get_server() != nullptr && node->get_server()->is_ready()) {
+      started_hosts_.insert(node->get_host_name());
+    }
   }
   for (ClientHost& client : clients_) {
     if (is_due(client.get_host_name())) client.start_process();
@@ -61,6 +64,12 @@ void FaultInjector::supervise_processes() {
 void FaultInjector::restart_node(SimulatedNode& node) {
   spdlog::info("starting {}", node.get_host_name());
   stopping_hosts_.erase(node.get_host_name());
+  const std::optional<Error> abort_reason = node.get_machine().get_abort_reason();
+  if (started_hosts_.erase(node.get_host_name()) > 0 && abort_reason &&
+      is_resource_error(*abort_reason)) {
+    workload_.report_violation(fmt::format("{} has exited because of a resource error: {}",
+                                           node.get_host_name(), *abort_reason));
+  }
   const Result<void> result = node.start_server();
   if (result) return;
   spdlog::info("{} cannot start: {}", node.get_host_name(), result.error());

@@ -76,6 +76,8 @@ class FaultInjector {
   std::map<std::string, MonotonicTime> restart_times_;
   std::map<std::pair<std::string, std::string>, int> link_block_counts_;
   std::set<std::string> stopping_hosts_;
+  /// The hosts whose current or last process has finished its start.
+  std::set<std::string> started_hosts_;
   std::map<uint64_t, Task> undo_tasks_;
   uint64_t last_undo_id_ = 0;
   size_t pending_mode_change_count_ = 0;

@@ -165,6 +165,33 @@ TEST_F(OverloadTest, refuses_writes_while_the_disk_is_full_and_recovers) {
   EXPECT_EQ(scan_totals(find_leader()), (Totals{100, 200}));
 }
 
+TEST_F(OverloadTest, recovers_without_a_copy_after_every_server_has_had_file_errors) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_cluster();
+  int64_t write_count = 0;
+  for (const ErrorCode code : {ErrorCode::kResourceExhausted, ErrorCode::kIoError}) {
+    write_keys(0, 100);
+    run_for(5s);
+    // The restart empties the caches, so that the write has to read files.
+    for (SimulatedNode& node : cluster_->get_tservers()) restart_node(node);
+    find_leader();
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_file_errors(code, 0.7);
+    const TabletWrite write = make_write(0, 100);
+    send_write(cluster_->get_tservers().front(), write);
+    for (SimulatedNode& node : cluster_->get_tservers()) std::ignore = scan_totals(node);
+    run_for(3s);
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_file_errors(code, 0);
+    deliver_write(write);
+    write_count += 2;
+    EXPECT_EQ(scan_totals(find_leader()), (Totals{100, 100 * write_count}));
+    ASSERT_TRUE(wait_until_replicas_agree(latest_snapshot_));
+    EXPECT_GT(sum_metric("nyala_wal_failed_writes_total"), 0);
+    EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
+  }
+}
+
 TEST_F(OverloadTest, bounds_the_memory_of_a_follower_that_cannot_flush) {
   options_.tserver.maintenance.poll_interval = 10ms;
   start_cluster();
