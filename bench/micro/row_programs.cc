@@ -15,7 +15,8 @@ using enum ExpressionKind;
 
 constexpr uint32_t kColumnCount = 10;
 constexpr int64_t kRowCount = 100'000;
-constexpr size_t kRowsPerRound = 32768;
+constexpr size_t kRowsPerRound = 4096;
+constexpr size_t kRoundCount = 1000;
 constexpr Type kBigint{TypeKind::kInt64};
 constexpr Type kText{TypeKind::kText};
 
@@ -100,8 +101,10 @@ std::vector<std::string> encode_entries(Form form, size_t rows_per_entry, int64_
   return entries;
 }
 
-/// Includes the leader's validation.
-void apply_upserts(benchmark::State& state, Form form) {
+/// Includes the leader's validation. The forms alternate, so that other load affects them alike.
+void apply_upserts(benchmark::State& state) {
+  constexpr std::array kNames = {"version_guard_ns", "null_or_less_ns", "distinct_row_ns",
+                                 "coalesce_all_ns", "arithmetic_ns"};
   Schema schema{.columns = {{{1}, "id", kBigint, false}}, .key_columns = {{1}}};
   for (uint32_t index = 0; index < kColumnCount; ++index) {
     schema.columns.push_back({{index + 2}, fmt::format("c{}", index), get_type(index)});
@@ -111,31 +114,27 @@ void apply_upserts(benchmark::State& state, Form form) {
     const auto store = TabletStore::create_store(*server.context, "unused", schema);
     int64_t version = 0;
     std::vector<RowOutcome> outcomes;
-    std::vector<double> times(41);
-    for (double& time : times) {
-      const auto entries = encode_entries(form, state.range(0), version, server.random);
+    std::array<std::vector<double>, kNames.size()> times;
+    for (size_t round = 0; round < kRoundCount; ++round) {
+      const size_t form = round % kNames.size();
+      const auto entries =
+          encode_entries(static_cast<Form>(form), state.range(0), version, server.random);
       outcomes.clear();
-      time = measure_nanoseconds([&] {
+      times[form].push_back(measure_nanoseconds([&] {
         for (const std::string& entry : entries) {
           check_ok(validate_operations(schema, entry));
           check_ok(store->apply_operations(++server.now, entry, outcomes));
         }
-      });
+      }));
       NYALA_CHECK(std::ranges::all_of(outcomes, is_applied));
     }
-    state.counters["row_ns"] = get_median(times) / kRowsPerRound;
+    for (size_t form = 0; form < kNames.size(); ++form) {
+      state.counters[kNames[form]] = get_median(times[form]) / kRowsPerRound;
+    }
   }
 }
 
-void set_entry_sizes(benchmark::Benchmark* benchmark) {
-  benchmark->Arg(1)->Arg(128)->Iterations(1);
-}
-
-BENCHMARK_CAPTURE(apply_upserts, version_guard, Form::kVersionGuard)->Apply(set_entry_sizes);
-BENCHMARK_CAPTURE(apply_upserts, null_or_less, Form::kNullOrLess)->Apply(set_entry_sizes);
-BENCHMARK_CAPTURE(apply_upserts, distinct_row, Form::kDistinctRow)->Apply(set_entry_sizes);
-BENCHMARK_CAPTURE(apply_upserts, coalesce_all, Form::kCoalesceAll)->Apply(set_entry_sizes);
-BENCHMARK_CAPTURE(apply_upserts, arithmetic, Form::kArithmetic)->Apply(set_entry_sizes);
+BENCHMARK(apply_upserts)->ArgName("rows_per_entry")->Arg(1)->Arg(128)->Iterations(1);
 
 }  // namespace
 }  // namespace nyala

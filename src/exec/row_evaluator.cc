@@ -275,6 +275,10 @@ Truth RowEvaluator::Interpreter::evaluate_truth(const Step& step) {
     const ValueView left = evaluate_value(*step.arguments[0]);
     const ValueView right = evaluate_value(*step.arguments[1]);
     if (is_null(left) || is_null(right)) return Truth::kNull;
+    const auto* string = std::get_if<std::string_view>(&left);
+    if (string != nullptr && step.kind <= kNotEqual) {
+      return make_truth((*string == std::get<std::string_view>(right)) == (step.kind == kEqual));
+    }
     const auto* integer = std::get_if<int64_t>(&left);
     return make_truth(step.comparison.is_satisfied(
         integer != nullptr ? *integer <=> std::get<int64_t>(right) : compare_values(left, right)));
@@ -288,6 +292,11 @@ Truth RowEvaluator::Interpreter::evaluate_truth(const Step& step) {
       const Truth truth = evaluate_truth(*step.arguments[0]);
       return truth == Truth::kNull ? truth : make_truth(truth == Truth::kFalse);
     }
+    case kCoalesce:  // As in IS DISTINCT FROM.
+      for (const Step* argument : step.arguments) {
+        if (const Truth truth = evaluate_truth(*argument); truth != Truth::kNull) return truth;
+      }
+      return Truth::kNull;
     case kIsNull:
       return make_truth(is_null(evaluate_value(*step.arguments[0])));
     default:

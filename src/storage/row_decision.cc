@@ -33,19 +33,9 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
   return row_bytes > kMaxRowBytes ? RowOutcome::kRowTooLarge : RowOutcome::kInserted;
 }
 
-RowOutcome RowDecision::run_program(const RowOperation& operation, CellReader read_cell) {
+bool RowDecision::is_updated_row_too_large(const RowOperation& operation,
+                                           CellReader read_cell) const {
   const WritePlan& plan = *operation.plan;
-  const auto read_stored = [&](size_t index) { return read_cell(*plan.program_columns[index]); };
-  return plan.program->compute_row({operation.values, read_stored}, computed_values_.data());
-}
-
-RowOutcome RowDecision::check_updated_row(const RowOperation& operation, CellReader read_cell) {
-  const WritePlan& plan = *operation.plan;
-  if (plan.program != nullptr) {
-    const auto read_stored = [&](size_t index) { return read_cell(*plan.program_columns[index]); };
-    const RowOutcome outcome = plan.program->check_row({operation.values, read_stored});
-    if (outcome != RowOutcome::kUpdated) return outcome;
-  }
   size_t old_bytes = 0;
   size_t new_bytes = 0;
   for (const ColumnInfo* column : plan.sized_columns) {
@@ -58,8 +48,7 @@ RowOutcome RowDecision::check_updated_row(const RowOperation& operation, CellRea
                      : stored_bytes;
   }
   // A row that is already too large may change if it does not grow.
-  return new_bytes > std::max(kMaxRowBytes, old_bytes) ? RowOutcome::kRowTooLarge
-                                                       : RowOutcome::kUpdated;
+  return new_bytes > std::max(kMaxRowBytes, old_bytes);
 }
 
 }  // namespace nyala::storage

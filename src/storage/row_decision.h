@@ -42,10 +42,7 @@ class RowDecision {
  private:
   using CellReader = absl::FunctionRef<ValueView(const ColumnInfo&)>;
 
-  /// Returns kUpdated, and has then computed the program's assignments, if the row is to change.
-  RowOutcome run_program(const RowOperation& operation, CellReader read_cell);
-  /// Applies the program's checks and the size limit to the updated row.
-  RowOutcome check_updated_row(const RowOperation& operation, CellReader read_cell);
+  bool is_updated_row_too_large(const RowOperation& operation, CellReader read_cell) const;
 
   /// By update.
   std::vector<ValueView> computed_values_;
@@ -70,8 +67,10 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
     }
   }
   if (computed_values_.size() < plan.updates.size()) computed_values_.resize(plan.updates.size());
+  const auto read_stored = [&](size_t index) { return read_cell(*plan.program_columns[index]); };
   if (plan.program != nullptr) {
-    const RowOutcome outcome = run_program(operation, read_cell);
+    const RowOutcome outcome =
+        plan.program->compute_row({operation.values, read_stored}, computed_values_.data());
     if (outcome != RowOutcome::kUpdated) return outcome;
   }
   if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
@@ -89,8 +88,13 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
       return RowOutcome::kNullViolation;
     }
   }
-  if (plan.program == nullptr && !plan.checks_row_size) return RowOutcome::kUpdated;
-  return check_updated_row(operation, read_cell);
+  if (plan.has_checks) {
+    const RowOutcome outcome = plan.program->check_row({operation.values, read_stored});
+    if (outcome != RowOutcome::kUpdated) return outcome;
+  }
+  return plan.checks_row_size && is_updated_row_too_large(operation, read_cell)
+             ? RowOutcome::kRowTooLarge
+             : RowOutcome::kUpdated;
 }
 
 }  // namespace nyala::storage

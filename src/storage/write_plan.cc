@@ -61,6 +61,7 @@ void WritePlan::add_program(const ColumnLayout& layout) {
     program_columns.push_back(&get_column(layout, id));
   }
   input_columns.append_range(program_columns);
+  has_checks = !program->get_program().checks.empty();
   for (const ComputedColumn& assignment : program->get_program().assignments) {
     updates.push_back({.column = &get_column(layout, assignment.column),
                        .update_action = UpdateAction::kSet,

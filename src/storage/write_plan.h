@@ -41,6 +41,8 @@ struct WritePlan {
   WriteSpec spec;
   /// For the rows for which size_bound.may_exceed_limit is true.
   bool checks_row_size;
+  /// The program has checks.
+  bool has_checks = false;
   /// Null without a program.
   std::unique_ptr<RowEvaluator> program;
   RowSizeBound size_bound;

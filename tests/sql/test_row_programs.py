@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from sql.write_comparison import fetch_rows, fetch_value
+from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 COLUMNS = """
     id int PRIMARY KEY, seq bigint, a int, b smallint NOT NULL DEFAULT 1, price numeric(8, 2),
@@ -252,3 +252,54 @@ def test_concurrent_transactions_on_one_row_do_not_conflict(session, open_sessio
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(write_rows, range(4)))
     assert fetch_rows(session, "SELECT high, total FROM t") == [(199, 200)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE t ADD COLUMN extra int DEFAULT 4",
+        "ALTER TABLE t DROP COLUMN seq",
+        "ALTER TABLE t DROP COLUMN note",
+        "ALTER TABLE t RENAME COLUMN a TO renamed",
+        "TRUNCATE t",
+    ],
+)
+@pytest.mark.parametrize("is_change_first", [False, True])
+def test_schema_change_in_the_same_transaction(table, change, is_change_first):
+    table.compare_statement("INSERT INTO t (id, seq, a) VALUES (1, 5, 6), (2, NULL, 7)")
+    factor = "t.extra" if is_change_first and "extra" in change else "2"
+    write = make_upsert("(1), (2), (3)", f"a = coalesce(t.seq, t.a) * {factor}")
+    steps = [change, write] if is_change_first else [write, change]
+    transaction = f"BEGIN; {'; '.join(steps)}; COMMIT"
+    outcome = observe_statement(table.connection, transaction)
+    table.connection.execute("ROLLBACK")
+    if "DROP" in change and not is_change_first:
+        assert outcome == "0A000"
+    else:
+        assert outcome == observe_statement(table.reference_connection, transaction)
+        table.reference_connection.execute("ROLLBACK")
+    table.compare_tables()
+
+
+def test_one_failing_row_leaves_a_large_statement_without_effect(comparison):
+    comparison.create_table("t", "id int PRIMARY KEY, a int, note text")
+    rows = "INSERT INTO t SELECT n, n, repeat('x', 200) FROM generate_series(1, 100000) n"
+    comparison.compare_statement(rows)
+    for value in ("t.a * 2", "100 / (t.a - 199998)", "t.a * 10738", "t.a / 2"):
+        comparison.compare_statement(
+            f"{rows} ON CONFLICT (id) DO UPDATE SET a = {value}, note = excluded.note"
+        )
+        comparison.compare_statement("SELECT count(*), sum(a) FROM t")
+
+
+def test_failed_row_has_its_sqlstate_without_atomic_commit(session):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a < 9), day date)")
+    session.execute("INSERT INTO t VALUES (1, 5, '2024-01-01')")
+    session.execute("SET nyala.atomic_commit = off")
+    for assignment, sqlstate in (
+        ("a = a * 2", "23514"),
+        ("a = 1 / (a - 5)", "22012"),
+        ("a = a * 2147483647", "22003"),
+        ("day = day + 2147483647", "22008"),
+    ):
+        assert observe_statement(session, f"UPDATE t SET {assignment} WHERE id = 1") == sqlstate
