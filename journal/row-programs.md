@@ -72,3 +72,9 @@ varied by 50%. The benchmark now alternates the forms every 4,096 rows.
 The last applies to an upsert without `WHERE` whose `RETURNING` uses only the key and columns that are
 set to their `excluded` value. Insert and update then give the same result, so the statement stays blind.
 A floating-point key is excluded, because the stored key may be the other zero.
+
+## The cost for writes without a program
+
+`tablet_stores --benchmark_filter=write_and_scan/wide_newest` applied a row in 2.48, 2.00 and 2.42 µs
+before programs, the size check and equal timestamps, and in 1.92, 2.17 and 1.61 µs with them. The runs
+alternated on the same busy machine, so they show no slowdown but cannot resolve one of a few percent.

@@ -26,6 +26,17 @@ def test_the_largest_row_is_stored_and_larger_ones_are_refused(client):
     assert is_equal
 
 
+def test_an_update_cannot_grow_a_row_past_the_limit(client):
+    schema = pa.schema(dict.fromkeys("kabc", pa.string()))
+    table = client.create_table(make_table_name(), schema, "k", tablet_count=1)
+    for column in "ab":
+        table.upsert([{"k": "k", column: "x" * 11 * MIB}])
+    with pytest.raises(nyala.WriteError) as raised:
+        table.upsert([{"k": "k", "c": "x" * 11 * MIB}])
+    assert raised.value.result.counts == {nyala.RowOutcome.ROW_TOO_LARGE: 1}
+    assert table.scan().read_all()["c"].null_count == 1
+
+
 @pytest.mark.parametrize(("column_count", "key_count"), [(1001, 32), (1000, 33)])
 def test_a_table_with_too_many_columns_is_refused(client, column_count, key_count):
     name = make_table_name()

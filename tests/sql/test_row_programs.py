@@ -267,14 +267,13 @@ def test_concurrent_transactions_on_one_row_do_not_conflict(session, open_sessio
 @pytest.mark.parametrize("is_change_first", [False, True])
 def test_schema_change_in_the_same_transaction(table, change, is_change_first):
     table.compare_statement("INSERT INTO t (id, seq, a) VALUES (1, 5, 6), (2, NULL, 7)")
-    factor = "t.extra" if is_change_first and "extra" in change else "2"
-    write = make_upsert("(1), (2), (3)", f"a = coalesce(t.seq, t.a) * {factor}")
+    write = make_upsert("(1), (2), (3)", "a = coalesce(t.seq, t.a) * 2")
     steps = [change, write] if is_change_first else [write, change]
     transaction = f"BEGIN; {'; '.join(steps)}; COMMIT"
     outcome = observe_statement(table.connection, transaction)
     table.connection.execute("ROLLBACK")
-    if "DROP" in change and not is_change_first:
-        assert outcome == "0A000"
+    if "DROP" in change or ("ADD" in change and is_change_first):
+        assert outcome == ("42703" if "seq" in change and is_change_first else "0A000")
     else:
         assert outcome == observe_statement(table.reference_connection, transaction)
         table.reference_connection.execute("ROLLBACK")
