@@ -42,9 +42,37 @@ each tablet's majority and its leader have saved the fence.
   commit of a transaction with such an unconfirmed write.
 - The registration first lived in PostgreSQL's shared memory. The crash of one backend resets that, and the gateway then
   refused everything while the masters were down. It is now in a mapping of the postmaster.
+- Silence first included the time of a replay. The restore of a long DDL log then got every gateway evicted, and the next login
+  was refused. The worker now reports its progress every second. That restore then outlasted its own 30 s timeout, which now grows
+  with the size of the entry.
 
 ## Blocked replay
 
 A transaction that locks a table keeps its gateway from applying DDL of that table. Evicting the gateway would fail all
 of its sessions for the sake of one, so the DDL waits, and after 3 s the gateway ends that transaction, with the signal
 that a hot standby uses. PostgreSQL can end an idle transaction only by closing its connection.
+
+## Measurements
+
+One client and two gateways, on a 32-core machine that other work kept at a load of 60 to 110, so all are rough. Two runs.
+
+| Case | First run | Second run |
+|---|---|---|
+| `SELECT 1`, median of 300, twice | 101 and 123 µs | 50 and 46 µs |
+| A cached `nextval`, with its confirmation | 557 and 416 µs | 125 and 138 µs |
+| One row by key, for comparison | 901 and 574 µs | 180 and 172 µs |
+| The first DDL after a gateway was killed, and the next | 5.38 and 0.01 s | 5.28 and 0.01 s |
+| DDL after a gateway was stopped | Below 0.01 s | 0.01 s |
+
+## The cost of DDL as the catalog grows
+
+The catalog worker listed all tables after every entry, and ran a transaction even for an entry that only changes ranges. It
+now fetches the entry's own tables, and lists all at most twice a second. `add_range_partition` fetched its table twice.
+
+| Each further 200 calls, second run | Seconds | CPU seconds of the backend | Of the catalog worker |
+|---|---|---|---|
+| `add_range_partition` | 9.5, 12.8, 18.0 | 0.70, 0.79, 0.83 | 0.14, 0.19, 0.24 |
+| `CREATE TABLE` | 11.7, 11.0, 13.1 | 1.18, 1.17, 1.08 | 0.18, 0.19, 0.22 |
+
+Version 0.2.0 took 9, 22 and 39 s for the ranges. These figures include the change of the masters' passes, and the two gains were not
+measured apart. What still grows is outside the gateway: every tablet of the table logs the new schema version.

@@ -33,3 +33,9 @@ The commit timestamp is the greatest prepare timestamp. No master's clock enters
 A write after `ADD COLUMN` on an existing table needs the tablets to have the column before the decision. A hidden column
 would use up its ID when the transaction aborts, and IDs must equal PostgreSQL's attribute numbers. Rows for an added range
 would need one handle over staged and live tablets with different schema versions. Both fail with 0A000 at the write.
+
+## What remains
+
+Rows, truncations and drops take effect at the commit timestamp, because the removed tablets vote. A rename does so on its own
+gateway only. Another gateway applies it some milliseconds later, and before the commit returns, so a query there can meanwhile
+combine the old names with the transaction's rows in other tables. Closing that needs the gateways to lock before the decision.

@@ -10,6 +10,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "protocol/ddl_entry.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
@@ -167,7 +168,7 @@ class GenerationProbe {
 
   void ask_masters() {
     pb::ReadDdlLogRequest request;
-    request.set_after_position(UINT64_MAX);
+    request.set_after_position(kEndOfDdlLog);
     client_.get_async_client().get_master_client().send_call(
         kReadDdlLogMethod, request, 2 * kMaxHedgeDelay,
         [answers = answers_](const Result<pb::ReadDdlLogResponse>& response) {
@@ -285,9 +286,12 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
   if (!current_check || is_independent_of_catalog(query)) {
     return next_run_hook(query, direction, row_count);
   }
-  // The protocol's Execute message has its own start time, but continues the statement.
-  current_check->start_time = GetCurrentStatementStartTimestamp();
+  // FETCH and the protocol's Execute have their own start time, but continue the statement. One
+  // that follows FETCH in the same message does not.
+  const TimestampTz start_time =
+      std::exchange(current_check->start_time, GetCurrentStatementStartTimestamp());
   (query->operation == CMD_SELECT ? run_query : run_write)(query, direction, row_count);
+  if (current_check) current_check->start_time = start_time;
 }
 
 bool needs_privilege(const char* setting_name) {

@@ -8,6 +8,7 @@
 #include "interchange/restored_sequences.h"
 #include "interchange/table_import.h"
 #include "interchange/table_names.h"
+#include "protocol/ddl_entry.h"
 #include "protocol/sql_rules_message.h"
 
 namespace nyala {
@@ -133,7 +134,8 @@ class Restoration {
   Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request) {
     std::random_device random;
     request.set_request_id(std::uniform_int_distribution<uint64_t>(1)(random));
-    return call_master(client_, kChangeCatalogMethod, request, kCatalogTimeout);
+    return call_master(client_, kChangeCatalogMethod, request,
+                       kCatalogTimeout + estimate_replay_time(request));
   }
 
   Result<void> create_staging_tables() {

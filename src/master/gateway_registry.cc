@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/ddl_entry.h"
+
 namespace nyala {
 namespace {
 
@@ -20,15 +22,23 @@ constexpr int kMaxGatewayCount = 4096;
 
 /// A majority with the fence passes it to every later leader with its votes, and to an earlier one
 /// with its confirmations. Only the leader of the latest term could still commit a write.
-bool is_tablet_fenced(const pb::TabletRecord& tablet, const ClusterView& view, uint64_t fence) {
+bool is_tablet_fenced(const Catalog& catalog, const pb::TabletRecord& tablet,
+                      const ClusterView& view, uint64_t fence) {
   const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
   size_t voter_count = 0;
   size_t fenced_count = 0;
+  size_t lost_count = 0;
   for (const pb::Member& member : tablet.membership().members()) {
-    voter_count += !member.is_learner();
-    fenced_count += !member.is_learner() && has_fence(member.server_id());
+    if (member.is_learner()) continue;
+    ++voter_count;
+    const auto server = catalog.get_servers().find({member.server_id()});
+    if (has_fence(member.server_id())) {
+      ++fenced_count;
+    } else if (server != catalog.get_servers().end() && server->second.is_replaced()) {
+      ++lost_count;
+    }
   }
-  if (fenced_count == voter_count) return true;
+  if (fenced_count + lost_count == voter_count) return true;
   const TabletView& tablet_view = view.get_tablet({tablet.tablet_id()});
   const ReplicaView* leader = view.find_leader(tablet_view);
   return 2 * fenced_count > voter_count && leader != nullptr &&
@@ -50,7 +60,7 @@ bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t
   // For a gateway that knows no tablet, and so asks every server.
   if (server_count > 0 && 2 * fenced_count <= server_count) return false;
   return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
-    return is_tablet_fenced(tablet, view, fence);
+    return is_tablet_fenced(catalog, tablet, view, fence);
   });
 }
 
@@ -93,7 +103,9 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
   }
   Progress& progress = get_progress(request.reader_id());
   if (request.after_position() > progress.position) progress.stall_start_time.reset();
-  progress.position = std::max(progress.position, request.after_position());
+  if (request.after_position() != kEndOfDdlLog) {
+    progress.position = std::max(progress.position, request.after_position());
+  }
   progress.generation = std::max(progress.generation, request.gateway_generation());
   progress.contact_time = loop_.get_monotonic_time();
   if (find_gateway(request.reader_id()) != nullptr) return on_done({});

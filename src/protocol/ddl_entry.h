@@ -2,10 +2,21 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 
 #include "protocol/master.pb.h"
 
 namespace nyala {
+
+/// As ReadDdlLogRequest.after_position, it asks for no entry and acknowledges none. With a
+/// reader_id, the request says that the gateway is advancing within a long replay.
+inline constexpr uint64_t kEndOfDdlLog = UINT64_MAX;
+
+/// Returns a generous time for a gateway's replay of `request`, which the response waits for.
+inline std::chrono::seconds estimate_replay_time(const pb::ChangeCatalogRequest& request) {
+  constexpr size_t kBytesPerSecond = 10'000;
+  return std::chrono::seconds(request.ByteSizeLong() / kBytesPerSecond);
+}
 
 /// False if `entry` at most stages or truncates tables, or adds and drops ranges. Routine
 /// maintenance appends such entries for as long as a cluster runs, and neither a gateway nor a

@@ -1,5 +1,6 @@
 // Acknowledged DDL is in force on every gateway: the masters wait for one, or have it refused.
 #include "master/master_fixture.h"
+#include "protocol/ddl_entry.h"
 
 namespace nyala {
 namespace {
@@ -89,6 +90,19 @@ TEST_F(GatewayFenceTest, a_gateway_that_polls_without_applying_is_refused) {
   EXPECT_EQ(count_serving_tablets(table, generation), 0);
 }
 
+TEST_F(GatewayFenceTest, ddl_waits_for_a_gateway_that_advances_within_a_long_replay) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 4);
+  Gateway& replaying = start_gateway();
+  const uint64_t generation = replaying.request.gateway_generation();
+  replaying.applies_entries = false;
+  replaying.request.set_after_position(kEndOfDdlLog);
+  EXPECT_EQ(run_ddl(30s).error_or(Error{}).code, ErrorCode::kTimedOut);
+  EXPECT_EQ(count_serving_tablets(table, generation), 4);
+  replaying.applies_entries = true;
+  EXPECT_TRUE(run_ddl(1s));
+}
+
 TEST_F(GatewayFenceTest, a_new_leading_master_knows_the_gateways) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 4);
@@ -141,6 +155,14 @@ TEST_F(GatewayFenceTest, ddl_is_not_acknowledged_while_a_majority_could_serve_th
     set_disconnected(get_tserver(2), cluster_->get_tservers(), true);
   }
   EXPECT_EQ(run_ddl(20s).error_or(Error{}).code, ErrorCode::kTimedOut);
+}
+
+TEST_F(GatewayFenceTest, a_tablet_whose_majority_was_wiped_does_not_block_ddl) {
+  start_cluster(1, 3);
+  create_table("events", 4);
+  start_gateway().is_polling = false;
+  for (const size_t index : {0, 1}) restart_with_disk(get_tserver(index), nullptr);
+  EXPECT_TRUE(run_ddl());
 }
 
 TEST_F(GatewayFenceTest, the_staged_tables_of_a_silent_gateway_are_dropped) {

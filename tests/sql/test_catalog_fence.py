@@ -86,9 +86,11 @@ def test_cut_off_gateway_serves_until_it_misses_ddl(proxied_cluster):
     with (
         gateway.open_connection(**CLERK) as clerk,
         gateway.open_connection(**CLERK) as snapshot_reader,
+        gateway.open_connection(**CLERK) as cursor_reader,
     ):
         assert fetch_value(clerk, "SELECT nextval('numbers')") == 1
         snapshot_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        cursor_reader.execute("BEGIN; DECLARE early CURSOR FOR SELECT generate_series(1, 3)")
         gateway.proxy.is_blocked = True
         assert fetch_value(clerk, "SELECT nextval('numbers')") == 2
         clerk.execute("UPDATE t SET value = 5 WHERE id = 1")
@@ -96,6 +98,7 @@ def test_cut_off_gateway_serves_until_it_misses_ddl(proxied_cluster):
 
         admin.execute("DROP OWNED BY clerk; DROP ROLE clerk")
         assert observe_and_roll_back(snapshot_reader, "TABLE t") == "40001"
+        assert observe_and_roll_back(cursor_reader, "FETCH early; SELECT get_secret()") == "40001"
         for statement in CHECKED_STATEMENTS:
             assert (statement, observe_and_roll_back(clerk, statement)) == (statement, "40001")
         with pytest.raises(psycopg.errors.SerializationFailure):

@@ -31,7 +31,8 @@ def tables(session):
         CREATE TABLE t (id int PRIMARY KEY, value int NOT NULL); INSERT INTO t VALUES (1, 10);
         CREATE TABLE other (id int PRIMARY KEY);
         CREATE TABLE ranged (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        SELECT nyala.add_range_partition('ranged', 0, 10), nyala.add_range_partition('ranged', 10, 20);
+        SELECT nyala.add_range_partition('ranged', 0, 10);
+        SELECT nyala.add_range_partition('ranged', 10, 20);
         INSERT INTO ranged VALUES (1), (11)
     """)
     return session
@@ -83,7 +84,8 @@ def test_writes_commit_with_the_ddl_of_existing_tables(tables):
     tables.execute("""
         INSERT INTO t VALUES (2, 20); ALTER TABLE t ADD note text DEFAULT 'x';
         ALTER TABLE other RENAME id TO key; ALTER TABLE other RENAME TO renamed;
-        INSERT INTO renamed SELECT id FROM ranged; SELECT nyala.drop_range_partition('ranged', 0, 10)
+        INSERT INTO renamed SELECT id FROM ranged;
+        SELECT nyala.drop_range_partition('ranged', 0, 10)
     """)
     assert fetch_rows(tables, "TABLE t ORDER BY id") == [(1, 10, "x"), (2, 20, "x")]
     assert fetch_rows(tables, "SELECT key FROM renamed ORDER BY 1") == [(1,), (11,)]

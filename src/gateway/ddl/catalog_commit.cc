@@ -10,6 +10,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
@@ -39,7 +40,8 @@ void mark_backend_committing() { get_shared_state().committing_pid = MyProcPid; 
 pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
   mark_backend_committing();
   const Result<pb::ChangeCatalogResponse> response =
-      call_master(get_backend_client(), kChangeCatalogMethod, request, kMasterTimeout);
+      call_master(get_backend_client(), kChangeCatalogMethod, request,
+                  kMasterTimeout + estimate_replay_time(request));
   if (response) return response->entry();
   const ErrorCode code = response.error().code;
   if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut) {
@@ -182,7 +184,8 @@ void CatalogCommit::wait_until_in_force() const {
   Result<void> result;
   if (get_entry().has_transaction_id()) {
     result = call_master(get_backend_client(), kChangeCatalogMethod,
-                         make_request(get_entry().request_id()), kMasterTimeout)
+                         make_request(get_entry().request_id()),
+                         kMasterTimeout + estimate_replay_time(state_->request))
                  .transform([](const auto&) {});
   }
   std::set<TableId> changed_tables;

@@ -32,10 +32,18 @@ constexpr int kRetryDelayMs = 200;
 /// The DDL waits meanwhile, and the masters evict a gateway that takes much longer.
 constexpr auto kConflictDelay = std::chrono::seconds(3);
 constexpr auto kTerminationDelay = std::chrono::seconds(6);
+constexpr auto kStuckDelay = std::chrono::seconds(60);
 
 /// Written by a signal handler: the lock for which the cancelled attempt was waiting.
 LOCKTAG awaited_lock;
 LOCKMODE awaited_lock_mode = NoLock;
+
+/// The `on_progress` of the current attempt, or empty.
+std::function<void()> progress_callback;
+
+void report_progress() {
+  if (progress_callback) progress_callback();
+}
 
 void cancel_lock_wait() {
   const LOCALLOCK* lock = GetAwaitedLock();
@@ -83,6 +91,7 @@ void replay_statements(const pb::DdlEntry& entry) {
         !try_definition(fmt::format("skipped a statement at DDL log position {}", entry.position()),
                         [&] { replay_statement(statement); });
     restore_worker_role();
+    report_progress();
   }
   mark_entry_applied(entry);
   if (has_skipped_statement) drop_mismatched_relations(entry);
@@ -92,6 +101,7 @@ void replay_statements(const pb::DdlEntry& entry) {
 void apply_definitions(const pb::DdlEntry& entry) {
   if (!entry.sql_payload().empty()) return replay_statements(entry);
   apply_native_changes(entry);
+  report_progress();
   discard_ddl(TopSubTransactionId);
   mark_entry_applied(entry);
 }
@@ -150,9 +160,13 @@ void run_transaction(const std::function<void()>& function) {
   pg_call([] { CommitTransactionCommand(); });
 }
 
-bool replay_entry(const pb::DdlEntry& entry) {
+bool replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress) {
   static std::optional<std::chrono::steady_clock::time_point> first_failure_time;
+  const bool is_stuck =
+      first_failure_time && std::chrono::steady_clock::now() > *first_failure_time + kStuckDelay;
+  if (!is_stuck) progress_callback = on_progress;
   ErrorData* error = pg_call([&] { return try_entry(entry); });
+  progress_callback = nullptr;
   if (error == nullptr) {
     first_failure_time.reset();
     return true;

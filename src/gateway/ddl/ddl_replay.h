@@ -16,7 +16,8 @@ void run_transaction(const std::function<void()>& function);
 /// paused briefly, and must be called again.
 ///
 /// Queries queue behind a waiting lock request, so each attempt waits only briefly. After 3 s, the
-/// transactions that still block the entry are ended, as on a PostgreSQL standby.
-bool replay_entry(const pb::DdlEntry& entry);
+/// transactions that still block the entry are ended, as on a PostgreSQL standby. `on_progress`
+/// runs after each step, unless the entry has been failing for long.
+bool replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress);
 
 }  // namespace nyala

@@ -56,7 +56,7 @@ ObjectAddress get_catalog_address() {
 
 uint64_t fetch_last_position() {
   pb::ReadDdlLogRequest request;
-  request.set_after_position(UINT64_MAX);
+  request.set_after_position(kEndOfDdlLog);
   return get_or_throw(call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout))
       .last_position();
 }

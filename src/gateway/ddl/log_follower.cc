@@ -18,15 +18,27 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kMasterTimeout = 3s;
-constexpr auto kLeaveTimeout = 300ms;
+/// Of the requests whose responses are not needed.
+constexpr auto kReportTimeout = 300ms;
+constexpr auto kProgressInterval = 1s;
 
 /// After a failure, the next DDL waits until the masters have evicted the reader.
 void remove_reader(uint64_t reader_id) {
   pb::ReadDdlLogRequest request;
   request.set_reader_id(reader_id);
-  request.set_after_position(UINT64_MAX);
+  request.set_after_position(kEndOfDdlLog);
   request.set_is_leaving(true);
-  std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kLeaveTimeout);
+  std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
+}
+
+/// Keeps the masters waiting, so that a long replay does not get this gateway evicted.
+void report_progress() {
+  // DDL need not wait for a gateway that is still starting.
+  if (!get_shared_state().is_serving) return;
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_after_position(kEndOfDdlLog);
+  std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
 
 }  // namespace
@@ -50,10 +62,16 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       const pb::ReadDdlLogResponse response,
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
   received_generation_ = response.gateway_generation();
+  auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
+  const auto on_progress = [&] {
+    if (std::chrono::steady_clock::now() < report_time) return;
+    report_progress();
+    report_time = std::chrono::steady_clock::now() + kProgressInterval;
+  };
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
     if (changes_definitions(entry)) {
-      if (!replay_entry(entry)) break;
+      if (!replay_entry(entry, on_progress)) break;
       get_registration().record_definitions(entry.position());
       progress.has_restored_entries |= !entry.restored_entries().empty();
       for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
