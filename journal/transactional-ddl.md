@@ -39,3 +39,6 @@ would need one handle over staged and live tablets with different schema version
 Rows, truncations and drops take effect at the commit timestamp, because the removed tablets vote. A rename does so on its own
 gateway only. Another gateway applies it some milliseconds later, and before the commit returns, so a query there can meanwhile
 combine the old names with the transaction's rows in other tables. Closing that needs the gateways to lock before the decision.
+
+For the same reason a query there can still resolve a name to a table that a swap has dropped. It failed with 42P01, although the name
+always existed, and now fails with 40001. A snapshot of all tables failed whenever any of them was dropped, and now skips that one.

@@ -9,8 +9,6 @@ int get_sqlstate(ErrorCode code) {
   switch (code) {
     case ErrorCode::kInvalidArgument:
       return ERRCODE_INVALID_PARAMETER_VALUE;
-    case ErrorCode::kNotFound:
-      return ERRCODE_UNDEFINED_TABLE;
     case ErrorCode::kAlreadyExists:
       return ERRCODE_DUPLICATE_TABLE;
     case ErrorCode::kUnsupported:
@@ -38,6 +36,8 @@ int get_sqlstate(ErrorCode code) {
       return ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN;
     case ErrorCode::kCancelled:
       return ERRCODE_QUERY_CANCELED;
+    // The local catalog has the table, so concurrent DDL has dropped it. Its name may still exist.
+    case ErrorCode::kNotFound:
     case ErrorCode::kSchemaMismatch:
     case ErrorCode::kSnapshotNotConfirmed:
     case ErrorCode::kConflict:

@@ -5,7 +5,6 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from threading import Event
 
 import psycopg
@@ -139,9 +138,11 @@ def test_other_gateway_sees_a_reload_at_one_timestamp(create_cluster, method):
         states = set()
         with cluster.open_connection("gateway-1") as connection:
             while not is_finished.is_set():
-                # A query fails if the tablets that it has chosen are replaced meanwhile.
-                with suppress(psycopg.DatabaseError):
+                try:
                     states.update(fetch_rows(connection, STATE_QUERY))
+                except psycopg.Error as error:
+                    # The tablets that the query had chosen were replaced meanwhile.
+                    assert error.sqlstate in ("40001", "72000")
             return states | set(fetch_rows(connection, STATE_QUERY))
 
     with cluster.open_connection("gateway-0") as connection, ThreadPoolExecutor(2) as pool:
@@ -180,6 +181,28 @@ def test_killed_gateway_reloads_all_or_nothing(create_cluster, method):
         assert state in [(ROW_COUNT, *[value] * 3) for value in (committed_version, version)]
         committed_version = state[1]
     wait_until(lambda: count_tablets(cluster) == tablet_count)
+
+
+def test_dropped_table_fails_no_snapshot_of_other_tables(create_cluster):
+    cluster = create_cluster(gateways=2, masters=1)
+    is_finished = Event()
+
+    def read_table(gateway):
+        with cluster.open_connection(gateway) as connection:
+            while not is_finished.is_set():
+                connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; COMMIT")
+
+    with cluster.open_connection("gateway-0") as connection, ThreadPoolExecutor(4) as pool:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
+        readers = [pool.submit(read_table, f"gateway-{index % 2}") for index in range(4)]
+        try:
+            for _ in range(20):
+                connection.execute("CREATE TABLE other (id int PRIMARY KEY)")
+                connection.execute("DROP TABLE other")
+        finally:
+            is_finished.set()
+    for reader in readers:
+        reader.result()
 
 
 def test_concurrent_ddl_statements_on_two_gateways_succeed(create_cluster):

@@ -29,7 +29,9 @@ pb::ChangeCatalogRequest make_request(uint64_t request_id) {
   return request;
 }
 
-Error explain_conflict(Error error) {
+Error explain_refusal(Error error) {
+  // The missing object is a range, or a table that is gone for good. No retry would find it.
+  if (error.code == ErrorCode::kNotFound) return {ErrorCode::kInvalidArgument, error.message};
   if (error.code != ErrorCode::kConflict) return error;
   return {error.code, "could not serialize DDL because of concurrent DDL: " + error.message};
 }
@@ -45,7 +47,7 @@ pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
   if (response) return response->entry();
   const ErrorCode code = response.error().code;
   if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut) {
-    throw_error(explain_conflict(response.error()));
+    throw_error(explain_refusal(response.error()));
   }
   QueryCancelPending = false;
   throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
@@ -119,7 +121,7 @@ std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   *staging.mutable_changes() = state_->request.changes();
   const pb::ChangeCatalogResponse response =
       get_or_throw(call_master(get_backend_client(), kChangeCatalogMethod, staging, kMasterTimeout)
-                       .transform_error(explain_conflict));
+                       .transform_error(explain_refusal));
   for (const pb::DdlEntry::AppliedChange& staged : response.entry().changes()) {
     staged_table_ids_.push_back({staged.table().table_id()});
   }
@@ -127,11 +129,8 @@ std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   for (const auto& [index, id] :
        std::views::zip(staging.staged_change_indexes(), staged_table_ids_)) {
     state_->request.mutable_changes(static_cast<int>(index))->set_staged_table_id(id.value);
-    Result<TableHandle> table = fetch_uncached_table(id, kMasterTimeout, kTabletCreationTimeout);
-    if (!table && table.error().code == ErrorCode::kNotFound) {
-      throw_error(explain_conflict({ErrorCode::kConflict, table.error().message}));
-    }
-    targets[relation_ids_[index]] = get_or_throw(std::move(table));
+    targets[relation_ids_[index]] =
+        get_or_throw(fetch_uncached_table(id, kMasterTimeout, kTabletCreationTimeout));
   }
   return targets;
 }
@@ -173,7 +172,7 @@ CatalogDecider CatalogCommit::make_decider() const {
             state->entry = response->entry();
             return on_done(Timestamp{state->entry.commit_timestamp()});
           }
-          Error error = explain_conflict(std::move(response).error());
+          Error error = explain_refusal(std::move(response).error());
           if (error.code == ErrorCode::kTimedOut) error.code = ErrorCode::kOutcomeUnknown;
           on_done(std::unexpected(std::move(error)));
         });
