@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "io/resource_errors.h"
 
 namespace nyala {
 namespace {
@@ -100,7 +101,9 @@ void MasterClient::send_attempt(uint64_t call_id) {
 void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
                                   Result<SharedBytes> response) {
   Call& call = *calls_.at(call_id);
-  if (!response && is_retryable(response.error().code)) {
+  // A master that cannot log this attempt may still commit an earlier one.
+  if (!response && (is_retryable(response.error().code) ||
+                    (call.may_have_effect && is_resource_error(response.error())))) {
     const ErrorCode code = response.error().code;
     call.may_have_effect |= is_ambiguous(code);
     call.errors[addresses_[address_index]] = response.error().message;

@@ -1,0 +1,43 @@
+#include "protocol/master_client.h"
+
+#include <gtest/gtest.h>
+
+#include "common/check.h"
+#include "sim/simulation.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Returns the error of a catalog change that a master answers with `codes`, and then with the last
+/// of them.
+ErrorCode get_final_error_code(std::vector<ErrorCode> codes) {
+  const std::unique_ptr<Simulation> simulation = Simulation::create_simulation({});
+  const Address address = "master:7051";
+  RpcServer server(simulation->get_machine("master").start_process([] {}));
+  size_t request_count = 0;
+  server.register_handler(kChangeCatalogMethod.id, PeerRole::kAdmin,
+                          [&](const SharedBytes&, const RpcResponder& responder) {
+                            const size_t index = std::min(request_count++, codes.size() - 1);
+                            responder.send_error({codes[index], "injected"});
+                          });
+  check_ok(server.start_listening(address));
+  MasterClient client(simulation->get_machine("client").start_process([] {}), {address});
+  return client.run_call(kChangeCatalogMethod, {}, 5s).error().code;
+}
+
+// The first attempt may be in the log, so a refusal to append the second one decides nothing.
+TEST(MasterClient, reports_an_unknown_outcome_if_a_full_disk_follows_an_ambiguous_attempt) {
+  EXPECT_EQ(get_final_error_code({ErrorCode::kOutcomeUnknown, ErrorCode::kDiskFull}),
+            ErrorCode::kTimedOut);
+}
+
+TEST(MasterClient, returns_an_error_that_proves_no_effect) {
+  EXPECT_EQ(get_final_error_code({ErrorCode::kDiskFull}), ErrorCode::kDiskFull);
+  EXPECT_EQ(get_final_error_code({ErrorCode::kOutcomeUnknown, ErrorCode::kConflict}),
+            ErrorCode::kConflict);
+}
+
+}  // namespace
+}  // namespace nyala
