@@ -75,6 +75,19 @@ tablet as a linearizable log, and have no restarts, leases or staging.
   a participant's forgotten commit for an abort.
 - **Staged chunks go to a file at apply.** Holding them until a flush would need a second kind of write buffer in the scheduler.
 
+## Found by reading the code
+
+The simulator had passed with each of these. All but the last have a directed test that fails without the fix.
+
+| Flaw | Fix |
+|---|---|
+| A parked write needs all its keys free at once, so overlapping votes could starve it. A staged transaction of one tablet needs every key | A vote conflicts with older parked work. Waits still point only from younger to older, so they form no cycle |
+| The home crashes between its decision and sending it. The coordinator repeats its commit on a fenced participant, which takes that as activity and never asks the home | An ignored commit is no activity |
+| A client that lacks a new column sends a row as unchecked, and the column makes it too large: that row fails and the others commit | The tablet refuses such operations of an earlier schema version |
+| The catalog change times out, its retry meets a full disk, and the coordinator aborts while the first attempt commits | After an ambiguous attempt, a resource error is retried, and ends as an unknown outcome |
+| The first staged chunk cannot be written. A later one creates the file under the first one's log index, and a running flush removes it as obsolete | The file has the index of the entry that creates it |
+| A former leader answered "deleted, no effect" for a step in its log, if it had learned of the deletion meanwhile | It reports the unknown outcome |
+
 ## Checks
 
 The simulator's ledger tables (`tests/simulation/ledger*`) compare every read with the commits at its timestamp. Each transaction writes a

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/lease_limits.h"
+#include "protocol/key_footprint.h"
 #include "sim/simulation.h"
 
 namespace nyala {
@@ -138,6 +139,126 @@ TEST_F(TabletStateTest, releases_a_lease_and_bounds_their_number) {
   check_ok(apply_command(LeaseCommand{.lease_id = UINT64_MAX & ~kScheduledLeaseBit}));
   check_ok(apply_command(LeaseCommand{.lease_id = 3}));
   EXPECT_TRUE(apply_command(LeaseCommand{UINT64_MAX, now_, 60s}));
+}
+
+TEST_F(TabletStateTest, bounds_the_number_of_explicit_leases) {
+  uint64_t lease_id = 0;
+  for (size_t count = 0; count < kMaxLeaseCount + kReservedLeaseCount; ++count) {
+    check_ok(apply_command(LeaseCommand{lease_id += 2 * kScheduledLeaseBit, now_, 60s}));
+  }
+  EXPECT_EQ(apply_command(LeaseCommand{0, now_, 60s}).error().code, ErrorCode::kLimitExceeded);
+}
+
+class TabletTransactionTest : public TabletStateTest {
+ protected:
+  using enum TransactionState;
+  using enum TransactionStep;
+
+  /// A checked group that increments `key`.
+  static SharedBytes encode_checked_group(int64_t key) {
+    std::string groups;
+    append_group(groups,
+                 {.allowed_outcomes = OutcomeSet{RowOutcome::kInserted, RowOutcome::kUpdated},
+                  .operations = encode_increment(key)});
+    return SharedBytes(std::move(groups));
+  }
+
+  /// `timestamp` is that of TransactionHeader.
+  CommandReply apply_step(TransactionStep step, TransactionId id, Timestamp timestamp,
+                          TabletStep tablet_step = {}) {
+    tablet_step.schema_version = 1;
+    return check_ok(apply_command(TransactionCommand{
+        {.step = step, .id = id, .attempt_time = now_, .timestamp = timestamp, .first_sequence = 1},
+        std::move(tablet_step)}));
+  }
+
+  TransactionReply prepare_increment(TransactionId id, Timestamp age, int64_t key) {
+    return *apply_step(kPrepare, id, age, {.operations = encode_checked_group(key)}).transaction;
+  }
+
+  std::vector<DeferredResult> execute_held_work() {
+    std::vector<DeferredResult> results;
+    size_t remaining_bytes = SIZE_MAX;
+    check_ok(state_->execute_held_work(ApplyMode::kMayBlock, remaining_bytes, results));
+    return results;
+  }
+
+  static constexpr TransactionId kFirstId{ClientId{11}, 1};
+  static constexpr TransactionId kSecondId{ClientId{12}, 1};
+};
+
+TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) {
+  const Timestamp prepare_time = prepare_increment(kFirstId, now_, 1).timestamp;
+  const WriteIdentity identity{ClientId{1}, 1, 1, 0, now_};
+  check_ok(apply_command(WriteCommand{identity, 1, encode_increment(1) + encode_increment(2)}));
+  const LogIndex write_index = state_->get_summary().applied_index;
+
+  // If this vote passed, overlapping votes could keep one of the two keys locked forever.
+  const Timestamp age = add_duration(now_, 1us);
+  ASSERT_EQ(prepare_increment(kSecondId, age, 2).state, kAborted);
+  KeyFootprint footprint;
+  footprint.add_groups(encode_checked_group(2).get_view());
+  const TabletStep reservation{.operations = SharedBytes(footprint.encode_footprint())};
+  EXPECT_TRUE(apply_step(kAbort, kSecondId, age, reservation).transaction->is_contended);
+
+  apply_step(kCommit, kFirstId, prepare_time);
+  EXPECT_TRUE(std::ranges::contains(execute_held_work(), write_index, &DeferredResult::index));
+  EXPECT_EQ(prepare_increment({kSecondId.coordinator_id, 2}, age, 2).state, kPrepared);
+}
+
+TEST_F(TabletTransactionTest, accepts_a_vote_that_is_older_than_a_parked_write) {
+  const Timestamp age = now_;
+  prepare_increment(kFirstId, age, 1);
+  const WriteIdentity identity{ClientId{1}, 1, 1, 0, now_};
+  check_ok(apply_command(WriteCommand{identity, 1, encode_increment(1) + encode_increment(2)}));
+  EXPECT_EQ(prepare_increment(kSecondId, age, 2).state, kPrepared);
+}
+
+// The leader starts a recovery only after last_index has been constant for a timeout.
+TEST_F(TabletTransactionTest, does_not_count_an_ignored_commit_as_activity) {
+  const Timestamp prepare_time = prepare_increment(kFirstId, now_, 1).timestamp;
+  apply_step(kFence, kFirstId, {});
+  const LogIndex fence_index = state_->get_summary().applied_index;
+  EXPECT_EQ(apply_step(kCommit, kFirstId, prepare_time).transaction->state, kPrepared);
+  EXPECT_EQ(state_->get_transactions().list_unresolved({}).at(0).last_index, fence_index);
+}
+
+TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flush) {
+  SimulatedMachine& machine = simulation_->get_machine("server");
+  machine.set_disk_full(true);
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  machine.set_disk_full(false);
+  StateFlush flush = state_->begin_flush();
+  apply_step(kStage, kFirstId, now_,
+             {.staged_chunk_count = 1, .operations = encode_checked_group(2)});
+  check_ok(flush.run_flush());
+
+  apply_step(kExecute, kFirstId, now_, {.staged_chunk_count = 2});
+  const TransactionReply reply = *check_ok(execute_held_work().at(0).result).transaction;
+  EXPECT_EQ(reply.outcome_counts.at(std::to_underlying(RowOutcome::kInserted)), 2);
+}
+
+TEST_F(TabletTransactionTest, refuses_an_unchecked_row_that_a_new_column_can_make_too_large) {
+  TabletDescriptor descriptor = make_descriptor();
+  descriptor.schema.version = 2;
+  for (uint32_t id = 3; id <= 5; ++id) {
+    descriptor.schema.columns.push_back(
+        {ColumnId{id}, fmt::format("text{}", id), {TypeKind::kText}});
+  }
+  check_ok(apply_command(AlterCommand{descriptor}));
+
+  WriteBatch batch{.spec = {.assignments = {{ColumnId{3}}}},
+                   .rows = {1, {Column({}), Column({TypeKind::kText})}}};
+  batch.rows.columns[0].append_int64(1);
+  batch.rows.columns[1].append_bytes(std::string(1 << 20, 'x'));
+  std::string operations;
+  OperationEncoder(batch).append_run(operations, std::array{uint32_t{0}});
+  std::string groups;
+  append_group(groups, {.operations = operations});
+  const TransactionReply reply =
+      *apply_step(kPrepare, kFirstId, now_, {.operations = SharedBytes(groups)}).transaction;
+  ASSERT_EQ(reply.state, kAborted);
+  EXPECT_EQ(reply.error.value().code, ErrorCode::kSchemaMismatch);
 }
 
 TEST(TabletDescriptor, refuses_a_key_of_another_tablet) {

@@ -43,6 +43,19 @@ TransactionBody::Chunk copy_chunk(const TabletStep& step) {
 
 }  // namespace
 
+Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group) {
+  if (group.allowed_outcomes) return {};
+  OperationReader reader;
+  reader.reset_input(group.operations);
+  while (reader.advance_run()) {
+    if (!find_possible_outcomes(schema, reader).has_outcome(RowOutcome::kRowTooLarge)) continue;
+    return make_error(ErrorCode::kSchemaMismatch,
+                      "an unchecked row may exceed the row size limit under schema_version={}",
+                      schema.version);
+  }
+  return {};
+}
+
 Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
                             std::string_view operations, std::vector<RowOutcome>& outcomes) {
   if (mode == ApplyMode::kMustNotBlock) {
@@ -54,7 +67,8 @@ Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timest
 
 void TransactionBody::stage_chunk(const StagingDirectory& staging, LogIndex index,
                                   const TabletStep& step) {
-  if (!file.index) file.index = index;
+  // A running flush may remove the files of earlier entries that it does not list.
+  if (file.size_bytes == 0) file.index = index;
   has_checked_rows |= has_checked_group(step.operations.get_view());
   ++staged_chunk_count;
   if (const auto location = staging.append_chunk(file, step.operations.get_view())) {
@@ -110,14 +124,18 @@ Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
     if (!needs_declaration && !is_outdated(chunk)) continue;
     ASSIGN_OR_RETURN(const SharedBytes groups, load_groups(context, file, chunk));
     for (ByteReader reader(groups.get_view()); !reader.is_at_end();) {
-      const std::string_view operations = read_group(reader).operations;
+      const OperationGroup group = read_group(reader);
       if (is_outdated(chunk)) {
-        if (const auto valid = validate_operations(context.schema, operations); !valid) {
+        const Result<void> valid =
+            validate_operations(context.schema, group.operations).and_then([&](size_t) {
+              return validate_outdated_group(context.schema, group);
+            });
+        if (!valid) {
           reply.error = Error{ErrorCode::kSchemaMismatch, valid.error().message};
           return true;
         }
       }
-      if (needs_declaration) evaluator->declare_operations(operations);
+      if (needs_declaration) evaluator->declare_operations(group.operations);
     }
   }
   if (!has_checked_rows) return true;

@@ -18,6 +18,10 @@ struct ExecutionContext {
   ApplyMode mode;
 };
 
+/// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
+/// they are unchecked although, with the columns that were added since, a row may be too large.
+Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
+
 /// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
 Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
                             std::string_view operations, std::vector<RowOutcome>& outcomes);

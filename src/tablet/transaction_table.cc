@@ -109,7 +109,8 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     ASSIGN_OR_RETURN(const bool is_done, dispatch_step(step));
     if (!is_done) return false;
   }
-  record.last_index = index;
+  // A coordinator repeats its commit on a fenced tablet, which must not postpone the recovery.
+  if (!record.is_fenced || kind != TransactionStep::kCommit) record.last_index = index;
   queue_.resume_parked_work(timestamp);
   if (record.is_executing &&
       (kind == TransactionStep::kCommit || kind == TransactionStep::kExecute)) {

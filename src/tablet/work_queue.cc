@@ -28,9 +28,9 @@ bool are_conflicting(const Work& left, const Work& right) {
   return checks_key_of(left, right) || checks_key_of(right, left);
 }
 
-bool has_precedence(const Work& reservation, const Work& work) {
-  return reservation.id.coordinator_id != work.id.coordinator_id &&
-         std::tie(reservation.age, reservation.id) < std::tie(work.age, work.id);
+bool has_precedence(const Work& waiter, const Work& work) {
+  return waiter.id.coordinator_id != work.id.coordinator_id &&
+         std::tie(waiter.age, waiter.id) < std::tie(work.age, work.id);
 }
 
 }  // namespace
@@ -62,8 +62,13 @@ bool WorkQueue::has_conflict(const Work& work) const {
   const auto is_excluded_by = [&](const Work& reservation) {
     return has_precedence(reservation, work) && are_conflicting(reservation, work);
   };
+  // Otherwise overlapping votes could keep one of the keys of parked work locked forever.
+  const auto would_delay = [&](const Work& parked) {
+    return has_precedence(parked, work) && checks_key_of(work, parked);
+  };
   return std::ranges::any_of(prepared_ | std::views::values,
                              [&](const Work& other) { return are_conflicting(other, work); }) ||
+         std::ranges::any_of(parked_, would_delay) ||
          std::ranges::any_of(reservations_ | std::views::values, is_excluded_by) ||
          (work.has_checked_keys() &&
           std::ranges::any_of(ordered_ | std::views::values,

@@ -53,8 +53,8 @@ class WorkQueue {
   Timestamp get_first_unexecuted_time() const;
   size_t get_memory_bytes() const { return memory_bytes_; }
 
-  /// True if `work` cannot be prepared now: a lock or an older reservation excludes it, or other
-  /// work may change a key that it checks.
+  /// True if `work` cannot be prepared now: a lock or an older reservation excludes it, other
+  /// work may change a key that it checks, or older parked work needs such a key.
   bool has_conflict(const Work& work) const;
 
   void add_local_work(Timestamp timestamp, Work work);

@@ -10,6 +10,11 @@ namespace {
 /// further ahead is accepted only from a server, so that a client cannot set the cluster's time.
 constexpr Duration kMaxCommitTimeLead = std::chrono::minutes(1);
 
+bool is_ambiguous(const TabletError& failure) {
+  return failure.error.code == ErrorCode::kOutcomeUnknown ||
+         failure.error.code == ErrorCode::kTimedOut;
+}
+
 }  // namespace
 
 DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_server,
@@ -84,25 +89,26 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
 std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
     const CommandTarget& target, const TransactionRequest& request,
     std::move_only_function<void(const TransactionResponse&)> on_response) {
-  auto on_results =
-      [&host = target.host,
-       tablet_ids = std::vector(std::from_range,
-                                request.steps | std::views::transform(&TabletStep::tablet_id)),
-       on_response = std::move(on_response)](std::vector<CommandReply> results) mutable {
-        TransactionResponse response{.server_clock = host.read_clock()};
-        for (const auto& [tablet_id, result] : std::views::zip(tablet_ids, results)) {
-          // A tablet is deleted only after its transactions have resolved, like one that forgot
-          // them.
-          if (result.failure && !host.is_tablet_retired(tablet_id)) {
-            response.errors.push_back(*std::move(result.failure));
-            continue;
-          }
-          response.tablets.push_back(tablet_id);
-          response.replies.push_back(result.failure ? TransactionReply{.error = make_closed_error()}
-                                                    : *result.transaction);
-        }
-        on_response(response);
-      };
+  auto on_results = [&host = target.host,
+                     tablet_ids =
+                         std::vector(std::from_range,
+                                     request.steps | std::views::transform(&TabletStep::tablet_id)),
+                     on_response =
+                         std::move(on_response)](std::vector<CommandReply> results) mutable {
+    TransactionResponse response{.server_clock = host.read_clock()};
+    for (const auto& [tablet_id, result] : std::views::zip(tablet_ids, results)) {
+      // A tablet is deleted only after its transactions have resolved, like one that forgot
+      // them. A step that this server has logged may have taken effect before that.
+      if (result.failure && (is_ambiguous(*result.failure) || !host.is_tablet_retired(tablet_id))) {
+        response.errors.push_back(*std::move(result.failure));
+        continue;
+      }
+      response.tablets.push_back(tablet_id);
+      response.replies.push_back(result.failure ? TransactionReply{.error = make_closed_error()}
+                                                : *result.transaction);
+    }
+    on_response(response);
+  };
   return std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
                                                       std::move(on_results));
 }

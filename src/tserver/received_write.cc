@@ -1,6 +1,7 @@
 #include "tserver/received_write.h"
 
 #include "tablet/tablet_command.h"
+#include "tablet/transaction_body.h"
 
 namespace nyala {
 namespace {
@@ -46,6 +47,9 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
                         step.tablet_id);
     }
     RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
+    if (step.schema_version != descriptor.schema.version) {
+      RETURN_IF_ERROR(validate_outdated_group(descriptor.schema, group));
+    }
   }
   step.schema_version = descriptor.schema.version;
   append_command(output, TransactionCommand{header, std::move(step)});

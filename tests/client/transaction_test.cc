@@ -2,6 +2,7 @@
 #include <list>
 
 #include "client/client_fixture.h"
+#include "common/limits.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
@@ -239,6 +240,34 @@ TEST_F(TransactionTest, keeps_a_rejected_key_unchanged_for_the_next_commit) {
   EXPECT_FALSE(commit_if_unchanged(read_time).rejected_row);
   wait_until([&] { return other.result.has_value(); });
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 1, 4));
+}
+
+TEST_F(TransactionTest, commits_no_part_if_a_column_that_it_lacks_makes_a_row_too_large) {
+  CreateTable definition = make_count_table(2);
+  definition.schema.columns.push_back({ColumnId{3}, "first", {TypeKind::kText}});
+  definition.schema.columns.push_back({ColumnId{4}, "second", {TypeKind::kText}});
+  start_cluster(definition);
+  pb::TableChange change;
+  pb::AddColumn& column = *change.mutable_add_column();
+  column.set_name("third");
+  ByteWriter type_writer(*column.mutable_type());
+  write_type(type_writer, {TypeKind::kText});
+  ByteWriter default_writer(*column.mutable_default_value());
+  write_value(default_writer, std::string_view(std::string(64 << 10, 'x')));
+  change_table(change);
+
+  WriteBatch large_row{{.assignments = {{ColumnId{3}}, {ColumnId{4}}}},
+                       {1, {Column(Type{}), Column({TypeKind::kText}), Column({TypeKind::kText})}}};
+  large_row.rows.columns[0].append_int64(100);
+  for (const size_t index : {1, 2}) {
+    large_row.rows.columns[index].append_bytes(std::string(kMaxRowBytes / 2, 'x'));
+  }
+  const std::vector<WriteBatch> batches{make_blind_upserts(0, 10), large_row};
+  EXPECT_EQ(get_error_code(commit_batches(batches)), ErrorCode::kSchemaMismatch);
+  EXPECT_EQ(check_ok(read_counts()), Counts{});
+  // The refusal has made the client load the new schema.
+  get_simulation().run_for(1s);
+  EXPECT_EQ(check_ok(commit_batches(batches)).rejected_row.value().outcome, kRowTooLarge);
 }
 
 TEST_F(TransactionTest, reports_no_effect_if_a_tablet_has_no_majority) {
