@@ -85,6 +85,7 @@ The simulator had passed with each of these. All but the last have a directed te
 | The home crashes between its decision and sending it. The coordinator repeats its commit on a fenced participant, which takes that as activity and never asks the home | An ignored commit is no activity |
 | A client that lacks a new column sends a row as unchecked, and the column makes it too large: that row fails and the others commit | The tablet refuses such operations of an earlier schema version |
 | The catalog change times out, its retry meets a full disk, and the coordinator aborts while the first attempt commits | After an ambiguous attempt, a resource error is retried, and ends as an unknown outcome |
+| The dry run kept the new cells of every key that occurs twice. A compare-and-set has a check and an update, so a large one was held in memory whole | It keeps them only until the key's last operation |
 | The first staged chunk cannot be written. A later one creates the file under the first one's log index, and a running flush removes it as obsolete | The file has the index of the entry that creates it |
 | A former leader answered "deleted, no effect" for a step in its log, if it had learned of the deletion meanwhile | It reports the unknown outcome |
 

@@ -23,21 +23,25 @@ class RepeatedKeyFilter {
   void add_key(uint64_t hash) {
     is_active_ = true;
     if (!seen_.insert(static_cast<uint32_t>(hash)).second) {
-      repeated_.insert(static_cast<uint32_t>(hash));
+      ++repeat_counts_[static_cast<uint32_t>(hash)];
     }
   }
   void finish_keys() {
     if (!seen_.empty()) seen_ = absl::flat_hash_set<uint32_t>();
   }
-  /// True for every key if none was added.
-  bool may_repeat(uint64_t hash) const {
-    return !is_active_ || repeated_.contains(static_cast<uint32_t>(hash));
+  /// Call it once for each added key. Returns true if the key may occur again, or none was added.
+  bool consume_key(uint64_t hash) {
+    const auto entry = repeat_counts_.find(static_cast<uint32_t>(hash));
+    if (entry == repeat_counts_.end()) return !is_active_;
+    if (--entry->second == 0) repeat_counts_.erase(entry);
+    return true;
   }
 
  private:
   bool is_active_ = false;
   absl::flat_hash_set<uint32_t> seen_;
-  absl::flat_hash_set<uint32_t> repeated_;
+  /// The number of remaining occurrences, less one.
+  absl::flat_hash_map<uint32_t, uint32_t> repeat_counts_;
 };
 
 class Evaluator final : public OperationEvaluator {
@@ -107,7 +111,9 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
                        evaluate_row(lock, operation, batch.get_decision(), mode));
       outcomes.push_back(outcome);
       if (program != nullptr && !first_error_) first_error_ = program->take_error();
-      if (is_applied(outcome) && filter_.may_repeat(operation.key.hash)) {
+      if (!filter_.consume_key(operation.key.hash)) {
+        changed_rows_.erase(operation.key.key);
+      } else if (is_applied(outcome)) {
         record_change(operation, outcome, batch);
       }
     }
