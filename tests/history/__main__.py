@@ -33,6 +33,8 @@ def run_record(arguments: argparse.Namespace) -> int:
             outage_timeout_seconds=arguments.outage_timeout,
             history_window_seconds=arguments.history_window,
             changes_catalog=arguments.change_catalog,
+            runs_transactions=arguments.transactions,
+            runs_ddl_transactions=arguments.ddl_transactions,
         ),
     )
     signal.signal(signal.SIGTERM, lambda *_: recorder.should_stop.set())
@@ -85,6 +87,14 @@ def parse_arguments() -> argparse.Namespace:
     )
     record.add_argument(
         "--change-catalog", action="store_true", help="also run DDL continuously; needs --dsn"
+    )
+    record.add_argument(
+        "--transactions", action="store_true", help="also run transactions; needs --dsn"
+    )
+    record.add_argument(
+        "--ddl-transactions",
+        action="store_true",
+        help="also run DDL in transactions, and probe every gateway of --dsn",
     )
 
     check = commands.add_parser("check", help="exit with 1 if a history violates a guarantee")

@@ -11,10 +11,10 @@ import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from enum import StrEnum
 
-from history.record import History, Outcome, Read, Write
+from history.ddl_checker import check_ddl_transactions
+from history.ledger_checker import check_ledger
+from history.record import History, Outcome, Read, Request, Write
 from history.removals import Removals
 from history.schema import (
     COLUMNS,
@@ -24,27 +24,7 @@ from history.schema import (
     Row,
     make_padding,
 )
-
-
-class Check(StrEnum):
-    DURABILITY = "durability"
-    EXACTLY_ONCE = "exactly_once"
-    NOT_APPLIED = "not_applied"
-    ROW_ATOMICITY = "row_atomicity"
-    LINEARIZABILITY = "linearizability"
-    SNAPSHOT = "snapshot"
-    MAJORITY = "majority"
-    ROW_SET = "row_set"
-    REMOVAL = "removal"
-    RETENTION = "retention"
-    COVERAGE = "coverage"
-
-
-@dataclass(frozen=True)
-class Violation:
-    check: Check
-    message: str
-
+from history.violation import Check, Violation
 
 type Operation = Read | Write
 # For each writer, how many of its writes a row contains.
@@ -359,7 +339,14 @@ def _check_coverage(history: History) -> Iterator[Violation]:
 
 
 def find_violations(history: History) -> list[Violation]:
-    checks = (_check_coverage, _check_majority, _check_retention, _check_rows)
+    checks = (
+        _check_coverage,
+        _check_majority,
+        _check_retention,
+        _check_rows,
+        check_ledger,
+        check_ddl_transactions,
+    )
     return [violation for check in checks for violation in check(history)]
 
 
@@ -377,7 +364,12 @@ def summarize_history(history: History) -> str:
     for change in history.catalog_changes:
         outcome = "applied" if change.error is None else change.error.split(":")[0]
         counts[f"catalog changes, {change.kind}, {outcome}"] += 1
-    operations: list[Operation] = [*history.writes, *history.reads]
+    counts.update(f"transactions, {each.method}, {each.outcome}" for each in history.transactions)
+    counts.update(f"DDL, {each.method}, {each.outcome}" for each in history.ddl_transactions)
+    counts.update(f"ledger reads, {each.method}" for each in history.ledger_reads if not each.error)
+    counts.update(f"probes, {each.client}" for each in history.ddl_probes if not each.error)
+    operations: list[Request] = [*history.writes, *history.reads, *history.transactions]
+    operations += [*history.ledger_reads, *history.ddl_transactions, *history.ddl_probes]
     for operation in operations:
         if operation.error is not None:
             counts[f"errors, {operation.client}, {operation.error.split(':')[0]}"] += 1

@@ -6,8 +6,10 @@ then restores the cluster, and raises TimeoutError if a client does not recover.
 
 import contextlib
 import json
+import os
 import random
 import shutil
+import signal
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -19,11 +21,29 @@ from cluster_control import Cluster, wait_until
 from history.record import Fault
 from history.workload import NATIVE_CLIENTS, Workload
 
+# Above the time after which the participants of a transaction fence its coordinator.
+_GATEWAY_PAUSE_SECONDS = 1
+
 
 def _is_process_stopped(pid: int) -> bool:
     """SIGSTOP is asynchronous, so this examines every thread."""
     paths = Path(f"/proc/{pid}/task").glob("*/stat")
     return all(path.read_text().rpartition(") ")[2].startswith("T") for path in paths)
+
+
+def _list_child_pids(pid: int) -> list[int]:
+    child_pids = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            if int(path.read_text().rpartition(") ")[2].split()[1]) == pid:
+                child_pids.append(int(path.parent.name))
+    return child_pids
+
+
+def _send_signal(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 def _invert_byte(path: Path, offset: int) -> None:
@@ -124,6 +144,23 @@ class FaultDriver:
     def restart_gateways(self) -> None:
         for gateway in self._gateways:
             self._restart_node(gateway)
+            self._workload.wait_for_success()
+
+    def kill_gateways_in_turn(self) -> None:
+        """Kills the sessions too, so that their commits lose the coordinator."""
+        for gateway in self._gateways:
+            with self._pause_gateway(gateway) as pids:
+                _send_signal(pids, signal.SIGKILL)
+            with self._kill_nodes([gateway]):
+                self._workload.wait_for_success(NATIVE_CLIENTS)
+            self._workload.wait_for_success()
+
+    def pause_gateways_in_turn(self) -> None:
+        """The tablets must resolve its commits without it. It then continues them."""
+        for gateway in self._gateways:
+            with self._pause_gateway(gateway), self._record_fault("pause", [gateway]):
+                time.sleep(_GATEWAY_PAUSE_SECONDS)
+                self._workload.wait_for_success(NATIVE_CLIENTS)
             self._workload.wait_for_success()
 
     def restart_servers(self) -> None:
@@ -330,6 +367,18 @@ class FaultDriver:
         self._cluster.start_nodes(*nodes)
 
     @contextlib.contextmanager
+    def _pause_gateway(self, gateway: str) -> Iterator[list[int]]:
+        """Yields the IDs of its processes."""
+        pids = [self._cluster.get_node(gateway)["pid"]]
+        try:
+            _send_signal(pids, signal.SIGSTOP)
+            pids += _list_child_pids(pids[0])
+            _send_signal(pids, signal.SIGSTOP)
+            yield pids
+        finally:
+            _send_signal(pids, signal.SIGCONT)
+
+    @contextlib.contextmanager
     def _pause_nodes(self, nodes: list[str]) -> Iterator[None]:
         pids = [self._cluster.get_node(node)["pid"] for node in nodes]
         self._cluster.pause_nodes(*nodes)
@@ -356,6 +405,11 @@ MINORITY_FAULTS = [
     FaultDriver.corrupt_tserver_files,
     FaultDriver.wipe_master_disk,
     FaultDriver.restore_master_disk,
+]
+GATEWAY_FAULTS = [
+    FaultDriver.kill_gateways_in_turn,
+    FaultDriver.pause_gateways_in_turn,
+    FaultDriver.restart_gateways,
 ]
 OUTAGE_FAULTS = [
     FaultDriver.kill_majority,

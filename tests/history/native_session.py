@@ -76,16 +76,23 @@ class NativeSession:
         self._target = target
         self._timeout_seconds = timeout_seconds
         self._is_connected = False
+        self._other_tables: dict[str, nyala.Table] = {}
 
     def connect(self) -> bool:
         if not self._is_connected:
             try:
-                self._client = _connect_client(self._target, self._timeout_seconds)
-                self._table = self._client.open_table(self._target.table)
+                self.client = _connect_client(self._target, self._timeout_seconds)
+                self._table = self.client.open_table(self._target.table)
             except nyala.Error:
                 return False
             self._is_connected = True
         return True
+
+    def open_table(self, name: str) -> nyala.Table:
+        """Returns the same handle for each call with `name`."""
+        if name not in self._other_tables:
+            self._other_tables[name] = self.client.open_table(name)
+        return self._other_tables[name]
 
     def execute_write(self, write: Write) -> None:
         try:
@@ -136,7 +143,7 @@ class NativeSession:
                 with table.hold_snapshot() as snapshot:
                     read.timestamp = snapshot.timestamp
                     for part in snapshot.split_scan(3, _PADDED_COLUMNS, filters):
-                        append_batches(self._client.scan_part(part))
+                        append_batches(self.client.scan_part(part))
 
 
 class ProducerSession(NativeSession):

@@ -101,10 +101,79 @@ class Fault:
     is_majority_down: bool = False
 
 
-type Event = Header | Write | Read | CatalogChange | Fault
+@dataclass
+class Transaction:
+    """Adds the amount of `number` to the counters `keys` of the ledger (see ledger_schema.py)."""
 
+    client: str
+    method: str
+    start: int
+    number: int
+    keys: list[int]
+    # Pairs of a counter's key and the value that it was told the counter had before it.
+    prior_values: list[list[int]] = field(default_factory=list)
+    # The register that it sets, if that holds a lower version.
+    guard_key: int | None = None
+    guard_version: int = 0
+    # What it was told about the register, by a row count or a duplicate key error.
+    has_passed_guard: bool | None = None
+    outcome: Outcome = Outcome.UNKNOWN
+    end: int = 0
+    commit_timestamp: int | None = None
+    error: str | None = None
+
+
+@dataclass
+class LedgerRead:
+    """A read of the ledger's keys in [lower_key, upper_key), which may be in several tables."""
+
+    client: str
+    method: str
+    start: int
+    lower_key: int
+    upper_key: int
+    is_latest: bool = True
+    timestamp: int | None = None
+    is_final: bool = False
+    end: int = 0
+    rows: list[Row] = field(default_factory=list)
+    error: str | None = None
+
+
+@dataclass
+class DdlTransaction:
+    """Gives `subject` the value `value`, which no other one gives it (see ddl_clients.py)."""
+
+    client: str
+    method: str
+    start: int
+    subject: str
+    value: int
+    outcome: Outcome = Outcome.UNKNOWN
+    end: int = 0
+    error: str | None = None
+
+
+@dataclass
+class DdlProbe:
+    """Observes `subject` through one gateway or a native client."""
+
+    client: str
+    start: int
+    subject: str
+    # Pairs of a value and the number of rows that had it.
+    value_counts: list[list[int]] = field(default_factory=list)
+    expected_row_count: int = 1
+    end: int = 0
+    error: str | None = None
+
+
+type Request = Write | Read | Transaction | LedgerRead | DdlTransaction | DdlProbe
+type Event = Header | CatalogChange | Fault | Request
+
+REQUEST_TYPES = (Write, Read, Transaction, LedgerRead, DdlTransaction, DdlProbe)
 _EVENT_TYPES = {
-    event_type.__name__: event_type for event_type in (Header, Write, Read, CatalogChange, Fault)
+    event_type.__name__: event_type for event_type in (Header, CatalogChange, Fault, *REQUEST_TYPES)
 }
 
 
@@ -145,6 +214,10 @@ class History:
     reads: list[Read]
     faults: list[Fault]
     catalog_changes: list[CatalogChange] = field(default_factory=list)
+    transactions: list[Transaction] = field(default_factory=list)
+    ledger_reads: list[LedgerRead] = field(default_factory=list)
+    ddl_transactions: list[DdlTransaction] = field(default_factory=list)
+    ddl_probes: list[DdlProbe] = field(default_factory=list)
 
 
 def load_history(path: Path) -> History:
@@ -160,4 +233,8 @@ def load_history(path: Path) -> History:
         [event for event in events if isinstance(event, Read)],
         [event for event in events if isinstance(event, Fault)],
         [event for event in events if isinstance(event, CatalogChange)],
+        [event for event in events if isinstance(event, Transaction)],
+        [event for event in events if isinstance(event, LedgerRead)],
+        [event for event in events if isinstance(event, DdlTransaction)],
+        [event for event in events if isinstance(event, DdlProbe)],
     )

@@ -14,6 +14,8 @@ import nyala
 
 from history import native_session, sql_session
 from history.catalog_changer import CatalogChanger
+from history.ddl_clients import DdlClients
+from history.ledger_clients import LedgerClients
 from history.native_session import NativeSession, ProducerSession
 from history.record import Header, Outcome, Read, Write, append_event
 from history.schema import (
@@ -25,7 +27,7 @@ from history.schema import (
     TIMESTAMP_UNITS_PER_SECOND,
     WRITER_COUNT,
 )
-from history.session import Session, Target
+from history.session import Call, Client, Session, Target, choose_recent_item
 from history.sql_session import SqlSession
 
 # Most operations use a small window of keys, which advances so that new rows are inserted.
@@ -49,27 +51,11 @@ class RecorderOptions:
     delay_seconds: float
     # The limit for creating the table, for the clients to stop, and for each final read.
     outage_timeout_seconds: float
-    # These two need a gateway.
+    # The rest need a gateway.
     history_window_seconds: int
     changes_catalog: bool
-
-
-@dataclass(frozen=True)
-class _Call:
-    client: str
-    session: Session
-    method: str
-    generator: random.Random
-
-
-@dataclass(frozen=True)
-class _Client:
-    session: Session
-    methods: list[str]
-    # Returns false after a failure.
-    run_operation: Callable[[_Call], bool]
-    # Replaces the default delay between two operations.
-    delay_seconds: float | None = None
+    runs_transactions: bool
+    runs_ddl_transactions: bool
 
 
 @dataclass
@@ -95,11 +81,6 @@ def _choose_key_in_window(generator: random.Random, window_key: int, writer_inde
     return key if generator.random() < 0.75 else OWNED_KEY_BASE + key * WRITER_COUNT + writer_index
 
 
-def _choose_recent_item[T](generator: random.Random, items: list[T]) -> T:
-    """The distance from the end of `items` is distributed log-uniformly."""
-    return items[-int(min(len(items), 50_000) ** generator.random())]
-
-
 class Recorder:
     def __init__(self, target: Target, options: RecorderOptions) -> None:
         self._target = target
@@ -111,6 +92,8 @@ class Recorder:
         self._observed_timestamps: list[tuple[int, int]] = []
         self._failed_clients: list[str] = []
         self._changer = CatalogChanger(target)
+        self._ledger = LedgerClients(target, options.output_path, options.delay_seconds)
+        self._ddl = DdlClients(target, options.output_path, options.delay_seconds)
 
     def record_history(self) -> None:
         """Runs until the duration ends or `should_stop` is set, and then reads the whole table."""
@@ -119,6 +102,10 @@ class Recorder:
         clients = self._make_clients()
         if options.changes_catalog:
             clients |= self._make_catalog_clients()
+        if options.runs_transactions:
+            clients |= self._ledger.make_clients()
+        if options.runs_ddl_transactions:
+            clients |= self._ddl.make_clients()
         options.output_path.write_bytes(b"")
         header = Header(
             self._target.table,
@@ -143,9 +130,21 @@ class Recorder:
         deadline = time.monotonic() + options.outage_timeout_seconds
         for thread in threads:
             thread.join(max(deadline - time.monotonic(), 0))
-        self._read_final_state("native_final", self._open_native(), "stream")
+        final_reads = {
+            "native_final": partial(self._read_final_state, self._open_native(), "stream")
+        }
         if self._target.dsn:
-            self._read_final_state("sql_final", SqlSession(self._target), "cursor")
+            final_reads["sql_final"] = partial(
+                self._read_final_state, SqlSession(self._target), "cursor"
+            )
+        if options.runs_transactions:
+            final_reads["ledger_final"] = partial(self._ledger.read_final_state)
+        for client, try_read in final_reads.items():
+            deadline = time.monotonic() + options.outage_timeout_seconds
+            while not try_read(client):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{client} failed for {options.outage_timeout_seconds} s")
+                time.sleep(1)
         blocked_clients = [thread.name for thread in threads if thread.is_alive()]
         if blocked_clients or self._failed_clients:
             raise RuntimeError(
@@ -170,6 +169,10 @@ class Recorder:
             statements.append(
                 f"ALTER TABLE {self._target.table} SET (history_window = '{seconds}s')"
             )
+        if options.runs_transactions:
+            statements += self._ledger.list_creation_statements()
+        if options.runs_ddl_transactions:
+            statements += self._ddl.list_creation_statements()
         for statement in statements:
             while message := self._changer.session.execute_statement(statement):
                 if time.monotonic() > deadline:
@@ -179,7 +182,7 @@ class Recorder:
     def _open_native(self, timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS) -> NativeSession:
         return NativeSession(self._target, timeout_seconds)
 
-    def _make_clients(self) -> dict[str, _Client]:
+    def _make_clients(self) -> dict[str, Client]:
         """Short timeouts produce the "not applied" and "unknown" outcomes."""
         target = self._target
         producer = ProducerSession(target, self.should_stop, self._options.seed)
@@ -200,7 +203,7 @@ class Recorder:
         clients = {}
         for writer_index, (name, session) in enumerate(writers.items()):
             methods = interfaces[name.split("_")[0]][0].WRITE_METHODS
-            clients[name] = _Client(
+            clients[name] = Client(
                 session, methods, partial(self._write_rows, _Writer(writer_index))
             )
         for prefix, (module, open_session) in interfaces.items():
@@ -210,9 +213,9 @@ class Recorder:
                 ("past_reader", module.PAST_READ_METHODS, self._read_past),
                 ("stream_reader", module.STREAM_METHODS, self._read_stream),
             ):
-                clients[f"{prefix}_{role}"] = _Client(open_session(), methods, run_operation)
+                clients[f"{prefix}_{role}"] = Client(open_session(), methods, run_operation)
         filler = self._open_native()
-        clients["native_filler"] = _Client(
+        clients["native_filler"] = Client(
             filler,
             ["churn"],
             lambda call: filler.churn_filler_rows(call.generator),
@@ -220,11 +223,11 @@ class Recorder:
         )
         return clients
 
-    def _make_catalog_clients(self) -> dict[str, _Client]:
+    def _make_catalog_clients(self) -> dict[str, Client]:
         """The changer, and the clients of the partitioned table."""
         target = replace(self._target, table=self._changer.partitioned_table)
         clients = {
-            "catalog_changer": _Client(
+            "catalog_changer": Client(
                 self._changer.session, ["ddl"], self._change_catalog, _CATALOG_DELAY_SECONDS
             )
         }
@@ -241,18 +244,18 @@ class Recorder:
                 ),
                 ("past_reader", module.PAST_READ_METHODS, self._read_partitioned_past),
             ):
-                clients[f"{prefix}_partitioned_{role}"] = _Client(
+                clients[f"{prefix}_partitioned_{role}"] = Client(
                     open_session(), methods, run_operation, 2 * self._options.delay_seconds
                 )
         return clients
 
-    def _run_client(self, name: str, client: _Client) -> None:
+    def _run_client(self, name: str, client: Client) -> None:
         generator = random.Random(f"{self._options.seed} {name}")
         delay_seconds = client.delay_seconds or self._options.delay_seconds
         try:
             while not self.should_stop.is_set():
                 time.sleep(generator.uniform(0, 2 * delay_seconds))
-                call = _Call(name, client.session, generator.choice(client.methods), generator)
+                call = Call(name, client.session, generator.choice(client.methods), generator)
                 if not (client.session.connect() and client.run_operation(call)):
                     time.sleep(_RETRY_DELAY_SECONDS)
         except BaseException:
@@ -272,11 +275,11 @@ class Recorder:
         if timestamp is not None and timestamp > self._preload_timestamp:
             self._observed_timestamps.append((timestamp, self._get_window_key()))
 
-    def _choose_write(self, writer: _Writer, call: _Call) -> tuple[str, list[int]]:
+    def _choose_write(self, writer: _Writer, call: Call) -> tuple[str, list[int]]:
         """Returns a method and keys, which may be empty."""
         generator = call.generator
         if writer.deletable_keys and generator.random() < 0.1:
-            return "delete", [_choose_recent_item(generator, list(writer.deletable_keys))]
+            return "delete", [choose_recent_item(generator, list(writer.deletable_keys))]
         if generator.random() < 0.02:
             keys = {generator.randint(-self._options.preloaded_row_count, 0) for _ in range(32)}
         else:
@@ -284,7 +287,7 @@ class Recorder:
             keys = {self._choose_key(generator, writer.index) for _ in range(key_count)}
         return call.method, list(keys - writer.retired_keys)
 
-    def _write_rows(self, writer: _Writer, call: _Call) -> bool:
+    def _write_rows(self, writer: _Writer, call: Call) -> bool:
         method, keys = self._choose_write(writer, call)
         if not keys:
             return True
@@ -292,13 +295,13 @@ class Recorder:
         writer.update_keys(write)
         return write.error is None
 
-    def _write_partitioned(self, call: _Call) -> bool:
+    def _write_partitioned(self, call: Call) -> bool:
         """A failure needs no delay, because some keys are outside every range on purpose."""
         if (key := self._changer.allocate_key(call.generator)) is not None:
             self._execute_write(call, call.method, 0, [key])
         return True
 
-    def _execute_write(self, call: _Call, method: str, writer_index: int, keys: list[int]) -> Write:
+    def _execute_write(self, call: Call, method: str, writer_index: int, keys: list[int]) -> Write:
         amount = call.generator.randrange(1, MAX_AMOUNT)
         outcomes = [Outcome.UNKNOWN] * len(keys)
         start = time.monotonic_ns()
@@ -310,12 +313,12 @@ class Recorder:
         self._observe_timestamp(write.commit_timestamp)
         return write
 
-    def _change_catalog(self, _: _Call) -> bool:
+    def _change_catalog(self, _: Call) -> bool:
         for change in self._changer.make_next_changes():
             append_event(self._options.output_path, change)
         return True
 
-    def _read_latest(self, key_count: int, call: _Call) -> bool:
+    def _read_latest(self, key_count: int, call: Call) -> bool:
         writer_index = call.generator.randrange(WRITER_COUNT)
         lower_key = self._choose_key(call.generator, writer_index) - key_count // 2
         read = Read(call.client, call.method, time.monotonic_ns(), lower_key, lower_key + key_count)
@@ -323,11 +326,11 @@ class Recorder:
         self._observe_timestamp(read.timestamp)
         return is_complete
 
-    def _read_past(self, call: _Call) -> bool:
+    def _read_past(self, call: Call) -> bool:
         """Reads at, just before or 20 ms after a timestamp that the cluster has returned."""
         if not self._observed_timestamps:
             return False
-        timestamp, window_key = _choose_recent_item(call.generator, self._observed_timestamps)
+        timestamp, window_key = choose_recent_item(call.generator, self._observed_timestamps)
         timestamp += call.generator.choice([0, 0, -1, TIMESTAMP_UNITS_PER_SECOND // 50])
         lower_key = _choose_key_in_window(call.generator, window_key, 0) - _WINDOW_KEY_COUNT
         upper_key = lower_key + 2 * _WINDOW_KEY_COUNT
@@ -335,34 +338,28 @@ class Recorder:
         read = Read(call.client, call.method, start, lower_key, upper_key, False, timestamp)
         return self._execute_read(call.session, read)
 
-    def _read_stream(self, call: _Call) -> bool:
+    def _read_stream(self, call: Call) -> bool:
         read = Read(call.client, call.method, time.monotonic_ns(), MIN_KEY, PARTITIONED_KEY_BASE)
         return self._execute_read(call.session, read)
 
-    def _read_partitioned(self, call: _Call) -> bool:
+    def _read_partitioned(self, call: Call) -> bool:
         keys = self._changer.get_used_keys()
         read = Read(call.client, call.method, time.monotonic_ns(), keys.start, keys.stop)
         return self._execute_read(call.session, read)
 
-    def _read_partitioned_past(self, call: _Call) -> bool:
+    def _read_partitioned_past(self, call: Call) -> bool:
         if not self._observed_timestamps:
             return False
-        timestamp, _ = _choose_recent_item(call.generator, self._observed_timestamps)
+        timestamp, _ = choose_recent_item(call.generator, self._observed_timestamps)
         keys = self._changer.get_used_keys()
         start = time.monotonic_ns()
         read = Read(call.client, call.method, start, keys.start, keys.stop, False, timestamp)
         return self._execute_read(call.session, read)
 
-    def _read_final_state(self, client: str, session: Session, method: str) -> None:
-        deadline = time.monotonic() + self._options.outage_timeout_seconds
-        while time.monotonic() < deadline:
-            read = Read(
-                client, method, time.monotonic_ns(), MIN_KEY, PARTITIONED_KEY_BASE, is_final=True
-            )
-            if session.connect() and self._execute_read(session, read):
-                return
-            time.sleep(1)
-        raise TimeoutError(f"{client} failed for {self._options.outage_timeout_seconds} s")
+    def _read_final_state(self, session: Session, method: str, client: str) -> bool:
+        start = time.monotonic_ns()
+        read = Read(client, method, start, MIN_KEY, PARTITIONED_KEY_BASE, is_final=True)
+        return session.connect() and self._execute_read(session, read)
 
     def _execute_read(self, session: Session, read: Read) -> bool:
         session.execute_read(read)

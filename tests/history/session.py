@@ -1,8 +1,9 @@
 """What the recorder requires of the SQL and native interfaces."""
 
+import random
 import time
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -30,6 +31,29 @@ class Session(Protocol):
     def execute_write(self, write: Write) -> None: ...
 
     def execute_read(self, read: Read) -> None: ...
+
+
+@dataclass(frozen=True)
+class Call:
+    client: str
+    session: Session
+    method: str
+    generator: random.Random
+
+
+@dataclass(frozen=True)
+class Client:
+    session: Session
+    methods: list[str]
+    # Returns false after a failure.
+    run_operation: Callable[[Call], bool]
+    # Replaces the default delay between two operations.
+    delay_seconds: float | None = None
+
+
+def choose_recent_item[T](generator: random.Random, items: list[T]) -> T:
+    """The distance from the end of `items` is distributed log-uniformly."""
+    return items[-int(min(len(items), 50_000) ** generator.random())]
 
 
 def append_rows(read: Read, rows: Iterable[Sequence[Any]]) -> None:

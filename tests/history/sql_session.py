@@ -12,11 +12,9 @@ from history.session import Target, append_rows
 
 WRITE_METHODS = ["upsert", "upsert", "compare_and_set", "block", "repeatable_block", "rollback"]
 PAST_READ_METHODS = ["select", "aggregate", "top_rows", "union"]
-LATEST_READ_METHODS = [*PAST_READ_METHODS, "select_keys", "repeatable_read"]
+LATEST_READ_METHODS = [*PAST_READ_METHODS, "select_keys", "repeatable_read", "followers"]
 STREAM_METHODS = ["cursor"]
 
-# The states for which docs/sql-reference.md says that nothing was applied.
-_NOT_APPLIED_STATES = {"40001", "57014", "58000"}
 # A gateway that disappears without closing its connections must not block a client indefinitely.
 _CONNECTION_OPTIONS: dict[str, Any] = {
     "connect_timeout": 5,
@@ -37,17 +35,17 @@ class SqlSession:
         """`settings` holds command-line options of PostgreSQL, such as "-c work_mem=1MB"."""
         self._target = target
         self._settings = settings
-        self._connection: psycopg.Connection[Any]
+        self.connection: psycopg.Connection[Any]
         self._is_connected = False
         self._previous_commit_timestamp: int | None = None
 
     def connect(self) -> bool:
-        if self._is_connected and not self._connection.closed:
+        if self._is_connected and not self.connection.closed:
             return True
         self._is_connected = False
         self._previous_commit_timestamp = 0
         try:
-            self._connection = psycopg.connect(
+            self.connection = psycopg.connect(
                 self._target.dsn or "",
                 autocommit=True,
                 options=self._settings,
@@ -63,41 +61,36 @@ class SqlSession:
         try:
             outcome = self._write_rows(write)
         except psycopg.Error as error:
-            write.error = _describe_error(error)
-            outcome = (
-                Outcome.NOT_APPLIED if error.sqlstate in _NOT_APPLIED_STATES else Outcome.UNKNOWN
-            )
-            self._end_failed_transaction()
+            outcome, write.error = self.handle_error(error)
         write.outcomes = [outcome] * len(write.keys)
         if outcome != Outcome.APPLIED:
             return
         with contextlib.suppress(psycopg.Error):
-            timestamp = self._show_timestamp("last_commit_timestamp")
+            timestamp = self.show_timestamp("last_commit_timestamp")
             write.commit_timestamp = self._previous_commit_timestamp = timestamp
             # The setting is a maximum over the session, so it may belong to an earlier write.
             has_increased = previous_timestamp is not None and timestamp > previous_timestamp
-            write.is_timestamp_exact = has_increased and len(write.keys) == 1
+            write.is_timestamp_exact = has_increased
 
     def execute_read(self, read: Read) -> None:
         try:
             if read.is_latest:
                 self._read_rows(read)
             else:
-                with self._open_transaction():
-                    self._connection.execute(
+                with self.open_transaction():
+                    self.connection.execute(
                         f"SET LOCAL nyala.snapshot_timestamp = {read.timestamp}"
                     )
                     self._read_rows(read)
         except psycopg.Error as error:
-            read.error = _describe_error(error)
-            self._end_failed_transaction()
+            _, read.error = self.handle_error(error)
 
     def execute_statement(self, statement: str) -> str | None:
         """Connects if necessary, and returns the error, if any."""
         if not self.connect():
             return "CONNECTION: no gateway accepts connections"
         try:
-            self._connection.execute(statement)
+            self.connection.execute(statement)
         except psycopg.Error as error:
             return _describe_error(error)
         return None
@@ -114,21 +107,21 @@ class SqlSession:
         )
         match write.method:
             case "upsert":
-                self._connection.execute(statement)
+                self.connection.execute(statement)
             case "compare_and_set":
-                self._connection.execute(f"{statement} RETURNING total")
+                self.connection.execute(f"{statement} RETURNING total")
             case "block":
-                with self._open_transaction():
-                    self._connection.execute(statement)
+                with self.open_transaction():
+                    self.connection.execute(statement)
             case "repeatable_block":
-                with self._open_transaction("REPEATABLE READ"):
-                    self._connection.execute(statement)
+                with self.open_transaction("REPEATABLE READ"):
+                    self.connection.execute(statement)
             case "delete":
                 statement = f"DELETE FROM {self._target.table} WHERE id = {write.keys[0]}"
-                if self._connection.execute(statement).rowcount == 0:
+                if self.connection.execute(statement).rowcount == 0:
                     return Outcome.NOT_APPLIED
             case "rollback":
-                self._connection.execute(f"BEGIN; {statement}; ROLLBACK")
+                self.connection.execute(f"BEGIN; {statement}; ROLLBACK")
                 return Outcome.NOT_APPLIED
         return Outcome.APPLIED
 
@@ -138,7 +131,7 @@ class SqlSession:
             return f"SELECT {columns} FROM {self._target.table} WHERE {condition}"
 
         def run_query(query: str) -> None:
-            append_rows(read, self._connection.execute(query).fetchall())
+            append_rows(read, self.connection.execute(query).fetchall())
 
         lower_key, upper_key = read.lower_key, read.upper_key
         middle_key = (lower_key + upper_key) // 2
@@ -146,6 +139,10 @@ class SqlSession:
         match read.method:
             case "select":
                 run_query(make_query(lower_key, upper_key))
+            case "followers":
+                with self.open_transaction():
+                    self.connection.execute("SET LOCAL nyala.prefer_followers = on")
+                    run_query(make_query(lower_key, upper_key))
             case "select_keys":
                 keys = ", ".join(map(str, range(lower_key, upper_key)))
                 run_query(f"SELECT {_COLUMN_LIST} FROM {self._target.table} WHERE id IN ({keys})")
@@ -158,31 +155,34 @@ class SqlSession:
             case "union":
                 run_query(" UNION ALL ".join(halves))
             case "repeatable_read":
-                with self._open_transaction("REPEATABLE READ"):
+                with self.open_transaction("REPEATABLE READ"):
                     for query in halves:
                         run_query(query)
             case "cursor":
                 with (
-                    self._open_transaction(),
-                    self._connection.cursor("stream", binary=True) as cursor,
+                    self.open_transaction(),
+                    self.connection.cursor("stream", binary=True) as cursor,
                 ):
                     cursor.execute(make_query(lower_key, upper_key, f"{_COLUMN_LIST}, padding"))
                     while rows := cursor.fetchmany(64):
                         append_rows(read, rows)
         if read.is_latest:
-            read.timestamp = self._show_timestamp("last_snapshot_timestamp")
+            read.timestamp = self.show_timestamp("last_snapshot_timestamp")
 
     @contextlib.contextmanager
-    def _open_transaction(self, isolation_level: str = "READ COMMITTED") -> Iterator[None]:
-        self._connection.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+    def open_transaction(self, isolation_level: str = "READ COMMITTED") -> Iterator[None]:
+        self.connection.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
         yield
-        self._connection.execute("COMMIT")
+        self.connection.execute("COMMIT")
 
-    def _end_failed_transaction(self) -> None:
+    def handle_error(self, error: psycopg.Error) -> tuple[Outcome, str]:
+        """Ends the transaction. Only 40003 or a lost connection leaves its outcome unknown."""
+        is_unknown = error.sqlstate in (None, "40003") or self.connection.closed
         try:
-            self._connection.rollback()
+            self.connection.rollback()
         except psycopg.Error:
-            self._connection.close()
+            self.connection.close()
+        return Outcome.UNKNOWN if is_unknown else Outcome.NOT_APPLIED, _describe_error(error)
 
-    def _show_timestamp(self, name: str) -> int:
-        return int(self._connection.execute(f"SHOW nyala.{name}").fetchall()[0][0])
+    def show_timestamp(self, name: str) -> int:
+        return int(self.connection.execute(f"SHOW nyala.{name}").fetchall()[0][0])

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cluster_control import Cluster
 
-from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
+from history.faults import GATEWAY_FAULTS, MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.workload import run_workload
 
 # These require progress without the masters, which a client with an outdated schema cannot make.
@@ -29,10 +29,10 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
         "master_flag": f"--repair-grace-seconds={generator.choice([3, 30])}",
     }
     # The shorter window makes the servers discard history, and the streams depend on leases.
-    flags = [f"--seed={seed}", f"--history-window={generator.choice([10, 60])}"]
-    faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, FaultDriver.restart_gateways]
+    flags = [f"--seed={seed}", "--transactions", f"--history-window={generator.choice([10, 60])}"]
+    faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, *GATEWAY_FAULTS]
     if generator.random() < 0.5:
-        flags.append("--change-catalog")
+        flags.append(generator.choice(["--change-catalog", "--ddl-transactions"]))
         faults = [fault for fault in faults if fault not in _MASTER_OUTAGES]
     generator.shuffle(faults)
     print(flags, options, flush=True)

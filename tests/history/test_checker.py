@@ -4,7 +4,7 @@ import zlib
 
 import pytest
 
-from history.checker import Check, find_violations
+from history.checker import find_violations
 from history.record import (
     CatalogChange,
     Fault,
@@ -24,6 +24,7 @@ from history.schema import (
     WRITER_COUNT,
     make_padding,
 )
+from history.violation import Check
 
 PRELOADED_KEY = -1
 

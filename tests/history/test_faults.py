@@ -7,9 +7,9 @@ import pytest
 from history.backup import back_up_table, restore_table
 from history.catalog_changer import CHANGE_KINDS
 from history.checker import find_violations
-from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
+from history.faults import GATEWAY_FAULTS, MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.record import load_history
-from history.workload import DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
+from history.workload import DDL_PROBES, DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
 
 
 def name_fault(inject_fault):
@@ -59,7 +59,7 @@ def test_a_minority_fault_or_an_operation_fails_no_request(record_history, injec
 
 @pytest.mark.parametrize("inject_fault", OUTAGE_FAULTS, ids=name_fault)
 def test_an_outage_violates_no_guarantee(record_history, inject_fault):
-    with record_history(allows_failures=True) as (_, workload, driver):
+    with record_history("--transactions", allows_failures=True) as (_, workload, driver):
         inject_fault(driver)
         workload.wait_for_success()
 
@@ -87,3 +87,12 @@ def test_catalog_changes_violate_no_guarantee(record_history):
             inject_fault(driver)
             workload.wait_for_catalog_changes(CHANGE_KINDS)
             workload.wait_for_success([*DEFAULT_CLIENTS, *PARTITIONED_CLIENTS])
+
+
+def test_transactions_with_ddl_are_atomic_while_gateways_fail(record_history):
+    flags = ["--transactions", "--ddl-transactions"]
+    with record_history(*flags, allows_failures=True, gateways=2) as (_, workload, driver):
+        for inject_fault in GATEWAY_FAULTS[:2]:
+            inject_fault(driver)
+            workload.wait_for_ddl_transactions(["swap", "reload", "setval", "revoke", "rename"])
+            workload.wait_for_success(DDL_PROBES)

@@ -5,12 +5,21 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from cluster_control import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, wait_until
 
-from history.record import CatalogChange, Event, EventReader, Header, Read, Write, append_event
+from history.record import (
+    REQUEST_TYPES,
+    CatalogChange,
+    DdlTransaction,
+    Event,
+    EventReader,
+    Header,
+    Request,
+    append_event,
+)
 
 _ROLES = ["writer", "row_reader", "range_reader", "past_reader", "stream_reader"]
 # The clients with default timeouts.
@@ -21,13 +30,29 @@ PARTITIONED_CLIENTS = [
     for interface in ("native", "sql")
     for role in ("writer", "reader", "past_reader")
 ]
+LEDGER_CLIENTS = [
+    "ledger_sql_writer_0",
+    "ledger_native_writer",
+    "ledger_sql_reader",
+    "ledger_native_reader",
+]
+DDL_PROBES = ["ddl_probe_0", "ddl_probe_1", "ddl_probe_native"]
+
+
+def _get_event_name(event: Request | CatalogChange) -> str:
+    if isinstance(event, CatalogChange):
+        return event.kind
+    return event.method if isinstance(event, DdlTransaction) else event.client
 
 
 class Workload:
     def __init__(
-        self, process: subprocess.Popen[bytes], record_path: Path, changes_catalog: bool
+        self, process: subprocess.Popen[bytes], record_path: Path, flags: Sequence[str]
     ) -> None:
-        self._changes_catalog = changes_catalog
+        self._changes_catalog = "--change-catalog" in flags or "--ddl-transactions" in flags
+        self._default_clients = DEFAULT_CLIENTS + (
+            LEDGER_CLIENTS if "--transactions" in flags else []
+        )
         self._process = process
         self._record_path = record_path
         self._reader = EventReader(record_path)
@@ -43,9 +68,14 @@ class Workload:
     def is_changing_catalog(self) -> bool:
         return self._changes_catalog and self._process.poll() is None
 
-    def wait_for_success(self, clients: Iterable[str] = DEFAULT_CLIENTS) -> None:
-        """Returns once each client has completed an operation that began after this call."""
-        self._wait_for_operations(clients, lambda operation: operation.error is None)
+    def wait_for_success(self, clients: Iterable[str] = ()) -> None:
+        """Returns once each client has completed an operation that began after this call.
+
+        The default is the clients with default timeouts, other than those of catalog changes.
+        """
+        self._wait_for_operations(
+            clients or self._default_clients, lambda operation: operation.error is None
+        )
 
     def wait_for_write_result(self) -> None:
         """Returns once a write that began after this call has ended, with any outcome."""
@@ -55,10 +85,14 @@ class Workload:
         """Returns once a change of each kind, begun after this call, has been acknowledged."""
         self._wait_for_operations(kinds, lambda change: change.error is None)
 
+    def wait_for_ddl_transactions(self, methods: Iterable[str]) -> None:
+        """Returns once each method, begun after this call, has been acknowledged."""
+        self._wait_for_operations(methods, lambda change: change.error is None)
+
     def _wait_for_operations(
-        self, names: Iterable[str], is_accepted: Callable[[Read | Write | CatalogChange], bool]
+        self, names: Iterable[str], is_accepted: Callable[[Request | CatalogChange], bool]
     ) -> None:
-        """`names` are clients, or kinds of catalog changes."""
+        """`names` are clients, kinds of catalog changes, or methods of DDL transactions."""
         start = time.monotonic_ns()
         pending_names = set(names)
 
@@ -66,10 +100,9 @@ class Workload:
             if (exit_code := self._process.poll()) is not None:
                 raise RuntimeError(f"the recorder exited with {exit_code}")
             for event in self._reader.read_new_events():
-                if isinstance(event, Read | Write | CatalogChange) and event.start > start:
+                if isinstance(event, (*REQUEST_TYPES, CatalogChange)) and event.start > start:
                     if event.end and is_accepted(event):
-                        is_change = isinstance(event, CatalogChange)
-                        pending_names.discard(event.kind if is_change else event.client)
+                        pending_names.discard(_get_event_name(event))
             return not pending_names
 
         try:
@@ -93,8 +126,9 @@ def run_workload(cluster: Cluster, record_path: Path, *flags: str) -> Iterator[W
     environment = {**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")}
     with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY / "tests", env=environment) as process:
         try:
-            workload = Workload(process, record_path, "--change-catalog" in flags)
-            workload.wait_for_success([*DEFAULT_CLIENTS, "native_writer_1s", "native_producer"])
+            workload = Workload(process, record_path, flags)
+            workload.wait_for_success(["native_writer_1s", "native_producer"])
+            workload.wait_for_success()
             yield workload
             process.terminate()
             if (exit_code := process.wait()) != 0:
