@@ -90,7 +90,7 @@ def test_catalog_changes_violate_no_guarantee(record_history):
 
 
 def test_transactions_with_ddl_are_atomic_while_gateways_fail(record_history):
-    flags = ["--transactions", "--ddl-transactions"]
+    flags = ["--transactions", "--ddl-transactions", "--preloaded-rows=64"]
     with record_history(*flags, allows_failures=True, gateways=2) as (_, workload, driver):
         for inject_fault in GATEWAY_FAULTS[:2]:
             inject_fault(driver)
