@@ -14,6 +14,7 @@ from history.violation import Check, Violation
 
 # The subject that consists of rows. Unlike a catalog entry, it changes at one instant for everyone.
 CONTENTS = "contents"
+UNDEFINED_TABLE = "42P01"
 
 
 def _check_subject(
@@ -59,6 +60,9 @@ def check_ddl_transactions(history: History) -> Iterator[Violation]:
     for probe in history.ddl_probes:
         if probe.error is None:
             probes[probe.subject].append(probe)
+    for request in (*history.ddl_probes, *history.transactions, *history.ledger_reads):
+        if (request.error or "").startswith(UNDEFINED_TABLE):
+            yield Violation(Check.UNDEFINED_TABLE, f"the tables of {request} always exist")
     if "ddl_changer" in history.header.clients:
         if not (probes and any(each.outcome == Outcome.APPLIED for each in changes[CONTENTS])):
             yield Violation(Check.COVERAGE, "no DDL transaction with writes was observed")

@@ -18,7 +18,7 @@ import psycopg
 import pyarrow as pa
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from history.ddl_checker import CONTENTS
+from history.ddl_checker import CONTENTS, UNDEFINED_TABLE
 from history.native_session import NativeSession
 from history.record import DdlProbe, DdlTransaction, Outcome, append_event
 from history.session import Call, Client, Target
@@ -29,7 +29,6 @@ _ROW_COUNT = 64
 _SEQUENCE_STEP = 10**9
 _CHANGE_DELAY_SECONDS = 0.1
 _INSUFFICIENT_PRIVILEGE = "42501"
-_UNDEFINED_TABLE = "42P01"
 
 
 def _split_dsn(dsn: str) -> list[str]:
@@ -187,10 +186,11 @@ class DdlClients:
             probe.value_counts = list(map(list, Counter(value for (value,) in cursor).items()))
         except psycopg.Error as error:
             _, message = session.handle_error(error)
-            if error.sqlstate not in (_INSUFFICIENT_PRIVILEGE, _UNDEFINED_TABLE):
-                probe.error = message
-            elif call.method == "access":
+            is_refused = error.sqlstate in (_INSUFFICIENT_PRIVILEGE, UNDEFINED_TABLE)
+            if call.method == "access" and is_refused:
                 probe.value_counts = [[0, 1]]
+            else:
+                probe.error = message
         return self._record_request(probe)
 
     def _probe_native(self, session: NativeSession, call: Call) -> bool:

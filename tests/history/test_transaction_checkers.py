@@ -193,6 +193,7 @@ INVALID_HISTORIES = {
         [make_transaction(0, error="40001: could not serialize access", **FAILED)],
     ),
     "truncated_but_not_loaded": (Check.DDL_ATOMICITY, [make_change(1, 10), make_probe(11)]),
+    "undefined_table": (Check.UNDEFINED_TABLE, [make_read(error="42P01: the table was dropped")]),
     "missing_rows": (Check.DDL_ATOMICITY, [make_change(1, 10), make_probe(11, [1, 1])]),
     "ddl_without_its_write": (
         Check.DDL_ATOMICITY,

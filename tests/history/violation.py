@@ -20,6 +20,7 @@ class Check(StrEnum):
     GUARD = "guard"
     DDL_ATOMICITY = "ddl_atomicity"
     STALE_CATALOG = "stale_catalog"
+    UNDEFINED_TABLE = "undefined_table"
     STREAM_CONFLICT = "stream_conflict"
     COVERAGE = "coverage"
 
