@@ -35,6 +35,7 @@ def run_record(arguments: argparse.Namespace) -> int:
             changes_catalog=arguments.change_catalog,
             runs_transactions=arguments.transactions,
             runs_ddl_transactions=arguments.ddl_transactions,
+            probe_dsn=arguments.probe_dsn or arguments.dsn,
         ),
     )
     signal.signal(signal.SIGTERM, lambda *_: recorder.should_stop.set())
@@ -94,8 +95,9 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument(
         "--ddl-transactions",
         action="store_true",
-        help="also run DDL in transactions, and probe every gateway of --dsn",
+        help="also run DDL in transactions, and probe every gateway",
     )
+    record.add_argument("--probe-dsn", help="the gateways to probe, by default those of --dsn")
 
     check = commands.add_parser("check", help="exit with 1 if a history violates a guarantee")
     check.set_defaults(run_command=lambda arguments: check_file(arguments.file))

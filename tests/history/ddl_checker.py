@@ -22,7 +22,7 @@ def _check_subject(
 ) -> Iterator[Violation]:
     initial_state = DdlTransaction("", "initial_state", -1, subject, 0, Outcome.APPLIED, -1)
     changes_by_value = {change.value: change for change in [initial_state, *changes]}
-    # When each value was first known to be in force. An unknown outcome can take effect at any time.
+    # When each value was first known to be in force. An unknown outcome has no such bound.
     deadlines = {
         value: change.end if change.outcome == Outcome.APPLIED else math.inf
         for value, change in changes_by_value.items()

@@ -66,7 +66,7 @@ class DdlClients:
             f"DO $$ BEGIN CREATE ROLE {self._role}; EXCEPTION WHEN duplicate_object THEN END $$",
         ]
 
-    def make_clients(self) -> dict[str, Client]:
+    def make_clients(self, probe_dsn: str) -> dict[str, Client]:
         delay_seconds = 2 * self._delay_seconds
         changer, native = SqlSession(self._target), NativeSession(self._target, 30)
         clients = {
@@ -78,7 +78,7 @@ class DdlClients:
             ),
         }
         methods = [CONTENTS, "sequence", "access"]
-        for index, dsn in enumerate(_split_dsn(self._target.dsn or "")):
+        for index, dsn in enumerate(_split_dsn(probe_dsn)):
             session = SqlSession(replace(self._target, dsn=dsn))
             probe = partial(self._probe_gateway, session)
             clients[f"ddl_probe_{index}"] = Client(session, methods, probe, delay_seconds)

@@ -56,6 +56,7 @@ class RecorderOptions:
     changes_catalog: bool
     runs_transactions: bool
     runs_ddl_transactions: bool
+    probe_dsn: str | None
 
 
 @dataclass
@@ -105,7 +106,7 @@ class Recorder:
         if options.runs_transactions:
             clients |= self._ledger.make_clients()
         if options.runs_ddl_transactions:
-            clients |= self._ddl.make_clients()
+            clients |= self._ddl.make_clients(options.probe_dsn or "")
         options.output_path.write_bytes(b"")
         header = Header(
             self._target.table,
@@ -138,7 +139,7 @@ class Recorder:
                 self._read_final_state, SqlSession(self._target), "cursor"
             )
         if options.runs_transactions:
-            final_reads["ledger_final"] = partial(self._ledger.read_final_state)
+            final_reads["ledger_final"] = self._ledger.read_final_state
         for client, try_read in final_reads.items():
             deadline = time.monotonic() + options.outage_timeout_seconds
             while not try_read(client):

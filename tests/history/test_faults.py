@@ -3,13 +3,18 @@
 import contextlib
 
 import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+from sql.proxied_gateway import ProxiedGateway
 
 from history.backup import back_up_table, restore_table
 from history.catalog_changer import CHANGE_KINDS
 from history.checker import find_violations
-from history.faults import GATEWAY_FAULTS, MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
+from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.record import load_history
 from history.workload import DDL_PROBES, DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
+
+DDL_FLAGS = ["--transactions", "--ddl-transactions", "--preloaded-rows=64"]
+DDL_METHODS = ["swap", "reload", "setval", "revoke", "rename"]
 
 
 def name_fault(inject_fault):
@@ -90,9 +95,24 @@ def test_catalog_changes_violate_no_guarantee(record_history):
 
 
 def test_transactions_with_ddl_are_atomic_while_gateways_fail(record_history):
-    flags = ["--transactions", "--ddl-transactions", "--preloaded-rows=64"]
-    with record_history(*flags, allows_failures=True, gateways=2) as (_, workload, driver):
-        for inject_fault in GATEWAY_FAULTS[:2]:
+    with record_history(*DDL_FLAGS, allows_failures=True, gateways=2) as (_, workload, driver):
+        for inject_fault in (FaultDriver.kill_gateways_in_turn, FaultDriver.pause_gateways_in_turn):
             inject_fault(driver)
-            workload.wait_for_ddl_transactions(["swap", "reload", "setval", "revoke", "rename"])
+            workload.wait_for_ddl_transactions(DDL_METHODS)
             workload.wait_for_success(DDL_PROBES)
+
+
+def test_acknowledged_ddl_is_in_force_on_a_gateway_without_masters(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1)
+    record_path = tmp_path / "history.jsonl"
+    with contextlib.closing(ProxiedGateway(cluster, tmp_path / "gateway")) as gateway:
+        ports = f"{conninfo_to_dict(cluster.get_dsn())['port']},{gateway.port}"
+        dsn = make_conninfo(cluster.get_dsn(), host="127.0.0.1,127.0.0.1", port=ports)
+        with run_workload(cluster, record_path, *DDL_FLAGS, f"--probe-dsn={dsn}") as workload:
+            for _ in range(2):
+                workload.wait_for_success(DDL_PROBES)
+                gateway.proxy.is_blocked = True
+                workload.wait_for_ddl_transactions(DDL_METHODS)
+                gateway.proxy.is_blocked = False
+            workload.wait_for_success(DDL_PROBES)
+    assert find_violations(load_history(record_path)) == []

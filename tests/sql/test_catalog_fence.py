@@ -1,14 +1,13 @@
 """Acknowledged DDL is in force on every gateway, and one that cannot apply it refuses."""
 
-import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Event
 
 import psycopg
 import pytest
-from cluster_control import run_nyala, wait_until
-from sql.tcp_proxy import TcpProxy
+from cluster_control import wait_until
+from sql.proxied_gateway import ProxiedGateway
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 SETUP = """
@@ -38,30 +37,6 @@ CHECKED_STATEMENTS = [
     "EXPLAIN SELECT * FROM t",
     "SET ROLE manager",
 ]
-
-
-class ProxiedGateway:
-    """A gateway that reaches a cluster's only master through a proxy."""
-
-    def __init__(self, cluster, directory):
-        self.proxy = TcpProxy(cluster.get_node("master-0")["address"])
-        self._directory = directory
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        self._dsn = psycopg.conninfo.make_conninfo(cluster.get_dsn(), port=port, password="chosen")
-        (directory / "password").write_text("chosen\n")
-        run_nyala(
-            *("gateway", "start", f"--data-directory={directory}", f"--port={port}"),
-            *(f"--masters={self.proxy.address}", f"--password-file={directory}/password"),
-            f"--credentials={cluster.directory}/credentials/admin",
-        )
-
-    def open_connection(self, **options):
-        return psycopg.connect(self._dsn, autocommit=True, **options)
-
-    def close(self):
-        run_nyala("gateway", "stop", f"--data-directory={self._directory}")
-        self.proxy.close()
 
 
 @pytest.fixture

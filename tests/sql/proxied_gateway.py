@@ -1,0 +1,32 @@
+"""A gateway that a test can cut off from the masters."""
+
+import socket
+
+import psycopg
+from cluster_control import run_nyala
+from sql.tcp_proxy import TcpProxy
+
+
+class ProxiedGateway:
+    """A gateway that reaches a cluster's only master through a proxy."""
+
+    def __init__(self, cluster, directory):
+        self.proxy = TcpProxy(cluster.get_node("master-0")["address"])
+        self._directory = directory
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        self.port = port
+        self._dsn = psycopg.conninfo.make_conninfo(cluster.get_dsn(), port=port)
+        run_nyala(
+            *("gateway", "start", f"--data-directory={directory}", f"--port={port}"),
+            f"--masters={self.proxy.address}",
+            f"--password-file={cluster.directory}/credentials/gateway_password",
+            f"--credentials={cluster.directory}/credentials/admin",
+        )
+
+    def open_connection(self, **options):
+        return psycopg.connect(self._dsn, autocommit=True, **options)
+
+    def close(self):
+        run_nyala("gateway", "stop", f"--data-directory={self._directory}")
+        self.proxy.close()
