@@ -101,9 +101,16 @@ Details that the proof by voters needs:
 - A response waits until the responder's log is durable. A floor at an entry that a power loss removes would block elections forever.
 - The waiting state is in the WAL before the boot record becomes valid. Otherwise a kill would turn a waiting disk into a proven one.
 - An image can lack a whole tablet, which the master then creates again, empty. So tablets that are older than the start wait too.
-- With four voters, all three others must respond: the missing one may have removed a voter, and committed with the claimant alone.
-- A response counts even if its sender waits, provided that all respond. That keeps a power loss of every machine available, and is
-  wrong only if a majority of the disks is old.
+- Every other voter must respond. The first version accepted three of five, as Viewstamped Replication does. But the missing voter can
+  be a leader that still counts the claimant's forgotten acknowledgement, and commits with one responder later, while the claimant
+  elects another leader with the other two. `old_image_of_five.txt` committed two different entries at one index that way. Requiring
+  the leader's response would close this case, but not that of a missing candidate with a forgotten vote.
+- The configuration of the best log may be an uncommitted removal, whose removed voter has since led with the claimant
+  (`old_image_and_aborted_removal.txt`). Until a majority of its voters has it, the voters of their other configurations must respond too.
+- A tombstone responds with a vote floor and no configuration. If that floor is beyond every reported log, the group may have voters
+  that the claimant does not know, so it waits until a member with a longer log contacts it (`old_image_of_old_members.txt`).
+- A response counts even if its sender waits. That keeps a power loss of every machine available, and is wrong only if the sender's
+  disk is old too.
 
 **The double failures that now wait**, for a tablet with three replicas or three masters:
 
@@ -115,7 +122,8 @@ Details that the proof by voters needs:
 | Wiped, damaged or refused as old | Rebooted before the first was replaced | Served | Waits for `nyala trust-disk` |
 
 The last row could count the lost voter as having responded. I kept it waiting, because a disk that was not mounted looks the same as
-a wiped one, and may hold the only copy of a write. With five replicas, a rebooted one waits while two others are down or waiting.
+a wiped one, and may hold the only copy of a write. With five replicas, a rebooted one waits while another is down, and the
+remaining three serve.
 
 **Wrong guesses.** A server was first ready as soon as it listened. Two tests that reboot one machine after another then took down
 the second while the first still waited, as an operator would. Readiness now includes verification.

@@ -255,7 +255,6 @@ class RaftGroup {
     Term term;
     EntryId last_id;
     EntryId vote_floor;
-    bool is_verified = false;
     Configuration configuration;
   };
 
@@ -289,6 +288,8 @@ class RaftGroup {
   void send_state_request(ServerId target);
   void send_state_response(ServerId target, uint64_t nonce);
   const Configuration& find_newest_configuration() const;
+  /// Returns the other servers whose kStateResponse is needed.
+  std::set<ServerId> list_required_voters() const;
   bool has_verification_quorum() const;
   void advance_verification();
   void finish_verification();

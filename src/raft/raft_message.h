@@ -33,8 +33,7 @@ enum class MessageKind : uint8_t {
   kCloseRefusal,   ///< `timestamp`.
   kStateRequest,   ///< The sender is unverified. `round` is a nonce.
   /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
-  /// `configuration` (empty without a log) are durable on the sender. `index` is 1 if the sender is
-  /// verified.
+  /// `configuration` (empty without a log) are durable on the sender.
   kStateResponse,
   kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
 };

@@ -50,7 +50,6 @@ void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& 
         .term = message.term,
         .last_id = message.id,
         .vote_floor = message.vote_floor,
-        .is_verified = static_cast<bool>(message.index),
         .configuration = decode_configuration(message.configuration).value_or(Configuration{})};
     return advance_verification();
   }
@@ -73,7 +72,6 @@ void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
       get_configuration().members.empty() ? "" : encode_configuration(get_configuration());
   send_in_term(target, {.kind = kStateResponse,
                         .id = log_.get_last_id(),
-                        .index = {is_unverified() ? 0U : 1U},
                         .round = nonce,
                         .configuration = configuration,
                         .vote_floor = hard_state_.vote_floor});
@@ -92,29 +90,46 @@ const Configuration& RaftGroup::find_newest_configuration() const {
   return *configuration;
 }
 
-bool RaftGroup::has_verification_quorum() const {
-  const Configuration& configuration = find_newest_configuration();
-  if (configuration.members.empty()) return false;
-  bool have_all_responded = true;
-  size_t unverified_count = 0;
-  for (const Member& member : configuration.members) {
-    if (!member.is_voter) continue;
-    const auto state = member_states_.find(member.server_id);
-    const bool has_responded = state != member_states_.end();
-    have_all_responded &= has_responded || member.server_id == server_id_ ||
-                          (ignores_down_voters_ && !driver_.is_peer_up(member.server_id));
-    unverified_count += !has_responded || !state->second.is_verified;
+std::set<ServerId> RaftGroup::list_required_voters() const {
+  const Configuration& newest = find_newest_configuration();
+  std::vector<const Configuration*> configurations{&newest, &get_configuration()};
+  size_t holder_count = newest.has_voter(server_id_) && get_configuration() == newest;
+  for (const auto& [server_id, state] : member_states_) {
+    if (!newest.has_voter(server_id)) continue;
+    holder_count += state.configuration == newest;
+    configurations.push_back(&state.configuration);
   }
-  // With fewer than half, every majority has a verified member that has responded. That holds after
-  // the removal of one voter too, of which only the others may know.
-  return have_all_responded || 2 * unverified_count < configuration.count_voters();
+  // Until a majority has a removal, the removed voter can lead under the previous configuration.
+  if (2 * holder_count > newest.count_voters()) configurations.resize(1);
+  std::set<ServerId> voter_ids;
+  for (const Configuration* configuration : configurations) {
+    for (const Member& member : configuration->members) {
+      if (member.is_voter && member.server_id != server_id_) voter_ids.insert(member.server_id);
+    }
+  }
+  return voter_ids;
+}
+
+bool RaftGroup::has_verification_quorum() const {
+  if (find_newest_configuration().members.empty()) return false;
+  EntryId last_id = log_.get_last_id();
+  EntryId vote_floor;
+  for (const auto& [server_id, state] : member_states_) {
+    last_id = std::max(last_id, state.last_id);
+    vote_floor = std::max(vote_floor, state.vote_floor);
+  }
+  // A responder has discarded entries that no known log has, and they may have added voters.
+  if (vote_floor > last_id && !ignores_down_voters_) return false;
+  // A majority is not enough: a missing voter may still count a forgotten vote or acknowledgement.
+  return std::ranges::all_of(list_required_voters(), [&](ServerId server_id) {
+    return member_states_.contains(server_id) ||
+           (ignores_down_voters_ && !driver_.is_peer_up(server_id));
+  });
 }
 
 void RaftGroup::advance_verification() {
   if (has_verification_quorum()) return finish_verification();
-  for (const Member& member : find_newest_configuration().members) {
-    if (member.is_voter) send_state_request(member.server_id);
-  }
+  for (const ServerId server_id : list_required_voters()) send_state_request(server_id);
 }
 
 void RaftGroup::finish_verification() {

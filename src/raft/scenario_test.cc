@@ -8,7 +8,8 @@
 //   sync S... | deliver S...   makes the state durable; handles the messages that have arrived
 //   settle [S...]              syncs and delivers until nothing is left; "quietly" before a command
 //                              suppresses its output
-//   isolate S | heal | restart S | trim S INDEX | copy S SOURCE | tombstone S | status
+//   save S | restore S         takes an image of the durable state; restarts with that image
+//   isolate S | connect S | heal | restart S | trim S INDEX | copy S SOURCE | tombstone S | status
 //
 // An entry is printed as term/index.
 #include <absl/strings/str_join.h>
@@ -76,6 +77,13 @@ class Server final : public RaftDriver {
     is_state_dirty_ = false;
   }
 
+  void save_image() { image_ = durable_; }
+  void restore_image() {
+    durable_ = image_;
+    restart_group();
+    group_->begin_verification();
+  }
+
   void sync_state() {
     durable_ = {group_->get_hard_state(), group_->get_log(), group_->has_data()};
     is_state_dirty_ = false;
@@ -98,6 +106,7 @@ class Server final : public RaftDriver {
     for (const Member& member : group_->get_configuration().members) {
       text += fmt::format("{}{}", member.server_id, member.is_voter ? "v" : "l");
     }
+    if (group_->is_unverified()) text += " unverified";
     if (group_->is_leader() && group_->get_confirmed_round() != 0) {
       text += fmt::format(" confirmed_round={}", group_->get_confirmed_round());
     }
@@ -136,6 +145,7 @@ class Server final : public RaftDriver {
   const ServerId server_id_;
   const RaftOptions options_;
   DurableState durable_;
+  DurableState image_;
   bool is_state_dirty_ = false;
   std::vector<Packet> held_packets_;
   std::optional<RaftGroup> group_;
@@ -221,10 +231,15 @@ class Scenario {
     } else if (command == "heal") {
       for (const ServerId server_id : std::set(network_.isolated_servers))
         connect_server(server_id);
-    } else if (command == "restart") {
+    } else if (command == "connect") {
+      connect_server({get_number(1)});
+    } else if (command == "save") {
+      servers_.at({get_number(1)}).save_image();
+    } else if (command == "restart" || command == "restore") {
       const bool was_isolated = network_.isolated_servers.contains({get_number(1)});
       isolate_server({get_number(1)});
-      servers_.at({get_number(1)}).restart_group();
+      Server& server = servers_.at({get_number(1)});
+      command == "restart" ? server.restart_group() : server.restore_image();
       if (!was_isolated) connect_server({get_number(1)});
     } else if (command == "status") {
       for (const auto& [server_id, server] : servers_) output_.push_back(server.describe_state());

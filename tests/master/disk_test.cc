@@ -371,7 +371,7 @@ TEST_F(DiskTest, a_dead_peer_delays_only_the_tablets_that_it_shares) {
   EXPECT_EQ(status.health().leaderless_count(), shared_ids.size());
 }
 
-TEST_F(DiskTest, a_rebooted_server_of_five_needs_three_of_the_others) {
+TEST_F(DiskTest, a_rebooted_server_of_five_waits_for_all_of_the_others) {
   options_.master.repair_grace_period = 1h;
   start_cluster(1, 5);
   pb::TableChange change = make_create_table("events", 2);
@@ -382,9 +382,9 @@ TEST_F(DiskTest, a_rebooted_server_of_five_needs_three_of_the_others) {
   get_tserver(0).get_machine().cut_power();
   reboot_machine(get_tserver(1));
   run_for(10s);
-  get_tserver(2).get_machine().cut_power();
+  EXPECT_EQ(get_status().waiting_replicas_size(), 2);
   add_rows();
-  reboot_machine(get_tserver(3));
+  get_tserver(2).get_machine().cut_power();
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
   check_ok(get_tserver(0).start_server());
   check_ok(get_tserver(2).start_server());

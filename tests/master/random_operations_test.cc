@@ -53,6 +53,10 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     });
   }
 
+  bool is_replaced_server_listed() {
+    return std::ranges::any_of(get_status().servers(), &pb::ServerStatus::is_replaced);
+  }
+
   ptrdiff_t count_active_servers() {
     return std::ranges::count_if(cluster_->get_tservers(), [&](const SimulatedNode& node) {
       return get_server_status(node).mode() == pb::SERVER_MODE_ACTIVE;
@@ -111,8 +115,9 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     auto& masters = cluster_->get_masters();
     const uint64_t choice = random_.draw_below(20);
     if (choice == 0) wipe_node(pick_node(masters));
-    has_wiped_tserver_ = choice == 1;
-    if (has_wiped_tserver_) wipe_node(pick_node(tservers));
+    if (choice == 1) wipe_node(pick_node(tservers));
+    // The repair can last for several steps, such as while no active server is left as its target.
+    has_wiped_tserver_ = choice == 1 || (has_wiped_tserver_ && is_replaced_server_listed());
     if (choice == 2) cluster_->add_tserver();
     if (choice >= 17) change_random_server_mode();
     if (random_.draw_bool(0.5))
