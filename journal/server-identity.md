@@ -134,6 +134,9 @@ The simulator, with images of any age, found three more faults, none of which lo
 sync left a token that a power loss then removed, so an intact disk was refused as old. A replica without a log never repeated a lost
 request. And the replicas of a dropped tablet waited for one that was already deleted, of which a restarted master never learned.
 
+On a full disk the clock ceiling advances in its own file while the WAL position stands still. An image from that time passed the boot
+record and reopened closed timestamps, so the record now holds that ceiling too.
+
 **Not covered.** A group with one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
 its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
 

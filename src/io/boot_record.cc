@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 
 /// The name of a file is this prefix, which holds the format version, the boot ID and the server
 /// ID. Its contents are a BootRecord and the absolute path of the data directory.
-constexpr std::string_view kFilePrefix = "boot-record-v1-";
+constexpr std::string_view kFilePrefix = "boot-record-v2-";
 
 std::string read_file(const fs::path& path) {
   std::ifstream stream(path, std::ios::binary);

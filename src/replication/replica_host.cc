@@ -376,7 +376,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     request_preferred_leaderships();
     // A host that knows a leader has compared its wall clock with its peers'.
     if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
-      context_->clock->extend_ceiling_in_place();
+      context_->clock->extend_ceiling_in_place(context_->options.on_ceiling_write);
     }
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();

@@ -163,6 +163,8 @@ struct ReplicaHostOptions {
   std::function<void(TabletId)> on_status_change;
   /// Gets each new durable position, before any message depends on it. May be null.
   std::function<void(WalPosition)> on_wal_write;
+  /// The same for each clock ceiling that is written outside the WAL. May be null.
+  std::function<void(Timestamp)> on_ceiling_write;
 
   /// A silent leader is replaced within this time, or twice that if it was overloaded just before.
   /// Pings are sent at a

@@ -31,19 +31,21 @@ void ServerClock::extend_ceiling() {
   pending_ceilings_.push_back({latest_ceiling_, rewrite_ceiling()});
 }
 
-void ServerClock::extend_ceiling_in_place() {
+void ServerClock::extend_ceiling_in_place(std::function<void(Timestamp)> on_write) {
   const Timestamp ceiling = add_duration(peek_timestamp(), kCeilingMargin);
   if (ceiling <= latest_ceiling_ || std::exchange(is_writing_ceiling_file_, true)) return;
-  ceiling_file_.write_ceiling(ceiling, [this, ceiling](const Result<void>& written) {
-    is_writing_ceiling_file_ = false;
-    if (!written) {
-      // The WAL takes the ceilings meanwhile.
-      if (std::exchange(has_ceiling_file_failed_, true)) return;
-      return spdlog::warn("cannot write the ceiling file: {}", written.error());
-    }
-    latest_ceiling_ = std::max(latest_ceiling_, ceiling);
-    durable_ceiling_ = std::max(durable_ceiling_, ceiling);
-  });
+  ceiling_file_.write_ceiling(
+      ceiling, [this, ceiling, on_write = std::move(on_write)](const Result<void>& written) {
+        is_writing_ceiling_file_ = false;
+        if (!written) {
+          // The WAL takes the ceilings meanwhile.
+          if (std::exchange(has_ceiling_file_failed_, true)) return;
+          return spdlog::warn("cannot write the ceiling file: {}", written.error());
+        }
+        if (on_write) on_write(ceiling);
+        latest_ceiling_ = std::max(latest_ceiling_, ceiling);
+        durable_ceiling_ = std::max(durable_ceiling_, ceiling);
+      });
 }
 
 WalPosition ServerClock::rewrite_ceiling() {

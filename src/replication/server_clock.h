@@ -45,8 +45,9 @@ class ServerClock {
   /// Appends a ceiling record if the clock is near the latest one. The caller has it submitted.
   void extend_ceiling();
   /// Moves the ceiling ahead of the current time without using disk space. While this is called on
-  /// every tick, extend_ceiling appends no record.
-  void extend_ceiling_in_place();
+  /// every tick, extend_ceiling appends no record. `on_write`, which may be null, gets the ceiling
+  /// before it counts as durable.
+  void extend_ceiling_in_place(std::function<void(Timestamp)> on_write);
   /// Appends the current ceiling again, so that the segment that holds it can be released.
   WalPosition rewrite_ceiling();
   /// Returns nothing if the durable ceiling covers `timestamp`, and otherwise the position of the

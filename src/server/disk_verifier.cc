@@ -46,6 +46,8 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   RETURN_IF_ERROR(directory_.save_verification_state(token, horizon));
   boot_record_->previous_token = 0;
 
+  // On a full disk the ceiling advances while the WAL position does not, so an image can lack it.
+  host_.observe_server_timestamp({boot_record_->clock_ceiling});
   host_.set_verification_horizon(horizon);
   if (!is_current) {
     spdlog::info("no boot record shows that the disk is current: asking the other voters");

@@ -32,6 +32,8 @@ class DiskVerifier {
   bool has_finished();
   /// Implements ReplicaHostOptions::on_wal_write.
   void record_wal_position(WalPosition position) { boot_record_->wal_position = position.value; }
+  /// Implements ReplicaHostOptions::on_ceiling_write.
+  void record_ceiling(Timestamp ceiling) { boot_record_->clock_ceiling = ceiling.value; }
   /// Records that no tablet from `next_tablet_id` on existed when this process started.
   void lower_horizon(TabletId next_tablet_id);
 

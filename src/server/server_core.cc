@@ -61,6 +61,7 @@ Result<void> ServerCore::open_host() {
   host_options.on_wal_write = [this](WalPosition position) {
     verifier_->record_wal_position(position);
   };
+  host_options.on_ceiling_write = [this](Timestamp ceiling) { verifier_->record_ceiling(ceiling); };
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
   ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id()));

@@ -417,6 +417,28 @@ TEST_F(DiskTest, a_truncation_completes_after_a_power_loss_with_one_replica_drop
   EXPECT_TRUE(check_ok(get_table("events", 30s)).is_ready());
 }
 
+TEST_F(DiskTest, an_image_of_a_full_disk_does_not_reopen_closed_timestamps) {
+  start_with_rows(1);
+  const Timestamp start = check_ok(insert_rows(table_, 100, 1));
+  kill_masters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(true);
+  run_for(2min);
+  std::vector<std::shared_ptr<const DiskImage>> images;
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    images.push_back(node.get_machine().save_disk());
+  }
+  // Only the ceiling files change until the read.
+  run_for(20s);
+  ASSERT_EQ(count_rows(table_), 101);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    node.get_machine().set_disk_full(false);
+    node.get_machine().set_wall_clock_offset(-1h);
+  }
+  for (size_t index = 0; index < 3; ++index) restart_with_disk(get_tserver(index), images[index]);
+  EXPECT_GT(check_ok(insert_rows(table_, 101, 1)), add_duration(start, 2min + 20s));
+}
+
 TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(2);
