@@ -106,6 +106,14 @@ def test_repeatable_read_detects_a_change_since_its_snapshot(counters, open_sess
     assert fetch_value(counters, "SELECT value FROM t WHERE id = 1") == 7
 
 
+def test_repeatable_read_does_not_skip_a_row_that_its_snapshot_lacks(counters, open_session):
+    counters.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+    open_session().execute("INSERT INTO t VALUES (9)")
+    counters.execute("INSERT INTO t VALUES (9), (10) ON CONFLICT DO NOTHING")
+    assert observe_statement(counters, "COMMIT") == "40001"
+    assert fetch_rows(counters, "SELECT id FROM t WHERE id > 8") == [(9,)]
+
+
 def test_commit_per_row_reports_row_counts(counters):
     counters.execute("SET nyala.atomic_commit = off")
     counters.execute("UPDATE t SET value = 9223372036854775807 WHERE id = 3")

@@ -20,8 +20,8 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     throw make_nested_write_error();
   }
   // REPEATABLE READ must detect every change since its snapshot.
-  const bool changes_existing_rows = plan.command >= WriteCommand::kUpsert;
-  if (plan.is_blind && !(IsolationUsesXactSnapshot() && changes_existing_rows)) {
+  const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
+  if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
   }
   get_transaction().report_table_use(relation, command_id_);
