@@ -26,7 +26,7 @@ A tablet may ask at any time, and the storage must be bounded.
 | Refuse commits whose timestamp is below that of a discarded abort | The tablet that asks knows only its own prepare timestamp, and the commit timestamp can be higher |
 | **A commit is a field of its DDL log entry. An abort is needed only until the next entry** | The deciding request names the last entry that its gateway saw before the first prepare, so any later entry refuses it |
 
-The commit timestamp is the greatest prepare timestamp. No master's clock enters it.
+The commit timestamp is the greatest prepare timestamp, or the one after the previous entry's. No master's clock enters it.
 
 ## What is refused
 
@@ -34,11 +34,16 @@ A write after `ADD COLUMN` on an existing table needs the tablets to have the co
 would use up its ID when the transaction aborts, and IDs must equal PostgreSQL's attribute numbers. Rows for an added range
 would need one handle over staged and live tablets with different schema versions. Both fail with 0A000 at the write.
 
-## What remains
+## Old names with new rows
 
-Rows, truncations and drops take effect at the commit timestamp, because the removed tablets vote. A rename does so on its own
-gateway only. Another gateway applies it some milliseconds later, and before the commit returns, so a query there can meanwhile
-combine the old names with the transaction's rows in other tables. Closing that needs the gateways to lock before the decision.
+Rows, truncations and drops take effect at the commit timestamp, because the removed tablets vote. A rename reaches another gateway
+some milliseconds later, so a query there could combine the old names with the transaction's rows in other tables.
 
-For the same reason a query there can still resolve a name to a table that a swap has dropped. It failed with 42P01, although the name
+| Option | Result |
+|---|---|
+| Refuse renames in a transaction with writes | Every migration tool records its revision in the same transaction |
+| Have all gateways lock the relations before the prepare | PostgreSQL's behavior, without 40001. It needs another log entry, and its locks stay while the masters are down. Not built |
+| **Scan responses carry the tablet's last commit timestamp with DDL, and the statement waits until its gateway has applied that entry** | If the replay passes, the statement's locks show that its objects are unchanged. If the replay waits for those locks, the statement fails with 40001 |
+
+A query on another gateway can still resolve a name to a table that a swap has dropped. It failed with 42P01, although the name
 always existed, and now fails with 40001. A snapshot of all tables failed whenever any of them was dropped, and now skips that one.

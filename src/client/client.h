@@ -62,6 +62,8 @@ struct ClientStatistics {
   /// The number, counted like call_count, of the latest read for which a leader confirmed with its
   /// majority that the generation was not fenced.
   uint64_t last_confirmed_call = 0;
+  /// The latest commit timestamp of a transaction with DDL whose rows a read may have returned.
+  Timestamp catalog_commit_time;
   /// Writes to one tablet that had to be attempted again.
   uint64_t write_retry_count = 0;
   /// Attempts to commit a transaction that were aborted and repeated.

@@ -44,6 +44,7 @@ class ServerPool {
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
   size_t get_server_count() const { return servers_.size(); }
+  Timestamp get_catalog_commit_time() const { return catalog_commit_time_; }
   uint64_t get_call_count() const { return call_count_; }
 
   /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
@@ -67,6 +68,10 @@ class ServerPool {
     if (!bytes) return std::unexpected(bytes.error());
     Result<Response> response = decode_message<Response>(*bytes);
     if (response) clock_.observe_clock(response->server_clock);
+    if constexpr (requires { response->catalog_commit_time; }) {
+      if (response)
+        catalog_commit_time_ = std::max(catalog_commit_time_, response->catalog_commit_time);
+    }
     return response;
   }
 
@@ -99,6 +104,7 @@ class ServerPool {
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;
+  Timestamp catalog_commit_time_;
   std::function<uint64_t()> get_generation_;
   RpcCallId last_confirmed_call_;
   int hedge_debt_ = 0;

@@ -83,15 +83,16 @@ class TransactionRecovery::Run {
       if (stops_at_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
     };
-    fan_out_ =
-        std::make_unique<StepFanOut>(context_, TabletSet{.tablets = tablets},
-                                     StepOptions{.header = {.step = step,
-                                                            .id = request_.id,
-                                                            .attempt_time = request_.attempt_time,
-                                                            .timestamp = commit_time,
-                                                            .keeps_staged_chunks = true},
-                                                 .retry_timeout = kStepTimeout,
-                                                 .accept_reply = std::move(accept_reply)});
+    fan_out_ = std::make_unique<StepFanOut>(
+        context_, TabletSet{.tablets = tablets},
+        StepOptions{.header = {.step = step,
+                               .id = request_.id,
+                               .attempt_time = request_.attempt_time,
+                               .timestamp = commit_time,
+                               .is_decided_in_catalog = request_.participants.get_size() == 0,
+                               .keeps_staged_chunks = true},
+                    .retry_timeout = kStepTimeout,
+                    .accept_reply = std::move(accept_reply)});
     fan_out_->start_calls(
         [this, stops_at_decision, on_reply = std::move(on_reply)](Result<void> sent) {
           if (sent || (stops_at_decision && decision_.state != kPrepared)) {

@@ -10,6 +10,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/visible_ddl.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -189,8 +190,9 @@ bool serves_client() { return AmRegularBackendProcess(); }
 
 void confirm_statement() {
   cpp_call([] {
-    if (!current_check || is_confirmed() || get_transaction().is_committed()) return;
-    GenerationProbe().run_probe();
+    if (!current_check || get_transaction().is_committed()) return;
+    wait_for_visible_ddl();
+    if (!is_confirmed()) GenerationProbe().run_probe();
   });
 }
 

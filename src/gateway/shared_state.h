@@ -33,6 +33,8 @@ struct Registration {
   std::atomic<uint64_t> generation;
   /// The latest definitions that were committed locally. A crash can lose them.
   std::atomic<uint64_t> definition_position;
+  /// The commit timestamp of the last applied entry that has one.
+  std::atomic<uint64_t> applied_commit_time;
   /// Some tables with tablets, or 0, through which a statement can confirm the generation.
   std::array<std::atomic<uint64_t>, 17> probe_table_ids;
 };
@@ -56,6 +58,7 @@ struct SharedState {
   std::atomic<bool> is_serving;
   /// The backend that is committing DDL, or 0. It holds the DDL lock until its entry is in force.
   std::atomic<int> committing_pid;
+  std::atomic<int> catalog_worker_pid;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   std::array<TableSlot, 16384> table_slots;

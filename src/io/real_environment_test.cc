@@ -105,10 +105,8 @@ TEST_F(RealEnvironmentTest, keeps_serving_after_mutated_byte_streams) {
     socket.read_some(asio::buffer(stream));
     ByteWriter writer(stream);
     for (uint64_t call_id = 1; call_id <= 3; ++call_id) {
-      writer.write_fixed<uint32_t>(15);
-      writer.write_fixed<uint8_t>(1);  // A request.
-      writer.write_fixed(kEcho.value);
-      writer.write_fixed(call_id);
+      writer.write_fixed<uint32_t>(sizeof(FrameHeader) + 4);
+      writer.write_fixed(FrameHeader{FrameKind::kRequest, kEcho.value, call_id});
       writer.write_raw("body");
     }
     const std::string valid_stream = stream;

@@ -347,7 +347,9 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   *ddl_entry.mutable_restored_entries() = request.restored_entries();
   if (request.has_transaction_id()) {
     *ddl_entry.mutable_transaction_id() = request.transaction_id();
-    ddl_entry.set_commit_timestamp(request.min_timestamp());
+    // The timestamps ascend, so that a gateway can tell from one whether it has applied the entry.
+    ddl_entry.set_commit_timestamp(
+        std::max(request.min_timestamp(), last_commit_timestamp_.value + 1));
   }
   append_ddl_entry(std::move(ddl_entry));
   return {};
@@ -394,6 +396,7 @@ void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
   if (!entry.is_staging()) last_change_position_ = entry.position();
   if (entry.has_transaction_id()) {
     commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
+    last_commit_timestamp_ = {entry.commit_timestamp()};
   }
 }
 

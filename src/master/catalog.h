@@ -109,6 +109,7 @@ class Catalog {
   std::map<std::string, TableId> table_ids_;
   std::map<uint64_t, size_t> ddl_indexes_by_request_;
   std::map<TransactionId, Timestamp> commit_timestamps_;
+  Timestamp last_commit_timestamp_;
   std::set<TableId> staged_table_ids_;
   /// The position of the last entry without is_staging.
   uint64_t last_change_position_ = 0;

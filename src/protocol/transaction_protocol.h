@@ -43,6 +43,10 @@ enum class TransactionStep : uint8_t {
 /// True if a step carries rows, and is therefore subject to backpressure.
 constexpr bool has_operations(TransactionStep step) { return step <= TransactionStep::kExecute; }
 
+constexpr bool is_commit(TransactionStep step) {
+  return step == TransactionStep::kCommit || step == TransactionStep::kForceCommit;
+}
+
 constexpr RpcMethod get_step_method(TransactionStep step) {
   if (has_operations(step)) return kTransactionMethod;
   const bool is_recovery = step >= TransactionStep::kFence && step <= TransactionStep::kForget;

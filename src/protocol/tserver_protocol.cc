@@ -40,7 +40,7 @@ void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
-                    value.partial_result);
+                    value.partial_result, value.catalog_commit_time);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes);
@@ -50,7 +50,8 @@ void visit_fields(auto& codec, MessageOf<TabletChunk> auto& value) {
   codec.code_fields(value.tablet_id, value.next_key, value.batches);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.snapshot, value.chunks, value.errors);
+  codec.code_fields(value.server_clock, value.snapshot, value.chunks, value.errors,
+                    value.catalog_commit_time);
 }
 void visit_fields(auto& codec, MessageOf<ChecksumRequest> auto& value) {
   codec.code_fields(value.timeout, value.timestamp, value.tablets);

@@ -200,6 +200,9 @@ struct ScanResponse {
   std::vector<TabletError> errors;
   /// One partial result for the merger, over exactly covered_tablets. Empty if there are none.
   SharedBytes partial_result;
+  /// The latest commit timestamp of a transaction with DDL on these tablets. A gateway must not
+  /// show its rows under an older catalog.
+  Timestamp catalog_commit_time;
 };
 
 /// Reads the next rows of a row stream. The server keeps no state between requests.
@@ -227,6 +230,8 @@ struct ReadChunkResponse {
   Timestamp snapshot;
   std::vector<TabletChunk> chunks;
   std::vector<TabletError> errors;
+  /// See ScanResponse.
+  Timestamp catalog_commit_time;
 };
 
 /// Any replica answers. Replicas with equal rows and schema versions have equal checksums.

@@ -18,6 +18,7 @@ struct StatePrefix {
   std::string_view descriptor;
   std::string_view pending_descriptor;
   TransactionTable transactions;
+  Timestamp catalog_commit_time;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -30,6 +31,7 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
   if (version < 2) return prefix;
   prefix.pending_descriptor = reader.read_string();
   ASSIGN_OR_RETURN(prefix.transactions, SavedTransactions::decode_table(reader.read_string()));
+  prefix.catalog_commit_time = reader.read_fixed<Timestamp>();
   return prefix;
 }
 
@@ -73,6 +75,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
     ASSIGN_OR_RETURN(state.pending_descriptor_, decode_descriptor(prefix->pending_descriptor));
   }
   state.transactions_ = std::move(prefix->transactions);
+  state.catalog_commit_time_ = prefix->catalog_commit_time;
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.empty_until_ = reader.read_fixed<Timestamp>();
@@ -102,6 +105,7 @@ StateFlush TabletState::begin_flush() {
   writer.write_string(encode_descriptor(*descriptor_));
   writer.write_string(pending_descriptor_ ? encode_descriptor(*pending_descriptor_) : "");
   writer.write_string(SavedTransactions::encode_table(transactions_));
+  writer.write_fixed(catalog_commit_time_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
@@ -173,6 +177,9 @@ Result<bool> TabletState::apply_step(const TransactionCommand& command, const Lo
       transactions_.apply_step(make_context(mode), command, entry.index, entry.timestamp,
                                pending_descriptor_.has_value(), result));
   if (!is_done) return false;
+  if (result && command.header.is_decided_in_catalog && is_commit(command.header.step)) {
+    catalog_commit_time_ = std::max(catalog_commit_time_, command.header.timestamp);
+  }
   has_staged_files_ |= command.header.step == TransactionStep::kStage;
   if (has_operations(command.header.step)) empty_until_ = std::min(empty_until_, entry.timestamp);
   // Every step counts, so that a flush follows the one that makes a staging file obsolete.
@@ -280,6 +287,7 @@ StateSummary TabletState::get_summary() const {
           .first_unexecuted_time = queue.get_first_unexecuted_time(),
           .first_undecided_time = queue.get_first_undecided_time(),
           .max_commit_time = transactions_.get_max_commit_time(),
+          .catalog_commit_time = catalog_commit_time_,
           .close_time = transactions_.get_close_time(),
           .held_bytes = queue.get_memory_bytes(),
           .unforgotten_count = transactions_.get_unforgotten_count(),

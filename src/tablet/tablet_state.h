@@ -38,6 +38,8 @@ struct StateSummary {
   Timestamp first_undecided_time = kMaxTimestamp;
   /// Of the transactions with several tablets. Another tablet may have shown it to a reader.
   Timestamp max_commit_time;
+  /// The same for those that included DDL.
+  Timestamp catalog_commit_time;
   /// The tablet takes no write and serves no snapshot from this timestamp on.
   Timestamp close_time = kMaxTimestamp;
   size_t held_bytes = 0;
@@ -125,6 +127,7 @@ class TabletState {
   LogIndex applied_index_;
   Timestamp log_time_;
   Timestamp empty_until_;
+  Timestamp catalog_commit_time_;
   uint64_t applied_row_count_ = 0;
   uint64_t applied_bytes_ = 0;
 };

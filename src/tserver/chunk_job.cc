@@ -85,8 +85,8 @@ class ChunkJob final : public ReadJob {
 
   Result<std::string> encode_response() override {
     const ReadInput& input = get_input();
-    return encode_message(
-        ReadChunkResponse{input.server_clock, input.snapshot, std::move(chunks_), input.errors});
+    return encode_message(ReadChunkResponse{input.server_clock, input.snapshot, std::move(chunks_),
+                                            input.errors, input.catalog_commit_time});
   }
 
   const ReadChunkRequest request_;

@@ -53,6 +53,8 @@ struct ReadInput {
   /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
   /// it only looks up a few cached rows.
   bool runs_on_event_loop = false;
+  /// See ScanResponse.
+  Timestamp catalog_commit_time;
 };
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.

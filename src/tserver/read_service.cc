@@ -242,6 +242,8 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
     }
     input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
                              grant.timestamp < tablet->get_summary().empty_until});
+    input.catalog_commit_time =
+        std::max(input.catalog_commit_time, tablet->get_summary().catalog_commit_time);
     if (read.has_plan &&
         tablet->get_descriptor()->table_id != input.targets.front().descriptor->table_id) {
       return make_error(ErrorCode::kInvalidArgument, "tablets {} and {} are of different tables",

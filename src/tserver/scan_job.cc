@@ -206,8 +206,10 @@ Result<void> ScanJob::merge_state(ScanExecutor executor) {
 
 Result<std::string> ScanJob::encode_response() {
   const ReadInput& input = get_input();
-  ScanResponse response{
-      .server_clock = input.server_clock, .snapshot = input.snapshot, .errors = input.errors};
+  ScanResponse response{.server_clock = input.server_clock,
+                        .snapshot = input.snapshot,
+                        .errors = input.errors,
+                        .catalog_commit_time = input.catalog_commit_time};
   for (const ReadTarget& target : input.targets)
     response.covered_tablets.push_back(target.tablet_id);
   if (merged_state_) {

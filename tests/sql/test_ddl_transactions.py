@@ -226,3 +226,41 @@ def test_concurrent_ddl_statements_on_two_gateways_succeed(create_cluster):
             fetch_value(connection, "SELECT count(*) FROM pg_views WHERE schemaname = 'public'")
             == 20
         )
+
+
+def test_other_gateway_never_pairs_old_names_with_new_rows(create_cluster):
+    cluster = create_cluster(gateways=2, masters=1)
+    writer = cluster.open_connection("gateway-0")
+    writer.execute("""
+        CREATE TABLE active (parity int PRIMARY KEY); INSERT INTO active VALUES (0);
+        CREATE TABLE standby (parity int PRIMARY KEY); INSERT INTO standby VALUES (1);
+        CREATE TABLE swaps (id int PRIMARY KEY)
+    """)
+    is_finished = Event()
+
+    def read_states(query):
+        states = set()
+        with cluster.open_connection("gateway-1") as connection:
+            while not is_finished.is_set():
+                try:
+                    states.add(fetch_value(connection, query))
+                except psycopg.errors.SerializationFailure:
+                    states.add("40001")
+        return states
+
+    with ThreadPoolExecutor() as pool:
+        query = "SELECT parity = (SELECT count(*) % 2 FROM swaps) FROM active"
+        readers = [pool.submit(read_states, query) for _ in range(3)]
+        bystander = pool.submit(read_states, "SELECT count(*) >= 0 FROM swaps")
+        try:
+            for index in range(30):
+                writer.execute(f"""
+                    ALTER TABLE active RENAME TO previous; ALTER TABLE standby RENAME TO active;
+                    ALTER TABLE previous RENAME TO standby; INSERT INTO swaps VALUES ({index})
+                """)
+        finally:
+            is_finished.set()
+    for reader in readers:
+        assert reader.result() - {"40001"} == {True}
+    assert bystander.result() == {True}
+    writer.close()

@@ -45,6 +45,7 @@ void report_progress() {
 
 LogFollower::LogFollower() {
   SharedState& shared_state = get_shared_state();
+  shared_state.catalog_worker_pid = MyProcPid;
   run_transaction([&] { shared_state.applied_position = read_applied_position(); });
   const Registration& registration = get_registration();
   shared_state.is_serving = registration.generation != 0 &&
@@ -79,6 +80,8 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       }
     }
     shared_state.applied_position = entry.position();
+    if (entry.commit_timestamp() != 0)
+      get_registration().applied_commit_time = entry.commit_timestamp();
   }
   publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();

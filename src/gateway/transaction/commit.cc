@@ -8,6 +8,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/visible_ddl.h"
 
 namespace nyala {
 namespace {
@@ -98,6 +99,7 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome) {
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
                                           bool reserves_rejected_keys) {
+  wait_for_visible_ddl();
   if (cluster_transaction == nullptr) {
     cluster_transaction = get_backend_client().create_transaction().release();
   }
