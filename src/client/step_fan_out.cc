@@ -7,9 +7,8 @@
 namespace nyala::client_internal {
 
 StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
-    : FanOut(
-          context, std::move(tablets),
-          {.method = get_step_method(options.header.step), .retry_timeout = options.retry_timeout}),
+    : FanOut(context, std::move(tablets),
+             {.method = get_step_method(options.header), .retry_timeout = options.retry_timeout}),
       step_options_(std::move(options)),
       is_accepted_(get_tablet_set().tablets.size()) {}
 

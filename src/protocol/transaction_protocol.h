@@ -17,6 +17,7 @@ namespace nyala {
 inline constexpr RpcMethod kTransactionMethod{110};  ///< Requires PeerRole::kReadWrite.
 inline constexpr RpcMethod kDecisionMethod{111};     ///< The same, but under any load and catalog.
 inline constexpr RpcMethod kRecoveryMethod{112};     ///< Requires PeerRole::kServer.
+inline constexpr RpcMethod kCatalogPrepareMethod{113};  ///< Requires PeerRole::kAdmin, as DDL does.
 
 /// A participant resolves a transaction whose coordinator has been silent for this long.
 inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
@@ -47,12 +48,6 @@ constexpr bool is_commit(TransactionStep step) {
   return step == TransactionStep::kCommit || step == TransactionStep::kForceCommit;
 }
 
-constexpr RpcMethod get_step_method(TransactionStep step) {
-  if (has_operations(step)) return kTransactionMethod;
-  const bool is_recovery = step >= TransactionStep::kFence && step <= TransactionStep::kForget;
-  return is_recovery ? kRecoveryMethod : kDecisionMethod;
-}
-
 /// What is the same for all tablets of one step.
 struct TransactionHeader {
   TransactionStep step = TransactionStep::kPing;
@@ -70,6 +65,15 @@ struct TransactionHeader {
   /// For kAbort and kRelease: another attempt may follow.
   bool keeps_staged_chunks = false;
 };
+
+constexpr RpcMethod get_step_method(const TransactionHeader& header) {
+  const TransactionStep step = header.step;
+  if (step == TransactionStep::kPrepare && header.is_decided_in_catalog)
+    return kCatalogPrepareMethod;
+  if (has_operations(step)) return kTransactionMethod;
+  const bool is_recovery = step >= TransactionStep::kFence && step <= TransactionStep::kForget;
+  return is_recovery ? kRecoveryMethod : kDecisionMethod;
+}
 
 /// What is particular to one tablet.
 struct TabletStep {

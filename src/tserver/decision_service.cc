@@ -30,10 +30,7 @@ DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_ser
 
 Result<void> DecisionService::accept_request(RpcMethod method, const TransactionRequest& request) {
   const TransactionHeader& header = request.header;
-  if (get_step_method(header.step) != method) {
-    return make_error(ErrorCode::kInvalidArgument, "step={} does not belong to method={}",
-                      std::to_underlying(header.step), method);
-  }
+  RETURN_IF_ERROR(validate_step_method(method, request));
   for (const TabletStep& step : request.steps) {
     if (step.operations.get_size() == 0) continue;
     RETURN_IF_ERROR(KeyFootprint::decode_footprint(step.operations.get_view()));
@@ -111,6 +108,17 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
   };
   return std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
                                                       std::move(on_results));
+}
+
+Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request) {
+  if (get_step_method(request.header) == method &&
+      (method == kCatalogPrepareMethod ||
+       std::ranges::none_of(request.steps, &TabletStep::is_removed_by_commit))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request does not belong to its method: step={} method={}",
+                    std::to_underlying(request.header.step), method);
 }
 
 uint64_t count_executed_rows(const TransactionResponse& response) {

@@ -30,10 +30,6 @@ Result<void> append_write(std::string& output, const TabletDescriptor& descripto
 
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
                          const TransactionHeader& header, TabletStep step) {
-  if (!has_operations(header.step)) {
-    return make_error(ErrorCode::kInvalidArgument, "step={} carries no operations",
-                      std::to_underlying(header.step));
-  }
   if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
     RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
   } else {

@@ -51,14 +51,9 @@ void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
   Tablet* tablet = target_.registry.find_tablet(tablet_id);
   if (tablet == nullptr) return;
   if (tablet->get_replica().is_leader() && !is_closed(tablet->get_summary())) {
-    const Result<void> proposed = tablet->propose_command(
+    // After an error, the master repeats the command.
+    std::ignore = tablet->propose_command(
         encode_command(CloseCommand{}), [](const CommandResult&) {}, ProposalClass::kReserved);
-    // Dropping a table must free a full disk, on which no new transaction can prepare either.
-    if (!proposed && proposed.error().code == ErrorCode::kDiskFull &&
-        is_drained(tablet->get_summary()) &&
-        tablet->get_replica().get_status().last_index == tablet->get_summary().applied_index) {
-      return on_drained();
-    }
   }
   watch_tablet(tablet_id);
   WatchedTablet& watched = watched_tablets_[tablet_id];

@@ -24,19 +24,29 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
       budget_(budget),
       metrics_(metrics),
       queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
-  rpc_server.register_handler(kWriteMethod, PeerRole::kReadWrite,
-                              std::bind_front(&WriteService::handle_request<WriteRequest>, this));
   rpc_server.register_handler(
-      kTransactionMethod, PeerRole::kReadWrite,
-      std::bind_front(&WriteService::handle_request<TransactionRequest>, this));
+      kWriteMethod, PeerRole::kReadWrite,
+      std::bind_front(&WriteService::handle_request<WriteRequest>, this, kWriteMethod));
+  for (const auto& [method, role] : {std::pair(kTransactionMethod, PeerRole::kReadWrite),
+                                     {kCatalogPrepareMethod, PeerRole::kAdmin}}) {
+    rpc_server.register_handler(
+        method, role,
+        std::bind_front(&WriteService::handle_request<TransactionRequest>, this, method));
+  }
   rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
                               std::bind_front(&WriteService::handle_lease, this));
 }
 
 template <class Request>
-void WriteService::handle_request(const SharedBytes& encoded, RpcResponder responder) {
+void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
+                                  RpcResponder responder) {
   Result<Request> request = decode_message<Request>(encoded);
   if (!request) return responder.send_error(request.error());
+  if constexpr (std::same_as<Request, TransactionRequest>) {
+    if (const Result<void> valid = validate_step_method(method, *request); !valid) {
+      return responder.send_error(valid.error());
+    }
+  }
   ReceivedWrite write{.request = *std::move(request),
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),

@@ -26,7 +26,7 @@ class WriteService {
 
  private:
   template <class Request>
-  void handle_request(const SharedBytes& encoded, RpcResponder responder);
+  void handle_request(RpcMethod method, const SharedBytes& encoded, RpcResponder responder);
   /// Sets the admission time, or returns why the request is rejected.
   Result<void> admit_write(ReceivedWrite& write);
   void reject_write(const ReceivedWrite& write, const Error& error);

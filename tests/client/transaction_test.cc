@@ -270,6 +270,14 @@ TEST_F(TransactionTest, commits_no_part_if_a_column_that_it_lacks_makes_a_row_to
   EXPECT_EQ(check_ok(commit_batches(batches)).rejected_row.value().outcome, kRowTooLarge);
 }
 
+TEST_F(TransactionTest, refuses_to_remove_tablets_without_a_catalog_change) {
+  start_cluster();
+  const auto transaction = client_->create_transaction();
+  transaction->remove_tablets(table_);
+  EXPECT_EQ(get_error_code(commit_writes(*transaction)), ErrorCode::kInvalidArgument);
+  increment_rows(0, 30);
+}
+
 TEST_F(TransactionTest, reports_no_effect_if_a_tablet_has_no_majority) {
   start_cluster();
   increment_rows(0, 30);
