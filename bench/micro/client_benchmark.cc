@@ -67,7 +67,11 @@ class MockCluster {
     auto table = std::make_shared<Table>(TableId{1}, "table", make_schema(),
                                          PartitionSchema{tablet_count}, 1h);
     for (uint32_t bucket = 0; bucket < tablet_count; ++bucket) {
-      table->tablets.push_back({{bucket + 2}, {bucket}, {addresses[bucket % server_count]}});
+      table->tablets.push_back(
+          {{bucket + 2},
+           {bucket},
+           {addresses[bucket % server_count], addresses[(bucket + 1) % server_count],
+            addresses[(bucket + 2) % server_count]}});
     }
     table_ = std::move(table);
     client_ = check_ok(BlockingClient::create_client({.client = {.master_addresses = addresses}}));
@@ -99,6 +103,7 @@ class MockCluster {
     check_ok(servers_.emplace_back(*environment_).start_listening(address));
     register_mock(kWriteMethod, &MockCluster::handle_write);
     register_mock(kLatestSnapshotMethod, &MockCluster::handle_latest_snapshot);
+    register_mock(kVoterStateMethod, &MockCluster::handle_voter_state);
     register_mock(kScanMethod, &MockCluster::handle_scan);
     register_mock(kReadChunkMethod, &MockCluster::handle_read_chunk);
     return address;
@@ -119,6 +124,12 @@ class MockCluster {
 
   LatestSnapshotResponse handle_latest_snapshot(const LatestSnapshotRequest& request) {
     return {.confirmed_tablets = request.tablets};
+  }
+
+  /// Each response counts as that of another server, and each tablet has three voters.
+  VoterStateResponse handle_voter_state(const VoterStateRequest& request) {
+    return {.server_id = {environment_->get_random().draw_uint64()},
+            .voters = std::vector(request.tablets.size(), TabletVoter{VoterRole::kFollower, 3})};
   }
 
   ScanResponse handle_scan(const ScanRequest& request) {

@@ -139,7 +139,7 @@ class BenchmarkHost {
   }
 
   void start_read(MonotonicTime due_time) {
-    host_->wait_until_latest(led_groups_, {}, 5s, [this, due_time](Result<ReadGrant>) {
+    host_->wait_until_latest(led_groups_, 5s, [this, due_time](Result<ReadGrant>) {
       if (due_time >= start_time_) measurements_.read_latencies.push_back(get_time() - due_time);
     });
   }

@@ -59,8 +59,8 @@ struct ClientOptions {
 struct ClientStatistics {
   /// Calls to tablet servers, of any kind.
   uint64_t call_count = 0;
-  /// The number, counted like call_count, of the latest read for which a leader confirmed with its
-  /// majority that the generation was not fenced.
+  /// The number, counted like call_count, of the latest read for which a tablet's majority
+  /// confirmed that the generation was not fenced.
   uint64_t last_confirmed_call = 0;
   /// The latest commit timestamp of a transaction with DDL whose rows a read may have returned.
   Timestamp catalog_commit_time;
@@ -70,9 +70,8 @@ struct ClientStatistics {
   uint64_t commit_retry_count = 0;
   /// Tablets that a read reissued because their server was slow or silent.
   uint64_t hedged_tablet_count = 0;
-  /// Scans of the latest snapshot that tried a single round, and those that then needed two more.
-  uint64_t single_round_count = 0;
-  uint64_t single_round_failure_count = 0;
+  /// Choices of the latest snapshot that needed a confirmation by leaders after their first round.
+  uint64_t leader_confirmation_count = 0;
 };
 
 class MasterClient;

@@ -22,12 +22,6 @@ class ClusterClock {
   Timestamp get_greatest_clock() const { return greatest_clock_; }
   /// Extrapolates from a recent response. Requires an earlier observe_clock to be meaningful.
   Timestamp estimate_time() const;
-  /// Returns a timestamp that probably exceeds every commit that precedes the arrival of a request
-  /// sent now, or nothing without a recent observation or while proposals are suspended.
-  std::optional<Timestamp> propose_timestamp();
-  /// Suspends proposals if the next ones would probably be refused too. One leader's refusal wastes
-  /// the scans of all the others. See journal/separate-machines.md.
-  void record_refused_proposal();
 
  private:
   const EventLoop& loop_;
@@ -35,9 +29,6 @@ class ClusterClock {
   /// The most advanced of the recent observations. One wrong clock therefore has no lasting effect.
   Timestamp anchor_clock_;
   MonotonicTime anchor_time_;
-  /// Grows with each refusal, and shrinks with each proposal.
-  int refusal_score_ = 0;
-  int suspended_proposal_count_ = 0;
 };
 
 }  // namespace nyala::client_internal

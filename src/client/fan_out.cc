@@ -237,6 +237,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
   if (options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_hedge(server);
+    context_.statistics.hedged_tablet_count += call.positions.size();
     return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
   }
 

@@ -20,15 +20,7 @@ Timestamp get_earliest_snapshot(const TabletSet& tablets) {
 
 LeaderConfirmation::LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout)
     : FanOut(context, std::move(tablets),
-             {.method = kLatestSnapshotMethod, .retry_timeout = retry_timeout}),
-      timestamp_(get_earliest_snapshot(get_tablet_set())) {}
-
-Snapshot LeaderConfirmation::make_snapshot() const {
-  auto ids = std::make_shared<std::vector<TabletId>>();
-  for (const RemoteTablet* tablet : get_tablet_set().tablets) ids->push_back(tablet->id);
-  std::ranges::sort(*ids);
-  return {timestamp_, std::move(ids)};
-}
+             {.method = kLatestSnapshotMethod, .retry_timeout = retry_timeout}) {}
 
 std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
                                                Duration timeout) {
@@ -46,6 +38,36 @@ Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
   return std::move(response.errors);
 }
 
+SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
+                               Callback<void> on_done)
+    : context_(context),
+      tablets_(std::move(tablets)),
+      retry_timeout_(retry_timeout),
+      on_done_(std::move(on_done)),
+      quorum_(context, tablets_.tablets, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
+
+void SnapshotChoice::handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets) {
+  if (!remaining_tablets || remaining_tablets->empty()) {
+    return std::exchange(on_done_, nullptr)(remaining_tablets.transform([](const auto&) {}));
+  }
+  ++context_.statistics.leader_confirmation_count;
+  confirmation_.emplace(context_, TabletSet{tablets_.owners, *std::move(remaining_tablets)},
+                        retry_timeout_);
+  confirmation_->start_calls(std::move(on_done_));
+}
+
+Timestamp SnapshotChoice::get_timestamp() const {
+  return std::max({get_earliest_snapshot(tablets_), quorum_.get_timestamp(),
+                   confirmation_ ? confirmation_->get_timestamp() : Timestamp{}});
+}
+
+Snapshot SnapshotChoice::make_snapshot() const {
+  auto ids = std::make_shared<std::vector<TabletId>>();
+  for (const RemoteTablet* tablet : tablets_.tablets) ids->push_back(tablet->id);
+  std::ranges::sort(*ids);
+  return {get_timestamp(), std::move(ids)};
+}
+
 LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
                                                  std::span<const SnapshotTarget> targets,
                                                  Callback<Snapshot> on_result)
@@ -53,7 +75,7 @@ LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
   for (const SnapshotTarget& target : targets) {
     targets_.emplace_back(target.table, target.plan ? std::optional(*target.plan) : std::nullopt);
   }
-  start_confirmation();
+  start_choice();
 }
 
 Result<TabletSet> LatestSnapshotOperation::select_all_tablets() {
@@ -73,7 +95,7 @@ Result<TabletSet> LatestSnapshotOperation::select_all_tablets() {
   return selection;
 }
 
-void LatestSnapshotOperation::start_confirmation() {
+void LatestSnapshotOperation::start_choice() {
   Result<TabletSet> tablets = select_all_tablets();
   if (!tablets) {
     return context_.scheduler.get_loop().post_task(
@@ -81,22 +103,13 @@ void LatestSnapshotOperation::start_confirmation() {
           std::exchange(on_result_, nullptr)(std::unexpected(error));
         }));
   }
-  confirmation_ = std::make_unique<LeaderConfirmation>(context_, *std::move(tablets),
-                                                       context_.options.default_timeout);
-  confirmation_->start_calls([this](const Result<void>& result) {
-    if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_confirmation();
-    // A dropped table fails its own scans, and must not fail those of the others.
-    const auto is_dropped = [this](const Target& target) {
-      const auto& tablets = context_.router.resolve_table(target.table)->tablets;
-      return !tablets.empty() && tablets.front()->table->is_dropped;
-    };
-    if (!result && result.error().code == ErrorCode::kNotFound &&
-        !std::ranges::all_of(targets_, is_dropped) && std::erase_if(targets_, is_dropped) > 0) {
-      return start_confirmation();
-    }
-    std::exchange(on_result_,
-                  nullptr)(result.transform([this] { return confirmation_->make_snapshot(); }));
-  });
+  choice_ = std::make_unique<SnapshotChoice>(
+      context_, *std::move(tablets), context_.options.default_timeout,
+      [this](const Result<void>& result) {
+        if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_choice();
+        std::exchange(on_result_,
+                      nullptr)(result.transform([this] { return choice_->make_snapshot(); }));
+      });
 }
 
 }  // namespace nyala::client_internal

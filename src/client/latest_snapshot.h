@@ -1,4 +1,4 @@
-// The first step of a read of the latest snapshot: every leader confirms and reports its clock.
+// The first step of a read of the latest snapshot: choosing its timestamp.
 #pragma once
 
 #include <memory>
@@ -8,22 +8,45 @@
 
 #include "client/fan_out.h"
 #include "client/scan.h"
+#include "client/snapshot_quorum.h"
 
 namespace nyala::client_internal {
 
+/// Every leader confirms its leadership and reports its clock, in two round trips.
 class LeaderConfirmation : public FanOut {
  public:
   LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout);
 
   /// Once the fan-out has succeeded, covers every earlier acknowledged write to its tablets.
   Timestamp get_timestamp() const { return timestamp_; }
-  Snapshot make_snapshot() const;
 
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
 
   Timestamp timestamp_;
+};
+
+/// A SnapshotQuorum, and then a LeaderConfirmation of the tablets that it leaves.
+class SnapshotChoice {
+ public:
+  /// `on_done` never runs inside this call, and may destroy the object.
+  SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
+                 Callback<void> on_done);
+
+  /// After success, covers every earlier acknowledged write to the tablets.
+  Timestamp get_timestamp() const;
+  Snapshot make_snapshot() const;
+
+ private:
+  void handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets);
+
+  Context& context_;
+  const TabletSet tablets_;
+  const Duration retry_timeout_;
+  Callback<void> on_done_;
+  SnapshotQuorum quorum_;
+  std::optional<LeaderConfirmation> confirmation_;
 };
 
 /// Client::get_latest_snapshot. Starts again if a table's tablets are replaced meanwhile.
@@ -39,12 +62,12 @@ class LatestSnapshotOperation {
   };
 
   Result<TabletSet> select_all_tablets();
-  void start_confirmation();
+  void start_choice();
 
   Context& context_;
   std::vector<Target> targets_;
   Callback<Snapshot> on_result_;
-  std::unique_ptr<LeaderConfirmation> confirmation_;
+  std::unique_ptr<SnapshotChoice> choice_;
   Lifetime lifetime_;
 };
 

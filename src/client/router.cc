@@ -151,6 +151,7 @@ void Router::refresh_table(RemoteTable& table, Duration min_interval) {
     return;
   }
   table.is_refreshing = true;
+  table.has_configuration_change = false;
   pb::GetTableRequest request;
   request.set_table_id(table.routes->table->id.value);
   fetch_table(request, kRefreshTimeout, [this, &table](const Result<TableHandle>& result) {
@@ -202,7 +203,13 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
     tablet.replicas.push_back(&server);
   }
   tablet.leader = &server;
-  tablet.table->has_leader_change = true;
+}
+
+void Router::observe_configuration(RemoteTablet& tablet, LogIndex index) {
+  RemoteTable& table = *tablet.table;
+  table.has_configuration_change |=
+      std::exchange(tablet.configuration_index, index).value_or(index) != index;
+  if (table.has_configuration_change) refresh_table(table, kFailureRefreshInterval);
 }
 
 void Router::rotate_leader(RemoteTablet& tablet) {

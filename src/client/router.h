@@ -37,6 +37,8 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   absl::InlinedVector<RemoteServer*, 4> replicas;
   /// The table was dropped, or its newest version lacks this tablet.
   bool is_deleted = false;
+  /// The last that a majority of the replicas has reported.
+  std::optional<LogIndex> configuration_index;
   uint32_t next_candidate_index = 0;
   MonotonicTime next_probe_time;
   /// Until then, writes do not share a request with those of healthy tablets.
@@ -65,8 +67,8 @@ struct RemoteTable {
   RoutesHandle routes;
   bool is_dropped = false;
   bool is_refreshing = false;
-  /// A tablet had another leader than expected. A scan that acts on this resets it.
-  bool has_leader_change = false;
+  /// A tablet's configuration has changed since the last refresh began.
+  bool has_configuration_change = false;
   std::optional<MonotonicTime> last_refresh_time;
 };
 
@@ -100,11 +102,13 @@ class Router {
   /// Asks the other replicas whether they have replaced the silent leader. Rate-limited and
   /// batched.
   void probe_leader(RemoteTablet& tablet);
+  void set_leader(RemoteTablet& tablet, RemoteServer& server);
+  /// Refreshes the routes if `index` shows that the replicas of `tablet` may have changed.
+  void observe_configuration(RemoteTablet& tablet, LogIndex index);
 
  private:
   void install_routes(RemoteTable& remote_table, const TableHandle& table);
   void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
-  void set_leader(RemoteTablet& tablet, RemoteServer& server);
   void rotate_leader(RemoteTablet& tablet);
   void send_probes();
   void handle_probe_response(RemoteServer& server,

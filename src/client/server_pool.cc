@@ -33,8 +33,8 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
   if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod) return {};
-  return {get_generation_(),
-          method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod};
+  return {get_generation_(), method == kLatestSnapshotMethod || method == kVoterStateMethod ||
+                                 method == kScanMethod || method == kReadChunkMethod};
 }
 
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,

@@ -146,38 +146,31 @@ void TableScanner::start_scan() {
 
 void TableScanner::choose_snapshot() {
   if (tablets_.empty()) return start_reading(SnapshotMode::kAtTimestamp, {});
-  if (options_.replica_preference != ReplicaPreference::kLeader) return confirm_leaders();
-  bool has_one_leader = true;
-  for (const RemoteTablet* tablet : tablets_) {
-    if (context_.servers.is_avoided(*tablet->leader)) return confirm_leaders();
-    has_one_leader &= tablet->leader == tablets_[0]->leader;
+  const RemoteServer* leader = tablets_[0]->leader;
+  if (options_.replica_preference != ReplicaPreference::kLeader ||
+      context_.servers.is_avoided(*leader) ||
+      !std::ranges::all_of(tablets_,
+                           [&](const auto* tablet) { return tablet->leader == leader; })) {
+    return start_choice();
   }
-  if (has_one_leader) return start_reading(SnapshotMode::kLatest, {});
-  // Leaders move in series, and one outdated leader wastes a whole single-round scan.
-  if (std::exchange(tablets_[0]->table->has_leader_change, false)) return confirm_leaders();
-  const std::optional<Timestamp> proposal = context_.clock.propose_timestamp();
-  if (!proposal) return confirm_leaders();
-  start_reading(SnapshotMode::kLatestAtProposed,
-                std::max(*proposal, bound_plan_->get_routes()->table->earliest_snapshot));
+  start_reading(SnapshotMode::kLatest, {});
 }
 
-void TableScanner::confirm_leaders() {
+void TableScanner::start_choice() {
   stop_reading();
   is_preparing_ = true;
-  confirmation_ = std::make_unique<LeaderConfirmation>(
-      context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout());
-  confirmation_->start_calls([this](const Result<void>& result) {
-    if (!result) return handle_read_failure(result.error());
-    const Timestamp timestamp = confirmation_->get_timestamp();
-    stop_reading();
-    start_reading(SnapshotMode::kAtTimestamp, timestamp);
-  });
+  choice_ =
+      std::make_unique<SnapshotChoice>(context_, TabletSet{{bound_plan_->get_routes()}, tablets_},
+                                       get_retry_timeout(), [this](const Result<void>& result) {
+                                         if (!result) return handle_read_failure(result.error());
+                                         const Timestamp timestamp = choice_->get_timestamp();
+                                         stop_reading();
+                                         start_reading(SnapshotMode::kAtTimestamp, timestamp);
+                                       });
 }
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
   timestamp_ = timestamp;
-  is_proposed_ = snapshot_mode == SnapshotMode::kLatestAtProposed;
-  context_.statistics.single_round_count += snapshot_mode != SnapshotMode::kAtTimestamp;
   const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
                               get_retry_timeout()};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
@@ -225,11 +218,7 @@ void TableScanner::handle_stream_progress(const Result<void>& result) {
 }
 
 void TableScanner::handle_read_failure(const Error& error) {
-  if (error.code == ErrorCode::kSnapshotNotConfirmed) {
-    ++context_.statistics.single_round_failure_count;
-    if (is_proposed_) context_.clock.record_refused_proposal();
-    return confirm_leaders();
-  }
+  if (error.code == ErrorCode::kSnapshotNotConfirmed) return start_choice();
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     uses_stream_ = true;  // The rows are too large for one response.
     return start_scan();
@@ -264,7 +253,7 @@ void TableScanner::schedule_lease() {
 
 void TableScanner::stop_reading() {
   is_preparing_ = false;
-  confirmation_.reset();
+  choice_.reset();
   merged_read_.reset();
   stream_.reset();
   lease_.reset();

@@ -12,10 +12,9 @@
 
 namespace nyala::client_internal {
 
-/// A read of the latest snapshot first tries a single round: the one leader chooses the timestamp,
-/// or all leaders verify a proposed one. If that fails, it confirms the leaders and then reads at
-/// the greatest of their clocks, which any replica can serve. A top N of groups may need a second
-/// round at the same timestamp.
+/// If one server leads all tablets, it chooses the latest snapshot as part of the read. Otherwise,
+/// or if that fails, a SnapshotChoice precedes the read, which any replica can then serve. A top N
+/// of groups may need a second round at the same timestamp.
 class TableScanner : public Scanner {
  public:
   using BatchResult = Result<std::optional<ColumnBatch>>;
@@ -40,7 +39,7 @@ class TableScanner : public Scanner {
   void start_scan();
   void verify_empty_table();
   void choose_snapshot();
-  void confirm_leaders();
+  void start_choice();
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
   void start_next_round(const ScanPlan& plan);
@@ -58,14 +57,13 @@ class TableScanner : public Scanner {
   ScanOptions options_;
   std::shared_ptr<const BoundPlan> bound_plan_;
   std::vector<RemoteTablet*> tablets_;
-  bool is_proposed_ = false;
   bool uses_stream_ = false;
   Timestamp timestamp_;
 
-  /// Waiting for the master or for the leaders' confirmation.
+  /// Waiting for the master or for the choice of the snapshot.
   bool is_preparing_ = false;
   bool has_replaced_snapshot_ = false;
-  std::unique_ptr<LeaderConfirmation> confirmation_;
+  std::unique_ptr<SnapshotChoice> choice_;
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;
   std::unique_ptr<SnapshotLease> lease_;

@@ -30,7 +30,7 @@ class HybridClock {
   /// The clock gains at most 1% on the monotonic clock and loses at most 10%, plus this much.
   static constexpr Duration kMaxSlewBurst = std::chrono::milliseconds(250);
   /// The clock stands at an observed timestamp that is less far ahead, and otherwise continues from
-  /// it. Continuing from every timestamp would accumulate the margins of ceilings and proposals.
+  /// it. Continuing from every timestamp would accumulate the margins of ceilings and promises.
   static constexpr Duration kMaxLead = std::chrono::seconds(1);
 
   /// Returns a timestamp above every issued or observed one.
@@ -42,6 +42,8 @@ class HybridClock {
   Timestamp peek_timestamp(const ClockReading& reading) const {
     return std::max(last_timestamp_, get_physical_timestamp(reading));
   }
+  /// Like peek_timestamp, but without the lead of an observed timestamp.
+  Timestamp get_physical_timestamp(const ClockReading& reading) const;
   void observe_timestamp(Timestamp timestamp, const ClockReading& reading);
   /// Returns the greatest issued or observed timestamp.
   Timestamp get_last_timestamp() const { return last_timestamp_; }
@@ -58,7 +60,6 @@ class HybridClock {
 
  private:
   Duration get_target_offset(const ClockReading& reading) const;
-  Timestamp get_physical_timestamp(const ClockReading& reading) const;
   /// Continues from the last timestamp instead, if that would be more than kMaxLead ahead.
   void set_offset(Duration offset, const ClockReading& reading);
   void slew_offset(const ClockReading& reading);

@@ -28,6 +28,16 @@ void visit_fields(auto& codec, MessageOf<LatestSnapshotRequest> auto& value) {
 void visit_fields(auto& codec, MessageOf<LatestSnapshotResponse> auto& value) {
   codec.code_fields(value.server_clock, value.confirmed_tablets, value.errors);
 }
+constexpr VoterRole get_last_value(VoterRole) { return VoterRole::kLeader; }
+void visit_fields(auto& codec, MessageOf<VoterStateRequest> auto& value) {
+  codec.code_fields(value.tablets);
+}
+void visit_fields(auto& codec, MessageOf<TabletVoter> auto& value) {
+  codec.code_fields(value.role, value.voter_count, value.configuration_index, value.term);
+}
+void visit_fields(auto& codec, MessageOf<VoterStateResponse> auto& value) {
+  codec.code_fields(value.server_clock, value.server_id, value.is_overloaded, value.voters);
+}
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
   codec.code_fields(value.timeout, value.lease_id, value.timestamp, value.duration, value.tablets);
 }
@@ -118,6 +128,8 @@ NYALA_INSTANTIATE_MESSAGE(WriteRequest);
 NYALA_INSTANTIATE_MESSAGE(WriteResponse);
 NYALA_INSTANTIATE_MESSAGE(LatestSnapshotRequest);
 NYALA_INSTANTIATE_MESSAGE(LatestSnapshotResponse);
+NYALA_INSTANTIATE_MESSAGE(VoterStateRequest);
+NYALA_INSTANTIATE_MESSAGE(VoterStateResponse);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseRequest);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseResponse);
 NYALA_INSTANTIATE_MESSAGE(ScanRequest);

@@ -25,6 +25,7 @@ inline constexpr RpcMethod kScanMethod{102};
 inline constexpr RpcMethod kReadChunkMethod{103};
 inline constexpr RpcMethod kSnapshotLeaseMethod{104};
 inline constexpr RpcMethod kChecksumMethod{105};
+inline constexpr RpcMethod kVoterStateMethod{106};
 
 /// Why a server did not serve one tablet.
 ///
@@ -35,7 +36,7 @@ inline constexpr RpcMethod kChecksumMethod{105};
 ///   kResourceExhausted  Retry after retry_delay. So does kDiskFull.
 ///   kTimedOut           The request's timeout passed. A write may still apply.
 ///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
-///   kSnapshotNotConfirmed  See SnapshotMode::kLatestAtProposed.
+///   kSnapshotNotConfirmed  See SnapshotMode::kLatest.
 ///   kSnapshotTooOld     This replica has discarded the history.
 ///   kSchemaMismatch     The client's table definition is outdated: reload it.
 ///   kInvalidArgument, kLimitExceeded  Permanent.
@@ -144,6 +145,38 @@ struct LatestSnapshotResponse {
   std::vector<TabletError> errors;
 };
 
+struct VoterStateRequest {
+  std::vector<TabletId> tablets;
+};
+
+/// The values are part of the wire format: append only.
+enum class VoterRole : uint8_t {
+  kAbstaining = 1,
+  kFollower,
+  /// Its log may have a prepare without a decision, or the entry that closes the tablet.
+  kUndecidedFollower,
+  /// The response has waited for the decisions of the prepares for which it had voted.
+  kLeader,
+};
+
+struct TabletVoter {
+  VoterRole role = VoterRole::kAbstaining;
+  /// These three are zero with kAbstaining. The configuration is the replica's last, and committed.
+  uint32_t voter_count = 0;
+  LogIndex configuration_index;
+  Term term;
+};
+
+/// client/snapshot_quorum.h says which responses make a latest snapshot.
+struct VoterStateResponse {
+  Timestamp server_clock;
+  ServerId server_id;
+  /// Queries should ask it for their snapshot with LatestSnapshotRequest::is_for_query.
+  bool is_overloaded = false;
+  /// One per tablet, in request order.
+  std::vector<TabletVoter> voters;
+};
+
 inline constexpr Duration kMaxLeaseDuration = std::chrono::minutes(10);
 
 /// Takes or renews a lease on each tablet's leader. Idempotent. Until the lease expires, every
@@ -170,11 +203,8 @@ struct SnapshotLeaseResponse {
 enum class SnapshotMode : uint8_t {
   /// Any replica serves `timestamp`, after waiting until it is safe.
   kAtTimestamp = 1,
-  /// The leader serves `timestamp` if that covers every write acknowledged on the tablet before
-  /// the request was sent. Otherwise, or if another tablet of the request is refused, the tablet
-  /// gives kSnapshotNotConfirmed.
-  kLatestAtProposed,
-  /// The leader confirms its leadership and chooses one timestamp for all covered tablets.
+  /// The leader confirms its leadership and chooses one timestamp for all covered tablets. An
+  /// overloaded server gives kSnapshotNotConfirmed for several tablets.
   kLatest,
 };
 

@@ -13,15 +13,16 @@ using namespace std::chrono_literals;
 const TabletError kTabletError{
     TabletId{7}, {ErrorCode::kNotLeader, "not the leader"}, ServerId{UINT64_MAX}, "host:1", 20ms};
 const WriteIdentity kIdentity{ClientId{9}, 300, 120, 299, Timestamp{1 << 30}, true};
-const ScanRequest kScanRequest{1s,
-                               SnapshotMode::kLatestAtProposed,
-                               Timestamp{55},
-                               3,
-                               SharedBytes("plan"),
-                               {TabletId{2}, TabletId{900}}};
+const ScanRequest kScanRequest{1s, SnapshotMode::kLatest, Timestamp{55},
+                               3,  SharedBytes("plan"),   {TabletId{2}, TabletId{900}}};
 
 /// One message of each type, with every field set.
 const auto kMessages = std::tuple(
+    VoterStateRequest{{TabletId{2}, TabletId{900}}},
+    VoterStateResponse{Timestamp{8},
+                       ServerId{UINT64_MAX},
+                       true,
+                       {{}, {VoterRole::kLeader, 3, LogIndex{7}, Term{2}}}},
     WriteRequest{2s, {{TabletId{2}, kIdentity, 4, SharedBytes("operations")}}},
     WriteResponse{
         Timestamp{8},

@@ -54,6 +54,7 @@ void RaftGroup::become_follower() {
 
 void RaftGroup::advance_term(Term term) {
   become_follower();
+  driver_.advance_clock(greatest_promise_);
   hard_state_.term = term;
   hard_state_.voted_for = {};
   matched_index_ = acknowledged_index_ = {};
@@ -112,7 +113,7 @@ void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& messag
       return handle_append(message);
     case kHeartbeat:
       follow_commit_index(message.index);
-      if (message.round != 0) send_in_term(sender, {.kind = kHeartbeatAck, .round = message.round});
+      if (message.round != 0) acknowledge_round(message);
       return;
     case kCopyOffer:
       if (can_continue_from(message.id)) handle_append({.kind = kAppend, .id = message.id});
@@ -124,6 +125,12 @@ void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& messag
     default:
       return;
   }
+}
+
+void RaftGroup::acknowledge_round(const RaftMessage& heartbeat) {
+  const Timestamp promise = std::min(heartbeat.timestamp, driver_.get_clock_ceiling());
+  greatest_promise_ = std::max(greatest_promise_, promise);
+  send_in_term(leader_id_, {.kind = kHeartbeatAck, .round = heartbeat.round, .timestamp = promise});
 }
 
 bool RaftGroup::can_continue_from(EntryId id) const {

@@ -51,6 +51,11 @@ class RaftDriver {
   virtual void fetch_entries(ServerId target, LogIndex first_index) = 0;
   /// Returns a timestamp above that of every entry and of every message received.
   virtual Timestamp issue_timestamp() = 0;
+  /// Makes the clock, which every later message carries, reach `timestamp`.
+  virtual void advance_clock(Timestamp timestamp) = 0;
+  /// Returns a timestamp that the clock reaches at any restart after the next message that waits
+  /// for the hard state has been sent.
+  virtual Timestamp get_clock_ceiling() = 0;
   virtual bool is_peer_up(ServerId server_id) const = 0;
   /// If false, the driver calls flush_messages again when it may have become true.
   virtual bool can_send_entries(ServerId server_id) = 0;
@@ -86,6 +91,8 @@ struct Progress {
   LogIndex sent_commit_index;
   uint64_t sent_round = 0;
   uint64_t acknowledged_round = 0;
+  /// The greatest timestamp of its kHeartbeatAck messages in this term.
+  Timestamp promised_time;
   /// An upper bound on the bytes in flight, of which `marked_bytes` are at or before
   /// `marked_index`.
   size_t unacknowledged_bytes = 0;
@@ -220,6 +227,12 @@ class RaftGroup {
   /// Returns the highest round that a majority has acknowledged in this term, or zero until an
   /// entry of this term has committed.
   uint64_t get_confirmed_round() const;
+  /// Starts a round in which the voters promise `timestamp`, which may be ahead of their clocks.
+  void request_promise(Timestamp timestamp);
+  Timestamp get_requested_promise() const { return get_leader().requested_promise; }
+  /// Every later leader stamps above the result, or above this server's clock if that is lower.
+  /// Zero until an entry of this term has committed.
+  Timestamp get_promised_time() const;
   /// Returns an index after which every entry is above `timestamp`, at least the commit index.
   /// Requires that the driver's clock has reached `timestamp`.
   LogIndex find_closing_index(Timestamp timestamp) const;
@@ -241,6 +254,7 @@ class RaftGroup {
     Timestamp commit_timestamp_bound;
     uint64_t round = 0;
     bool is_round_requested = false;
+    Timestamp requested_promise;
     /// The size of the entries that were appended since send_deferred_messages.
     size_t deferred_bytes = 0;
     /// The last index and the round at the last call of hedge_majority.
@@ -268,6 +282,7 @@ class RaftGroup {
 
   // raft_group.cc
   void handle_leader_message(ServerId sender, const RaftMessage& message);
+  void acknowledge_round(const RaftMessage& heartbeat);
   void handle_append(const RaftMessage& message);
   void follow_commit_index(LogIndex leader_commit_index);
   void acknowledge_entries();
@@ -334,6 +349,9 @@ class RaftGroup {
   LogIndex matched_index_;
   LogIndex acknowledged_index_;
   bool is_ack_requested_ = false;
+  /// The greatest promise that this replica has given or requested. It is at most the ceiling if it
+  /// was given, so it need not be durable.
+  Timestamp greatest_promise_;
 
   /// Both are empty unless is_unverified().
   std::map<ServerId, MemberState> member_states_;

@@ -142,6 +142,7 @@ void RaftGroup::handle_follower_message(Progress& progress, const RaftMessage& m
     case kHeartbeatAck:
       if (message.round > get_leader().round) return;
       progress.acknowledged_round = std::max(progress.acknowledged_round, message.round);
+      progress.promised_time = std::max(progress.promised_time, message.timestamp);
       return;
     case kCopyNeeded:
       progress.match_index = {};
@@ -238,7 +239,11 @@ void RaftGroup::send_fetched_entries(ServerId target, std::span<const LogEntry> 
 }
 
 void RaftGroup::send_heartbeat(Progress& progress, uint64_t round) {
-  send_in_term(progress.server_id, {.kind = kHeartbeat, .index = commit_index_, .round = round});
+  send_in_term(progress.server_id,
+               {.kind = kHeartbeat,
+                .index = commit_index_,
+                .round = round,
+                .timestamp = round != 0 ? get_leader().requested_promise : Timestamp{}});
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
 }
 
@@ -320,6 +325,19 @@ uint64_t RaftGroup::request_round() {
 uint64_t RaftGroup::get_confirmed_round() const {
   if (!has_committed_in_term()) return 0;
   return get_majority_value(get_progress(), &Progress::acknowledged_round);
+}
+
+void RaftGroup::request_promise(Timestamp timestamp) {
+  Leader& leader = get_leader();
+  leader.requested_promise = std::max(leader.requested_promise, timestamp);
+  greatest_promise_ = std::max(greatest_promise_, timestamp);
+  find_progress(server_id_)->promised_time = leader.requested_promise;
+  request_round();
+}
+
+Timestamp RaftGroup::get_promised_time() const {
+  if (!has_committed_in_term()) return {};
+  return get_majority_value(get_progress(), &Progress::promised_time);
 }
 
 LogIndex RaftGroup::find_closing_index(Timestamp timestamp) const {

@@ -16,12 +16,15 @@ enum class MessageKind : uint8_t {
   kPreVoteGrant,        ///< `term` is that of the request.
   kVoteRequest,         ///< `id` is the sender's last entry.
   kVoteGrant,
-  kTermNotice,     ///< Tells the sender of a stale message the current term.
-  kAppend,         ///< `entries` follow `id`; `index` is the commit index.
-  kAppendAck,      ///< The sender's durable log matches through `index`.
-  kAppendReject,   ///< Nothing matched at `index`; `id` is the last entry that might.
-  kHeartbeat,      ///< `index` is the commit index. A nonzero `round` asks for kHeartbeatAck.
-  kHeartbeatAck,   ///< `round`.
+  kTermNotice,    ///< Tells the sender of a stale message the current term.
+  kAppend,        ///< `entries` follow `id`; `index` is the commit index.
+  kAppendAck,     ///< The sender's durable log matches through `index`.
+  kAppendReject,  ///< Nothing matched at `index`; `id` is the last entry that might.
+  /// `index` is the commit index. A nonzero `round` asks for kHeartbeatAck, with a promise of
+  /// `timestamp`.
+  kHeartbeat,
+  /// `round`. The sender's clock will be at or above `timestamp` in every later term.
+  kHeartbeatAck,
   kCopyNeeded,     ///< The sender has no data.
   kCopyOffer,      ///< The leader's log starts after `id`; `configuration` is its latest.
   kRetainLog,      ///< A member is being copied, and will need the entries after `index`.

@@ -15,6 +15,8 @@ class NullDriver final : public RaftDriver {
   void persist_entry(const LogEntry&) override {}
   void fetch_entries(ServerId, LogIndex) override {}
   Timestamp issue_timestamp() override { return ++last_timestamp_; }
+  void advance_clock(Timestamp) override {}
+  Timestamp get_clock_ceiling() override { return last_timestamp_; }
   bool is_peer_up(ServerId) const override { return true; }
   bool can_send_entries(ServerId) override { return true; }
   void schedule_election(ElectionTrigger) override {}

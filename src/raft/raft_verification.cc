@@ -65,6 +65,8 @@ void RaftGroup::send_state_request(ServerId target) {
 }
 
 void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
+  // The target may have forgotten its promises, and adopts this clock instead.
+  driver_.advance_clock(greatest_promise_);
   // The response waits for this record, and so for all entries. A vote floor at an entry that a
   // power loss then removes would block elections forever.
   driver_.persist_state();

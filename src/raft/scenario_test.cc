@@ -136,6 +136,8 @@ class Server final : public RaftDriver {
   void persist_entry(const LogEntry&) override {}
   void fetch_entries(ServerId, LogIndex) override { FAIL() << "scenarios evict no entry"; }
   Timestamp issue_timestamp() override { return {++network_.last_timestamp}; }
+  void advance_clock(Timestamp) override {}
+  Timestamp get_clock_ceiling() override { return {network_.last_timestamp}; }
   bool is_peer_up(ServerId peer) const override { return network_.is_connected(server_id_, peer); }
   bool can_send_entries(ServerId peer) override { return is_peer_up(peer); }
   void schedule_election(ElectionTrigger) override {}

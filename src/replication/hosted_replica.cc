@@ -52,7 +52,8 @@ HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
              std::move(recovered.log), recovered.record.state == StoredState::kPresent,
              choose_raft_options(context)),
       election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }),
-      phase_(recovered.record.state) {
+      phase_(recovered.record.state),
+      last_barrier_index_(group_.get_log().get_last_index()) {
   group_.set_may_campaign(false);
   // A copy may have been in progress before a restart.
   if (group_.has_data()) retain_log({});
@@ -93,6 +94,24 @@ ReplicaStatus HostedReplica::get_status() const {
         {progress.server_id, progress.match_index, group_.is_caught_up(progress)});
   }
   return status;
+}
+
+VoterState HostedReplica::get_voter_state() const {
+  const Configuration& configuration = group_.get_configuration();
+  const RaftLog& log = group_.get_log();
+  // A server that follows no leader may be isolated, with a clock that the others would refuse.
+  if (!has_leader() || !group_.has_data() || group_.is_unverified() ||
+      log.get_last_id() < group_.get_hard_state().vote_floor ||
+      configuration.index > group_.get_commit_index() ||
+      !configuration.has_voter(context_.options.server_id)) {
+    return {};
+  }
+  return {.voter_count = static_cast<uint32_t>(configuration.count_voters()),
+          .configuration_index = configuration.index,
+          .term = get_term(),
+          .is_leader = is_leader() && group_.has_committed_in_term(),
+          .has_unapplied_barrier = get_applier()->get_applied_index() <
+                                   std::min(last_barrier_index_, log.get_last_index())};
 }
 
 Result<void> HostedReplica::check_leadership() const {
@@ -426,6 +445,10 @@ void HostedReplica::persist_state() {
 
 void HostedReplica::persist_entry(const LogEntry& entry) {
   if (entry.kind == EntryKind::kConfiguration) is_membership_settled_ = false;
+  if (entry.kind == EntryKind::kCommand &&
+      context_.factory.is_barrier_command(entry.payload.get_view())) {
+    last_barrier_index_ = entry.index;
+  }
   store_.append_entry(entry);
 }
 

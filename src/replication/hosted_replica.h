@@ -43,6 +43,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True while it reads entries back from the WAL, or applies entries that are a second old.
   bool has_apply_backlog() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
+  /// See ReplicaHost::report_voter_states. Requires is_running().
+  VoterState get_voter_state() const;
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryId get_directory_id() const { return directory_id_; }
@@ -120,6 +122,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void persist_entry(const LogEntry& entry) override;
   void fetch_entries(ServerId target, LogIndex first_index) override;
   Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
+  void advance_clock(Timestamp timestamp) override { context_.clock->observe_timestamp(timestamp); }
+  Timestamp get_clock_ceiling() override { return context_.clock->get_covering_ceiling(); }
   bool is_peer_up(ServerId server_id) const override;
   bool can_send_entries(ServerId server_id) override;
   void schedule_election(ElectionTrigger trigger) override;
@@ -190,6 +194,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   const std::shared_ptr<bool> callback_token_ = std::make_shared<bool>();
   std::optional<DroppedAppend> dropped_append_;
 
+  /// No later entry is a barrier. Every recovered entry counts as one.
+  LogIndex last_barrier_index_;
   uint64_t start_count_ = 0;
   /// A follower's periodic apply is scheduled.
   bool is_apply_tick_ = false;

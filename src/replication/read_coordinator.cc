@@ -79,28 +79,33 @@ void ReadCoordinator::wait_until_safe(std::span<const TabletId> tablet_ids, Time
   start_read(std::move(read), timeout, std::move(on_done));
 }
 
-void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids,
-                                        Timestamp proposed_timestamp, Duration timeout,
+void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
                                         ReadCallback on_done) {
-  if (const Result<void> observed = observe_client_timestamp(proposed_timestamp); !observed) {
-    return complete_read(std::unexpected(observed.error()), std::move(on_done));
-  }
   PendingRead read = prepare_read(tablet_ids);
-  const auto has_later_commit = [&](const HostedReplica* replica) {
-    return replica->is_leader() &&
-           replica->get_group().get_commit_timestamp_bound() > proposed_timestamp;
-  };
-  if (proposed_timestamp && std::ranges::any_of(read.replicas, has_later_commit)) {
-    ReadGrant refusal{.timestamp = context_.clock->peek_timestamp()};
-    for (const TabletId tablet_id : tablet_ids) {
-      refusal.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
-    }
-    return complete_read(std::move(refusal), std::move(on_done));
-  }
   read.request.needs_confirmation = read.request.needs_safe_time = true;
-  read.request.grant.timestamp =
-      proposed_timestamp ? proposed_timestamp : choose_committed_timestamp(read.replicas);
+  read.request.grant.timestamp = choose_committed_timestamp(read.replicas);
   start_read(std::move(read), timeout, std::move(on_done));
+}
+
+VoterReport ReadCoordinator::report_voter_states(std::span<const TabletId> tablet_ids) {
+  ServerClock& clock = *context_.clock;
+  VoterReport report{.server_id = context_.options.server_id};
+  report.states.reserve(tablet_ids.size());
+  std::optional<Timestamp> physical_time;
+  for (const TabletId tablet_id : tablet_ids) {
+    const HostedReplica* replica = find_replica_(tablet_id);
+    report.states.push_back(replica != nullptr ? replica->get_voter_state() : VoterState{});
+    if (!report.states.back().is_leader) continue;
+    if (!physical_time) {
+      // Without peers or writes, the last timestamp could be older than the history window.
+      clock.issue_timestamp();
+      context_.schedule_flush();
+      physical_time = clock.get_physical_timestamp();
+    }
+    replica->get_read_waiters()->renew_promise(*physical_time);
+  }
+  report.timestamp = clock.get_last_timestamp();
+  return report;
 }
 
 void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCallback on_done) {

@@ -17,8 +17,9 @@ class ReadCoordinator {
                           ReadCallback on_done);
   void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
                        ReadCallback on_done);
-  void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
-                         Duration timeout, ReadCallback on_done);
+  void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
+                         ReadCallback on_done);
+  VoterReport report_voter_states(std::span<const TabletId> tablet_ids);
   Result<void> observe_client_timestamp(Timestamp timestamp);
 
   /// True while a read that started at or before `tick` may refer to its replicas.

@@ -8,6 +8,11 @@ namespace {
 /// After this, another replica is likely to answer sooner than this follower.
 constexpr uint64_t kMaxFollowerWaitTicks = kTicksPerFailureTimeout / 2;
 constexpr size_t kMaxWaiterCount = 100'000;
+/// Below the least lead of a ceiling. An election moves cluster time ahead by at most this much. A
+/// promise starts from physical time, so that a series of elections does not accumulate it.
+constexpr Duration kPromiseLead = ServerClock::kCeilingMargin * 2 / 5;
+/// Limits the rounds of a leader whose clock stands ahead of its physical time.
+constexpr Duration kMinPromiseExtension = kPromiseLead / 4;
 
 }  // namespace
 
@@ -53,11 +58,27 @@ void ReadWaiters::add_waiter(Waiter waiter) {
   }
 }
 
+void ReadWaiters::renew_promise(Timestamp physical_time) {
+  const Timestamp requested = group_.get_requested_promise();
+  const Timestamp promise = add_duration(physical_time, kPromiseLead);
+  if (requested > add_duration(context_.clock->get_last_timestamp(), kPromiseLead / 2) ||
+      promise < add_duration(requested, kMinPromiseExtension)) {
+    return;
+  }
+  group_.request_promise(promise);
+  context_.schedule_worker(owner_);
+}
+
+bool ReadWaiters::is_promised(const Waiter& waiter) const {
+  return (waiter.request == nullptr || !waiter.request->needs_confirmation) &&
+         waiter.timestamp < group_.get_promised_time();
+}
+
 bool ReadWaiters::request_closure(Waiter& waiter) {
   waiter.leader_epoch = group_.get_leader_epoch();
   if (group_.is_leader()) {
     waiter.stage = Stage::kAwaitingRound;
-    waiter.round = group_.request_round();
+    waiter.round = is_promised(waiter) ? 0 : group_.request_round();
     waiter.closing_index = group_.find_closing_index(waiter.timestamp);
     context_.schedule_worker(owner_);
     return false;
@@ -93,7 +114,7 @@ bool ReadWaiters::advance_waiter(Waiter& waiter, uint64_t confirmed_round) {
     // This server is part of the majority, so its own ceiling must cover the timestamp too.
     if (context_.clock->find_pending_ceiling(waiter.timestamp)) {
       context_.schedule_after_sync(owner_);
-    } else if (waiter.round <= confirmed_round) {
+    } else if (waiter.round <= confirmed_round || is_promised(waiter)) {
       waiter.stage = Stage::kClosed;
     }
   }

@@ -26,7 +26,8 @@ struct ReadRequest {
 /// A timestamp T is closed at index i once no entry after i can commit at or below T. A leader
 /// whose clock has reached T closes it with one confirmation round: each acknowledgement promises a
 /// durable clock ceiling at or above T, and every later leader needs a vote, and so adopts the
-/// clock, of a server that acknowledged. A follower asks its leader. T is safe once i is applied.
+/// clock, of a server that acknowledged. It needs no round if a majority has promised T in advance
+/// (RaftGroup::get_promised_time). A follower asks its leader. T is safe once i is applied.
 ///
 /// Thread ownership: the event loop.
 class ReadWaiters {
@@ -41,6 +42,10 @@ class ReadWaiters {
   void expire_request(const ReadRequest& request);
   /// Refuses everything, because the replica stops.
   void refuse_requests();
+
+  /// Has the voters promise a timestamp ahead of `physical_time`, unless the last promise will last
+  /// long enough. Requires a leader.
+  void renew_promise(Timestamp physical_time);
 
   /// Handles the kClose kinds of message.
   void handle_message(ServerId sender, const RaftMessage& message);
@@ -61,12 +66,15 @@ class ReadWaiters {
     Stage stage = Stage::kClosed;
     /// RaftGroup::get_leader_epoch when closure was requested.
     uint64_t leader_epoch = 0;
+    /// Zero if the timestamp was promised.
     uint64_t round = 0;
     LogIndex closing_index;
     uint64_t start_tick = 0;
   };
 
   Timestamp get_safe_time() const;
+  /// Requires a leader.
+  bool is_promised(const Waiter& waiter) const;
   /// Each returns true if the waiter has been completed or refused.
   bool request_closure(Waiter& waiter);
   bool advance_waiter(Waiter& waiter, uint64_t confirmed_round);

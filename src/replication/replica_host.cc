@@ -184,10 +184,13 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     read_coordinator_.wait_until_safe(tablet_ids, timestamp, timeout, std::move(on_done));
   }
 
-  void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
-                         Duration timeout, ReadCallback on_done) override {
-    read_coordinator_.wait_until_latest(tablet_ids, proposed_timestamp, timeout,
-                                        std::move(on_done));
+  void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
+                         ReadCallback on_done) override {
+    read_coordinator_.wait_until_latest(tablet_ids, timeout, std::move(on_done));
+  }
+
+  VoterReport report_voter_states(std::span<const TabletId> tablet_ids) override {
+    return read_coordinator_.report_voter_states(tablet_ids);
   }
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }

@@ -124,7 +124,7 @@ class Replica {
 struct TabletRefusal {
   TabletId tablet_id;
   /// kNotFound: no running replica here. kNotLeader. kReplicaLagging: use another replica.
-  /// kSnapshotNotConfirmed: the proposed timestamp is too low. kTimedOut.
+  /// kTimedOut.
   ErrorCode code = ErrorCode::kNotFound;
   LeaderHint leader_hint;
 };
@@ -139,6 +139,27 @@ struct ReadGrant {
 
 /// The only error is kInvalidArgument, for a timestamp that is too far in the future.
 using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
+
+/// A replica's part in choosing a latest snapshot without its leader.
+struct VoterState {
+  /// Zero if the replica abstains: it is no running voter with a leader, it may have forgotten an
+  /// entry, or its last configuration is not known to be committed.
+  uint32_t voter_count = 0;
+  LogIndex configuration_index;
+  Term term;
+  /// It leads, and has committed an entry of its term.
+  bool is_leader = false;
+  /// Its log may have an unapplied command for which StateMachineFactory::is_barrier_command holds.
+  bool has_unapplied_barrier = false;
+};
+
+struct VoterReport {
+  ServerId server_id;
+  /// At or above every entry of the replicas that do not abstain.
+  Timestamp timestamp;
+  /// One per requested tablet.
+  std::vector<VoterState> states;
+};
 
 struct PeerStatus {
   ServerId server_id;
@@ -266,12 +287,15 @@ class ReplicaHost {
   /// or below `timestamp`. Grants `timestamp`.
   virtual void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
                                Duration timeout, ReadCallback on_done) = 0;
-  /// Both of the above in one majority round. Grants `proposed_timestamp` or, if it is zero, one
-  /// that covers what these tablets have committed. If a tablet had committed above the proposal
-  /// before this call, every tablet is refused with kSnapshotNotConfirmed, and ReadGrant::timestamp
-  /// is the local clock.
-  virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Timestamp proposed_timestamp,
-                                 Duration timeout, ReadCallback on_done) = 0;
+  /// Both of the above in one majority round, for a timestamp that covers what these tablets have
+  /// committed.
+  virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
+                                 ReadCallback on_done) = 0;
+  /// The alternative to confirm_leadership that needs no round. If more than half of `voter_count`
+  /// servers report one `configuration_index` for a tablet, the greatest of their timestamps is at
+  /// or above every entry that had committed before the first of those calls. Leaders also renew
+  /// their voters' promises, so that wait_until_safe will need no round for that timestamp.
+  virtual VoterReport report_voter_states(std::span<const TabletId> tablet_ids) = 0;
 
   /// Returns the hybrid clock without advancing it. It is not confirmed, so it is no latest
   /// snapshot.

@@ -68,6 +68,15 @@ std::optional<WalPosition> ServerClock::find_pending_ceiling(Timestamp timestamp
       ->position;
 }
 
+Timestamp ServerClock::get_covering_ceiling() {
+  extend_ceiling();
+  retire_durable_ceilings();
+  if (get_last_timestamp() <= durable_ceiling_) return durable_ceiling_;
+  return std::ranges::lower_bound(pending_ceilings_, get_last_timestamp(), {},
+                                  &PendingCeiling::ceiling)
+      ->ceiling;
+}
+
 Duration ServerClock::get_restart_delay() const {
   const auto lead = get_physical_time(latest_ceiling_) - loop_.get_wall_time();
   return std::clamp<Duration>(lead, {}, kCeilingMargin);

@@ -24,6 +24,7 @@ class ServerClock {
   /// Also extends the ceiling, in a record that precedes whatever the caller then appends.
   Timestamp issue_timestamp();
   Timestamp peek_timestamp() const { return clock_.peek_timestamp(read_clocks()); }
+  Timestamp get_physical_timestamp() const { return clock_.get_physical_timestamp(read_clocks()); }
   Timestamp get_last_timestamp() const { return clock_.get_last_timestamp(); }
   void observe_timestamp(Timestamp timestamp) {
     if (timestamp > get_last_timestamp()) clock_.observe_timestamp(timestamp, read_clocks());
@@ -53,6 +54,8 @@ class ServerClock {
   /// Returns nothing if the durable ceiling covers `timestamp`, and otherwise the position of the
   /// record that will. Requires `timestamp` <= get_last_timestamp().
   std::optional<WalPosition> find_pending_ceiling(Timestamp timestamp);
+  /// Returns a ceiling that is durable once find_pending_ceiling(get_last_timestamp()) is.
+  Timestamp get_covering_ceiling();
   /// Returns how long a restarted server waits before it replicates, so that a crash loop does not
   /// push cluster time ahead by one margin per restart.
   Duration get_restart_delay() const;

@@ -35,6 +35,16 @@ class SnapshotRead : public testing::Test {
     return cluster_.get_history(kTabletId).get_acknowledged_timestamp();
   }
 
+  /// Returns a future timestamp that the leader has granted after it was isolated.
+  Timestamp close_by_promise() {
+    leader_.host->report_voter_states({&kTabletId, 1});
+    cluster_.get_simulation().run_for(5ms);
+    cluster_.isolate_host(leader_);
+    const Timestamp timestamp = add_duration(leader_.host->read_clock(), 190ms);
+    EXPECT_EQ(get_outcome(leader_, kSafe, timestamp), "granted");
+    return timestamp;
+  }
+
   SimulatedHosts cluster_{3, {}};
   SimulatedHost& leader_ = cluster_.get_host(0);
   SimulatedHost& follower_ = cluster_.get_host(1);
@@ -61,15 +71,75 @@ TEST_F(SnapshotRead, a_deposed_leader_grants_nothing) {
   EXPECT_EQ(get_outcome(leader_, kSafe, get_acknowledged_timestamp()), "REPLICA_LAGGING");
 }
 
-TEST_F(SnapshotRead, a_proposal_below_a_committed_entry_is_refused_with_the_clock) {
-  const Timestamp committed = get_acknowledged_timestamp();
-  const ReadGrant refusal = *cluster_.run_read(leader_, kLatest, kTabletId, committed - 1);
-  EXPECT_EQ(refusal.refusals.at(0).code, ErrorCode::kSnapshotNotConfirmed);
-  EXPECT_GE(refusal.timestamp, committed);
-  EXPECT_EQ(cluster_.run_read(leader_, kLatest, kTabletId, committed)->timestamp, committed);
+TEST_F(SnapshotRead, a_later_leader_stamps_above_a_timestamp_that_was_closed_by_a_promise) {
+  const Timestamp closed = close_by_promise();
+  leader_.machine->kill_process();
+  cluster_.get_simulation().unblock_links();
+  for (SimulatedHost& host : cluster_.get_hosts()) {
+    cluster_.get_simulation().reset_connections(host.name);
+  }
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  EXPECT_GT(get_acknowledged_timestamp(), closed);
+  EXPECT_LT(follower_.environment->get_loop().get_wall_time(), get_physical_time(closed));
 }
 
-TEST_F(SnapshotRead, a_read_without_a_proposal_does_not_wait_for_uncommitted_entries) {
+TEST_F(SnapshotRead, a_promise_survives_power_loss_and_clocks_that_jump_back) {
+  const Timestamp closed = close_by_promise();
+  for (SimulatedHost& host : cluster_.get_hosts()) {
+    host.machine->cut_power();
+    host.machine->set_wall_clock_offset(-1h);
+    if (&host != &leader_) check_ok(cluster_.start_host(host));
+  }
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  EXPECT_GT(get_acknowledged_timestamp(), closed);
+}
+
+TEST_F(SnapshotRead, a_promise_ends_at_the_durable_ceiling_of_the_voters) {
+  follower_.machine->set_disk_hung(true);
+  cluster_.get_host(2).machine->set_disk_hung(true);
+  Timestamp closed;
+  for (size_t round = 0; round < 100; ++round, cluster_.get_simulation().run_for(10ms)) {
+    leader_.host->report_voter_states({&kTabletId, 1});
+    cluster_.start_read(leader_, kSafe, {kTabletId}, add_duration(leader_.host->read_clock(), 1ms),
+                        [&](const Result<ReadGrant>& grant) {
+                          if (grant->refusals.empty()) closed = std::max(closed, grant->timestamp);
+                        });
+  }
+  for (SimulatedHost& host : cluster_.get_hosts()) {
+    host.machine->cut_power();
+    host.machine->set_disk_hung(false);
+    host.machine->set_wall_clock_offset(-1h);
+    if (&host != &leader_) check_ok(cluster_.start_host(host));
+  }
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  EXPECT_GT(get_acknowledged_timestamp(), closed);
+}
+
+TEST_F(SnapshotRead, a_series_of_elections_does_not_accumulate_promises) {
+  for (size_t round = 0; round < 50; ++round) {
+    SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
+    leader.host->report_voter_states({&kTabletId, 1});
+    cluster_.get_simulation().run_for(5ms);
+    std::ignore = leader.find_replica(kTabletId)->transfer_leadership({});
+    cluster_.get_simulation().run_for(20ms);
+  }
+  EXPECT_LE(get_physical_time(leader_.host->read_clock()),
+            leader_.environment->get_loop().get_wall_time() + 210ms);
+}
+
+TEST_F(SnapshotRead, a_voter_abstains_while_its_last_configuration_is_not_committed) {
+  const auto get_voter_count = [&] {
+    return leader_.host->report_voter_states({&kTabletId, 1}).states.at(0).voter_count;
+  };
+  EXPECT_EQ(get_voter_count(), 3);
+  leader_.find_replica(kTabletId)->change_configuration(
+      {ConfigurationChange::Kind::kRemoveMember, follower_.server_id}, [](const Result<void>&) {});
+  EXPECT_EQ(get_voter_count(), 0);
+  cluster_.get_simulation().run_for(100ms);
+  EXPECT_EQ(get_voter_count(), 2);
+}
+
+TEST_F(SnapshotRead, a_read_of_the_latest_snapshot_does_not_wait_for_uncommitted_entries) {
   ASSERT_TRUE(cluster_.write_value(kTabletId));
   cluster_.get_simulation().run_for(10ms);
   for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_disk_hung(true);
@@ -81,7 +151,7 @@ TEST_F(SnapshotRead, a_read_without_a_proposal_does_not_wait_for_uncommitted_ent
 
 TEST_F(SnapshotRead, a_timestamp_far_in_the_future_is_refused_and_not_adopted) {
   const Timestamp future = add_duration(leader_.host->read_clock(), 1h);
-  EXPECT_EQ(get_outcome(leader_, kLatest, future), "INVALID_ARGUMENT");
+  EXPECT_EQ(get_outcome(leader_, kSafe, future), "INVALID_ARGUMENT");
   EXPECT_EQ(get_outcome(follower_, kSafe, future), "INVALID_ARGUMENT");
   ASSERT_TRUE(cluster_.write_value(kTabletId));
   EXPECT_LT(get_acknowledged_timestamp(), future);

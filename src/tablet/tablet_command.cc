@@ -95,6 +95,13 @@ size_t get_uncompressed_size(std::string_view payload) {
                                               : payload.size();
 }
 
+bool may_prepare_or_close(std::string_view payload) {
+  constexpr size_t kTransactionKind = 4;
+  static_assert(std::is_same_v<std::variant_alternative_t<kTransactionKind, TabletCommand>,
+                               TransactionCommand>);
+  return payload.empty() || static_cast<uint8_t>(payload.front()) >= kTransactionKind;
+}
+
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch) {
   ByteReader reader(payload);
   if (payload.starts_with(kCompressedKind)) {

@@ -54,6 +54,8 @@ SharedBytes encode_command(const TabletCommand& command);
 SharedBytes compress_payload(std::string_view payload);
 /// Returns the size of `payload` before compression.
 size_t get_uncompressed_size(std::string_view payload);
+/// False only if `payload` is neither a TransactionCommand nor a CloseCommand. Reads one byte.
+bool may_prepare_or_close(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
 /// Requires the result of encode_command for a WriteCommand, to which the result refers.

@@ -8,6 +8,7 @@
 #include "tserver/checksum_job.h"
 #include "tserver/chunk_job.h"
 #include "tserver/scan_job.h"
+#include "tserver/voter_states.h"
 
 namespace nyala {
 namespace {
@@ -35,7 +36,7 @@ std::string_view describe_refusal(ErrorCode code) {
     case ErrorCode::kNotLeader:
       return "is not the leader";
     case ErrorCode::kSnapshotNotConfirmed:
-      return "cannot confirm that the proposed snapshot is the latest";
+      return "is on a server that delays new queries";
     case ErrorCode::kTimedOut:
       return "did not reach a majority in time";
     case ErrorCode::kConflict:
@@ -58,6 +59,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };
   register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
+  register_handler(kVoterStateMethod, &ReadService::handle_voter_state);
   register_handler(kScanMethod, &ReadService::handle_scan);
   register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
   register_handler(kChecksumMethod, &ReadService::handle_checksum);
@@ -90,6 +92,17 @@ void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcRe
   };
   host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
                            std::move(on_grant));
+}
+
+void ReadService::handle_voter_state(const SharedBytes& encoded, RpcResponder responder) {
+  Result<VoterStateRequest> request = decode_message<VoterStateRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  collect_voter_states(resources_.environment.get_loop(), host_, registry_,
+                       std::move(request->tablets),
+                       [this, responder = std::move(responder)](VoterStateResponse response) {
+                         response.is_overloaded = admission_.must_wait();
+                         responder.send_response(encode_message(response));
+                       });
 }
 
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
@@ -156,21 +169,15 @@ void ReadService::start_read(Read read) {
     return;
   }
   // A read of one tablet at the server's own timestamp is usually a cheap point read.
-  const bool is_exempt =
-      request.snapshot_mode == SnapshotMode::kLatest && request.tablets.size() == 1;
-  if (!is_exempt && admission_.must_wait()) return on_grant(refuse_snapshot(request));
-  // The host chooses the timestamp if the proposal is zero, so a proposal of zero must not pass.
-  const Timestamp proposal = request.snapshot_mode == SnapshotMode::kLatest
-                                 ? Timestamp{}
-                                 : std::max(request.timestamp, Timestamp{1});
-  host_.wait_until_latest(request.tablets, proposal, timeout, std::move(on_grant));
+  if (request.tablets.size() != 1 && admission_.must_wait()) {
+    return on_grant(refuse_snapshot(request));
+  }
+  host_.wait_until_latest(request.tablets, timeout, std::move(on_grant));
 }
 
-ReadGrant ReadService::refuse_snapshot(const ScanRequest& request, ReadGrant grant) const {
-  grant.timestamp = host_.read_clock();
-  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
+  ReadGrant grant{.timestamp = host_.read_clock()};
   for (const TabletId tablet_id : request.tablets) {
-    if (refused_tablets.contains(tablet_id)) continue;
     grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
   }
   return grant;
@@ -183,10 +190,7 @@ void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGran
   auto on_executed = [this, read = std::move(read), must_be_latest](
                          ReadGrant executed, Timestamp max_commit_time) mutable {
     if (must_be_latest && max_commit_time > executed.timestamp) {
-      if (read->request.snapshot_mode == SnapshotMode::kLatest) {
-        return raise_snapshot(std::move(read), std::move(executed), max_commit_time);
-      }
-      executed = refuse_snapshot(read->request, std::move(executed));
+      return raise_snapshot(std::move(read), std::move(executed), max_commit_time);
     }
     handle_grant(std::move(read), std::move(executed));
   };
@@ -210,12 +214,6 @@ void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Ti
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
   read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
   resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
-  // After an error, the client's estimate of cluster time is too high. After one refusal, it will
-  // discard the whole scan, and the sooner it knows, the less the other servers scan in vain.
-  if (read->request.snapshot_mode == SnapshotMode::kLatestAtProposed &&
-      (!grant || !grant->refusals.empty())) {
-    grant = refuse_snapshot(read->request, grant.value_or({}));
-  }
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
   if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));

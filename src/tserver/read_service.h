@@ -50,6 +50,7 @@ class ReadService {
   };
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
+  void handle_voter_state(const SharedBytes& encoded, RpcResponder responder);
   void handle_scan(const SharedBytes& encoded, RpcResponder responder);
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
@@ -57,8 +58,7 @@ class ReadService {
   void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
   void start_read(Read read);
   /// Makes the client ask for the snapshot in a request of its own.
-  /// Refuses the tablets that `grant` does not refuse already.
-  ReadGrant refuse_snapshot(const ScanRequest& request, ReadGrant grant = {}) const;
+  ReadGrant refuse_snapshot(const ScanRequest& request) const;
   /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
   /// the snapshot must also cover the transactions that were prepared before it.
   void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, bool must_be_latest);

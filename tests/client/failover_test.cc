@@ -78,18 +78,52 @@ TEST_F(FailoverTest, a_silent_failure_stalls_only_its_tablets_for_about_a_second
   EXPECT_LT(stalls.without_replica, 20ms);
 }
 
-TEST_F(FailoverTest, scans_confirm_their_leaders_first_while_leaderships_move) {
+TEST_F(FailoverTest, scans_need_no_third_round_while_leaderships_move) {
   SimulatedNode& node = find_leader(0);
   node.get_machine().kill_process();
   get_simulation().run_for(5s);
   measure_scan(count_plan_);
   get_simulation().run_for(5s);
   check_ok(node.start_server());
-  const uint64_t failure_count = client_->get_statistics().single_round_failure_count;
+  const uint64_t confirmation_count = client_->get_statistics().leader_confirmation_count;
   for (size_t count = 0; count < 30; ++count, get_simulation().run_for(150ms)) {
     measure_scan(count_plan_);
   }
-  EXPECT_EQ(client_->get_statistics().single_round_failure_count - failure_count, 1);
+  EXPECT_EQ(client_->get_statistics().leader_confirmation_count, confirmation_count);
+}
+
+TEST_F(FailoverTest, the_latest_snapshot_does_not_wait_for_a_paused_leader) {
+  const Timestamp commit_timestamp = increment_rows(0, kRowCount);
+  find_leader(0).get_machine().set_paused(true);
+  const MonotonicTime start_time = get_time();
+  const SnapshotTarget target{table_};
+  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  EXPECT_LE(get_time() - start_time, 2 * cluster_options_.simulation.max_network_delay);
+  EXPECT_GE(snapshot.timestamp, commit_timestamp);
+}
+
+TEST_F(FailoverTest, a_server_that_a_route_names_twice_is_no_majority) {
+  auto table = std::make_shared<Table>(*client_->get_current_routes(table_));
+  for (TabletRoute& route : table->tablets) route.replicas = {route.replicas[1], route.replicas[1]};
+  restart_client();
+  const SnapshotTarget target{table};
+  check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  EXPECT_EQ(client_->get_statistics().leader_confirmation_count, 1);
+}
+
+TEST_F(FailoverTest, a_scan_at_the_latest_snapshot_needs_no_raft_round) {
+  const SnapshotTarget target{table_};
+  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  get_simulation().run_for(5ms);
+  for (const SimulatedNode& source : cluster_->get_tservers()) {
+    for (const SimulatedNode& target_node : cluster_->get_tservers()) {
+      get_simulation().set_link_blocked(source.get_host_name(), target_node.get_host_name(), true);
+    }
+  }
+  EXPECT_LT(measure_scan(count_plan_, {snapshot}), 5ms);
 }
 
 TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
@@ -120,8 +154,7 @@ TEST_F(FailoverTest, few_reads_are_hedged_when_every_server_is_slow) {
   constexpr size_t kReadCount = 200;
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(400ms);
   for (size_t count = 0; count < kReadCount; ++count) measure_scan(make_point_plan());
-  const ClientStatistics statistics = client_->get_statistics();
-  EXPECT_LT(statistics.single_round_failure_count + statistics.hedged_tablet_count, kReadCount / 5);
+  EXPECT_LT(client_->get_statistics().hedged_tablet_count, kReadCount / 5);
 }
 
 }  // namespace

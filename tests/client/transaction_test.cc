@@ -149,15 +149,22 @@ TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   EXPECT_GT(aborted_count, 0);
 }
 
-// The servers share no tablet, so their clocks differ until a heartbeat spreads the greater one.
-TEST_F(TransactionTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
+/// The parameter is the replication factor.
+class ShownCommitTest : public TransactionTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ShownCommitTest, testing::Values(1, 3));
+
+// The two groups share no server, so their clocks differ until a heartbeat spreads the greater one.
+TEST_P(ShownCommitTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
   CreateTable definition = make_count_table(2);
-  definition.replication_factor = 1;
+  definition.replication_factor = GetParam();
+  if (GetParam() == 3) cluster_options_.tserver_count = 6;
   start_cluster(definition);
   const std::array keys{find_key(0), find_key(1)};
-  SimulatedNode& early_node = find_leader(0);
   SimulatedNode& late_node = find_leader(1);
-  ASSERT_NE(&early_node, &late_node);
+  for (const Address& address : table_->tablets[1].replicas) {
+    ASSERT_FALSE(std::ranges::contains(table_->tablets[0].replicas, address));
+    get_simulation().set_link_blocked("master0", find_node(address).get_host_name(), true);
+  }
   const auto read_count = [&](int64_t key, bool shares_snapshot) {
     restart_client();
     ScanPlan plan = make_plan();
@@ -171,7 +178,6 @@ TEST_F(TransactionTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
     for (const auto& batch : check_ok(collect_rows(plan, options)).batches) add_rows(counts, batch);
     return counts[key];
   };
-  get_simulation().set_link_blocked("master0", late_node.get_host_name(), true);
   int64_t shown_count = 0;
   for (Duration delay = 0us; delay < 10ms; delay += 250us) {
     // A read at a future timestamp advances one server's clock.

@@ -104,18 +104,20 @@ TEST_F(ReadTest, accounts_for_each_tablet_exactly_once) {
   EXPECT_THAT(covered_tablets, testing::UnorderedElementsAreArray(tablets_));
 }
 
-TEST_F(ReadTest, refuses_a_proposed_snapshot_that_misses_an_acknowledged_write) {
+TEST_F(ReadTest, reports_voters_whose_majorities_cover_an_acknowledged_write) {
   start_cluster();
   const Timestamp commit_timestamp = write_keys(0, 10);
-  const auto scan_at_proposal = [&](Timestamp proposal) {
-    ScanRequest request = make_scan(make_totals_plan(), proposal);
-    request.snapshot_mode = SnapshotMode::kLatestAtProposed;
-    return scan_totals(find_leader(), request);
-  };
-  EXPECT_EQ(scan_at_proposal(commit_timestamp), (Totals{10, 10}));
-  for (const Timestamp proposal : {commit_timestamp - 1, Timestamp{}, kMaxTimestamp}) {
-    EXPECT_EQ(scan_at_proposal(proposal).error().code, ErrorCode::kSnapshotNotConfirmed);
+  size_t covering_count = 0;
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    const auto response = check_ok(run_call<VoterStateResponse>(
+        node, kVoterStateMethod, VoterStateRequest{{tablets_[0], TabletId{999}}}));
+    EXPECT_EQ(response.voters.at(0).role,
+              &node == &find_leader() ? VoterRole::kLeader : VoterRole::kFollower);
+    EXPECT_EQ(response.voters.at(0).voter_count, 3);
+    EXPECT_EQ(response.voters.at(1).role, VoterRole::kAbstaining);
+    covering_count += response.server_clock >= commit_timestamp;
   }
+  EXPECT_GE(covering_count, 2);
 }
 
 TEST_F(ReadTest, does_not_serve_the_latest_snapshot_from_a_deposed_leader) {
@@ -271,9 +273,11 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   send_call<LatestSnapshotResponse>(
       leader, kLatestSnapshotMethod, LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
       [&](const auto& response) { delayed_snapshot = response.value().server_clock; });
-  ScanRequest proposal = make_scan(make_totals_plan(), latest_snapshot_);
-  proposal.snapshot_mode = SnapshotMode::kLatestAtProposed;
-  EXPECT_EQ(scan_totals(leader, proposal).error().code, ErrorCode::kSnapshotNotConfirmed);
+  const auto is_overloaded = [&] {
+    return check_ok(run_call<VoterStateResponse>(leader, kVoterStateMethod, VoterStateRequest{}))
+        .is_overloaded;
+  };
+  EXPECT_TRUE(is_overloaded());
   const auto probe = run_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,
                                                       LatestSnapshotRequest{1s, tablets_});
   EXPECT_EQ(leader.get_metric("nyala_delayed_queries_total"), 1);
@@ -281,7 +285,7 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   ASSERT_TRUE(wait_until([&] { return delayed_snapshot.has_value(); }));
   EXPECT_LT(leader.get_metric("nyala_running_scans"), QueryAdmission::kOverloadJobCount);
   EXPECT_GT(*delayed_snapshot, add_duration(probe.value().server_clock, 100ms));
-  EXPECT_EQ(scan_totals(leader, proposal), (Totals{10, 10}));
+  EXPECT_FALSE(is_overloaded());
 }
 
 TEST_F(ReadTest, abandons_a_scan_whose_client_has_disconnected) {

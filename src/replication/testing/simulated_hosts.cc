@@ -211,7 +211,7 @@ void SimulatedHosts::start_read(SimulatedHost& host, ReadKind kind,
     case ReadKind::kSafe:
       return host.host->wait_until_safe(tablet_ids, timestamp, kTimeout, std::move(check_grant));
     case ReadKind::kLatest:
-      return host.host->wait_until_latest(tablet_ids, timestamp, kTimeout, std::move(check_grant));
+      return host.host->wait_until_latest(tablet_ids, kTimeout, std::move(check_grant));
   }
 }
 
