@@ -43,6 +43,45 @@ A row's value identifies its writes only if no earlier ones vanish, which `TRUNC
 table, in which each key is written once. The same row checks apply, and a read may lack a row only if a removal can lie
 between the two. A read that contains one row from before a removal precedes it, and must contain them all.
 
+## Transactions
+
+**Problem.** The row workload writes one table, and its checks treat each row alone, so it passes a transaction that is half applied.
+
+| Option | Why, or why not |
+|---|---|
+| Transfers with a constant total | Shows a partial commit, but not a lost, repeated or reordered one |
+| A journal row per transaction | Identifies them all, but adds a second table to every one, so no autocommit statement or one-tablet commit is tested |
+| A power of 4 per transaction, 30 to a group of keys | Chosen. A counter is the set of its transactions, a repeated one shows as a digit 2, and a `RETURNING` value names its exact predecessors |
+
+Reads, timestamps, real time, returned values and guards each add edges to one graph per group, and the kind that closes a cycle names the
+check. Real time orders only transactions that share a row: with skewed clocks, others may commit in either order.
+
+The safeguards of the commit protocol were removed in a scratch copy, as above.
+
+| Removed | Patch | Run | Violations |
+|---|---|---|---|
+| The reader's wait | `has_reached_target` returns true | The local test that kills and pauses gateways, 31 s | 16 `durability`, 9 `snapshot`, 2 `guard`, 1 `atomicity`, 1 `linearizability` |
+| The fence | `commit_work` ignores `is_fenced` | Separate machines, 3 recorders, 70 s. Servers delay packets by 20 to 40 ms, and both gateways pause for 0.7 to 1.1 s, again and again | 170 `not_applied`, 64 `exactly_once`, 15 `snapshot`, 3 `atomicity`. None with the fence, in 100 s |
+| The prepare's sync | A replica counts a prepare as durable once the entries before it are | Simulator, seeds 1 to 2,000 | P6 in seeds 1065 and 1333, which pass with the sync |
+| | | Separate machines, 4 recorders, 4 power losses of all servers, 3 of 5 disks capped at 30 operations a second | **None** |
+
+**The fence needs a timed pause.** The coordinator's commit must arrive after the fence and before the abort, so the schedule
+ends each pause near the 0.7 s timeout and widens that interval with delays. `make test` has no such delays; there the simulator covers it.
+
+**A missing sync of the prepare is nearly invisible.** The commit entry follows in the same WAL, and its sync covers the prepare before the
+client is answered. Harm needs one participant's commit to be durable while a majority of another's replicas lose the prepare.
+The first patch failed 11 of 200 seeds, but only on an assertion that it had broken itself: it evicted entries that were not yet on disk.
+
+**Found.** Neither defect needed a fault, and both are fixed. The check `undefined_table` now covers them.
+
+| Defect | Frequency |
+|---|---|
+| Dropping any table failed `REPEATABLE READ` transactions on other tables with 42P01, because their snapshot asks the leaders of all tables | 190 times in 90 s |
+| During a copy-and-swap, a query on another gateway got 42P01 for the swapped name | 4 times in 50 swaps |
+
+**Run time.** The outage tests also run the ledger, at no measurable cost: two of them took 66 s with it and 65 s without, on 2 cores of a
+loaded machine. The two tests with DDL in transactions add 60 s.
+
 ## Merges
 
 After six minutes under faults with a 256 MiB limit, the servers' counters showed hundreds of flushes and no merge
