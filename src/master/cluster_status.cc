@@ -40,6 +40,8 @@ void add_server_problems(const ClusterView& view, Status& status) {
       add_problem(status, false, fmt::format("tablet server {} is down", server.address()));
     } else if (server.is_live() && view.get_server({server.server_id()}).is_disk_full) {
       add_problem(status, false, fmt::format("the disk of {} is full", server.address()));
+    } else if (server.is_live() && view.get_server({server.server_id()}).is_slow) {
+      add_problem(status, false, fmt::format("tablet server {} is slow", server.address()));
     }
   }
 }

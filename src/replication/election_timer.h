@@ -6,8 +6,8 @@
 namespace nyala {
 
 /// The voters that are up campaign in an order that they all compute: the preferred leader, and
-/// then a rotation by tablet ID, which spreads a failed server's leaderships. The timer runs only
-/// while no leader is known. Thread ownership: the event loop.
+/// then a rotation by tablet ID, which spreads a failed server's leaderships. Slow servers are
+/// last. The timer runs only while no leader is known. Thread ownership: the event loop.
 class ElectionTimer {
  public:
   /// `on_timeout` campaigns, unless that is not possible yet.

@@ -67,6 +67,39 @@ class BalancedHosts : public SimulatedHosts {
   }
 };
 
+TEST(FailureDetection, slow_follower_under_pressure_is_left_behind_unless_a_majority_needs_it) {
+  BalancedHosts cluster;
+  SimulatedHost& slow = cluster.get_host(0);
+  const auto write_for = [&](Duration duration) {
+    const MonotonicTime end_time = cluster.get_simulation().get_time() + duration;
+    while (cluster.get_simulation().get_time() < end_time) cluster.write_all_groups();
+  };
+  const auto get_last_index = [&] {
+    return slow.host->get_replica_status(kFirstTabletId)->last_index;
+  };
+  slow.host->set_write_pressure(90);
+  write_for(1s);
+  EXPECT_EQ(cluster.get_host(1).host->get_peer_write_pressure(), 90);
+
+  slow.machine->set_disk_delay(90ms);
+  write_for(6s);
+  EXPECT_TRUE(slow.host->is_slow());
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+  EXPECT_EQ(cluster.get_host(1).host->get_peer_write_pressure(), 0);
+  const LogIndex last_index = get_last_index();
+  write_for(1s);
+  EXPECT_EQ(get_last_index(), last_index);
+
+  slow.host->set_write_pressure(0);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.has_converged(kFirstTabletId); }, 2s));
+
+  slow.host->set_write_pressure(90);
+  write_for(1s);
+  cluster.get_host(2).machine->kill_process();
+  cluster.write_all_groups();
+  EXPECT_EQ(cluster.get_host(1).host->get_peer_write_pressure(), 90);
+}
+
 TEST(FailureDetection, reset_connection_elects_successors_at_once_and_in_batches) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     BalancedHosts cluster({.seed = seed});

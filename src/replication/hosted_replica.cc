@@ -354,6 +354,7 @@ void HostedReplica::handle_leader_tick() {
     group_.abort_transfer();
     transfer_tick_count_ = 0;
   }
+  if (std::exchange(has_withheld_entries_, false)) context_.schedule_worker(*this);
   choose_quorum();
   group_.send_commit_index();
   if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
@@ -373,7 +374,8 @@ void HostedReplica::choose_quorum() {
   // All groups that this server leads choose from one order, so that few peers get urgent frames.
   group_.choose_quorum([&](ServerId server_id) {
     const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
-    return uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
+    return uint64_t{!context_.transport->is_peer_late(server_id)} << 63 |
+           uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
   });
 }
 
@@ -387,9 +389,10 @@ bool HostedReplica::has_apply_backlog() const {
 
 bool HostedReplica::request_preferred_leadership() {
   const ServerId preferred_leader = group_.get_configuration().preferred_leader;
-  if (!preferred_leader || preferred_leader == group_.get_leader_id() || is_leader() ||
-      !is_running() || !group_.get_leader_id() || has_apply_backlog() ||
-      context_.tick_count < next_transfer_tick_ || election_timer_.compute_rank() != 0) {
+  if (!preferred_leader || is_leader() ||
+      (preferred_leader == group_.get_leader_id() && !has_slow_leader()) || !is_running() ||
+      !group_.get_leader_id() || has_apply_backlog() || context_.tick_count < next_transfer_tick_ ||
+      election_timer_.compute_rank() != 0) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
@@ -479,11 +482,25 @@ bool HostedReplica::needs_full_voters() const {
   return 2 * count <= group_.get_configuration().count_voters();
 }
 
+bool HostedReplica::has_majority_without(ServerId server_id) const {
+  const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
+    return progress.is_voter && progress.server_id != server_id &&
+           (progress.server_id == context_.options.server_id ||
+            (is_peer_up(progress.server_id) && progress.mode == Progress::Mode::kReplicating));
+  });
+  return 2 * count > group_.get_configuration().count_voters();
+}
+
 bool HostedReplica::can_send_entries(ServerId server_id) {
   // A full server keeps the rest of its WAL for votes and deletions. If it is needed, proposals are
   // refused, so it gets only the entries that have to commit before reads can continue.
   if (context_.transport->has_full_peer() && context_.transport->is_peer_disk_full(server_id) &&
       !needs_full_voters()) {
+    return false;
+  }
+  if (context_.transport->is_peer_left_behind(server_id) &&
+      server_id != group_.get_transfer_target() && has_majority_without(server_id)) {
+    has_withheld_entries_ = true;
     return false;
   }
   if (context_.transport->has_send_capacity(server_id)) return true;

@@ -45,6 +45,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   /// See ReplicaHost::report_voter_states. Requires is_running().
   VoterState get_voter_state() const;
+  bool has_slow_leader() const {
+    return context_.transport->is_server_slow(group_.get_leader_id());
+  }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryId get_directory_id() const { return directory_id_; }
@@ -64,8 +67,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void process_work() override;
   void handle_hedge_timeout() override;
   /// Asks for leadership if this replica is ready, and is the preferred leader or, while that is
-  /// down,
-  /// its first successor. Returns whether it asked.
+  /// down or slow, its first successor. Returns whether it asked.
   bool request_preferred_leadership();
   /// Starts a transfer to any suitable voter. Returns false if it leads no longer, or if no other
   /// voter is up.
@@ -143,6 +145,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool admit_append(ServerId sender, const RaftMessage& append);
   /// True if this leader has a majority only with followers whose disks are full.
   bool needs_full_voters() const;
+  /// True if the other voters that replicate form a majority with this leader.
+  bool has_majority_without(ServerId server_id) const;
   Result<void> check_leadership() const;
   Result<void> check_proposal_capacity() const;
   void start_campaign();
@@ -199,6 +203,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t start_count_ = 0;
   /// A follower's periodic apply is scheduled.
   bool is_apply_tick_ = false;
+  /// Entries wait for a follower that is left behind, so the next tick tries again.
+  bool has_withheld_entries_ = false;
   size_t accounted_cached_bytes_ = 0;
   StatusSummary reported_status_;
   /// While true, only a change of state or of this leader epoch can change the status.

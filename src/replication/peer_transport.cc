@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 3;
+constexpr uint8_t kFrameFormatVersion = 4;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
@@ -21,6 +21,10 @@ constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
+constexpr size_t kProbesPerTick = 8;
+/// A response time below ReplicaHostOptions::failure_timeout over this is never an outlier.
+constexpr int kOutlierMarginDivisor = 100;
+constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 
 enum FrameFlag : uint8_t {
   kHearsTarget = 1,
@@ -31,7 +35,16 @@ enum FrameFlag : uint8_t {
   /// The body is the sender's address, instead of messages.
   kPing = 32,
   kClockSynchronized = 64,
+  kSlow = 128,
 };
+
+/// Rounds up, since zero means unknown.
+uint16_t encode_delay(Duration delay) {
+  return static_cast<uint16_t>(
+      std::min<int64_t>((delay + kDelayUnit - Duration(1)) / kDelayUnit, UINT16_MAX));
+}
+
+Duration decode_delay(uint16_t value) { return value * kDelayUnit; }
 
 }  // namespace
 
@@ -40,6 +53,9 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint8_t format_version;
   uint8_t flags;
   uint8_t write_pressure_percent;
+  uint16_t link_delay;
+  uint16_t round_trip;
+  uint16_t wal_write;
   uint32_t session;
   uint64_t boot_id;
   uint64_t sender;
@@ -59,10 +75,15 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       handler_(handler),
       rpc_client_(environment),
       boot_id_(environment.get_random().draw_uint64() | 1),
+      slow_detector_(options.server_id, options.failure_timeout / kOutlierMarginDivisor),
       sent_frames_(get_counter(environment.get_metrics(), "nyala_raft_sent_frames_total",
                                "Frames sent to Raft peers, pings included.")),
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
-                                 "Times that a Raft peer went down.")) {
+                                 "Times that a Raft peer went down.")),
+      slow_gauge_(get_gauge(environment.get_metrics(), "nyala_slow_server",
+                            "1 while this server is lastingly slower than its peers.")),
+      round_trip_gauge_(get_gauge(environment.get_metrics(), "nyala_peer_round_trip_seconds",
+                                  "Root mean square round trip of the second slowest link.")) {
   rpc_client_.set_disconnect_callback(
       [this](const Address& address, bool) { handle_disconnect(address); });
   rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
@@ -149,21 +170,25 @@ void PeerTransport::send_frame(Peer& peer) {
   const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
   if (is_ping) peer.frame += options_.address;
   const ClockReading now = clock_.read_clocks();
-  const FrameHeader header{.format_version = kFrameFormatVersion,
-                           .flags = static_cast<uint8_t>(
-                               peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
-                               health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
-                               health_.is_congested * kCongested | is_ping * kPing |
-                               clock_.is_synchronized() * kClockSynchronized),
-                           .write_pressure_percent = health_.write_pressure_percent,
-                           .session = peer.outgoing_session,
-                           .boot_id = boot_id_,
-                           .sender = options_.server_id.value,
-                           .target = peer.server_id.value,
-                           .wal_position = wal_.get_durable_position().value,
-                           .timestamp = clock_.get_shared_timestamp(now).value,
-                           .gateway_fence = rpc_server_->get_fence(),
-                           .clock_sample = peer.clock.make_sample(now, boot_id_)};
+  const FrameHeader header{
+      .format_version = kFrameFormatVersion,
+      .flags = static_cast<uint8_t>(
+          peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
+          health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
+          health_.is_congested * kCongested | is_ping * kPing |
+          clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
+      .write_pressure_percent = health_.write_pressure_percent,
+      .link_delay = encode_delay(peer.round_trip),
+      .round_trip = encode_delay(slow_detector_.get_times().round_trip),
+      .wal_write = encode_delay(slow_detector_.get_times().wal_write),
+      .session = peer.outgoing_session,
+      .boot_id = boot_id_,
+      .sender = options_.server_id.value,
+      .target = peer.server_id.value,
+      .wal_position = wal_.get_durable_position().value,
+      .timestamp = clock_.get_shared_timestamp(now).value,
+      .gateway_fence = rpc_server_->get_fence(),
+      .clock_sample = peer.clock.make_sample(now, boot_id_)};
   std::memcpy(peer.frame.data(), &header, sizeof header);
   rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
   peer.queued_bytes += peer.frame.size();
@@ -227,6 +252,10 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
                  .is_disk_full = (header.flags & kDiskFull) != 0,
                  .is_congested = (header.flags & kCongested) != 0,
                  .write_pressure_percent = header.write_pressure_percent};
+  peer.timing = {peer.server_id,
+                 decode_delay(header.link_delay),
+                 {decode_delay(header.round_trip), decode_delay(header.wal_write)},
+                 (header.flags & kSlow) != 0};
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
@@ -251,6 +280,7 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) 
   const std::optional<Duration> max_delay =
       peer.clock.observe_sample(header.clock_sample, now, boot_id_);
   if (!max_delay) return;
+  if (peer.is_up) peer.round_trips.record_delay(*max_delay);
   if (!had_offset) update_clock_reference();
   if (!clock_.is_synchronized() && (header.flags & kClockSynchronized) != 0) {
     clock_.synchronize_with_peer({header.timestamp}, *max_delay);
@@ -296,8 +326,12 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
 void PeerTransport::handle_tick() {
   // After a pause of this server, its peers have been waiting for longer than the ticks say.
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  const bool is_late = now - std::exchange(last_tick_time_, now) >
-                       options_.failure_timeout * kTicksPerPing / kTicksPerFailureTimeout;
+  const Duration tick_period = options_.failure_timeout / kTicksPerFailureTimeout;
+  const MonotonicTime previous_time = std::exchange(last_tick_time_, now);
+  const bool is_late = now - previous_time > tick_period * kTicksPerPing;
+  if (previous_time != MonotonicTime()) {
+    slow_detector_.record_tick_lag(std::max(now - previous_time - tick_period, Duration()));
+  }
   for (auto& [server_id, peer] : peers_) {
     if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0) peer.longest_silence = 0;
     if (++peer.silent_tick_count >=
@@ -325,6 +359,74 @@ void PeerTransport::handle_tick() {
     return true;
   });
   update_clock_reference();
+  compare_response_times();
+  probe_slow_links(kProbesPerTick);
+}
+
+void PeerTransport::compare_response_times() {
+  // A write that takes longer than the window would leave it without a sample.
+  if (wal_.get_stalled_tick_count() > 1 && !wal_.get_blocking_error()) {
+    record_wal_write(options_.failure_timeout / kTicksPerFailureTimeout *
+                     (wal_.get_stalled_tick_count() - 1));
+  }
+  std::vector<PeerTiming> timings;
+  size_t impaired_count = 0;
+  for (auto& [server_id, peer] : peers_) {
+    peer.round_trip = peer.round_trips.finish_tick();
+    if (!peer.shares_group) continue;
+    impaired_count += !peer.is_up || peer.timing.is_slow || peer.health.is_disk_full;
+    if (!peer.is_up) continue;
+    timings.push_back(peer.timing);
+    timings.back().link_delay = std::max(peer.timing.link_delay, peer.round_trip);
+  }
+  const bool was_slow = slow_detector_.is_slow();
+  slow_detector_.handle_tick(timings);
+  const bool is_slow = slow_detector_.is_slow();
+  const ResponseTimes times = slow_detector_.get_times();
+  if (is_slow != was_slow) {
+    spdlog::warn("this server is {} slower than its peers: round_trip_ms={} wal_write_ms={}",
+                 is_slow ? "lastingly" : "no longer",
+                 times.round_trip / std::chrono::milliseconds(1),
+                 times.wal_write / std::chrono::milliseconds(1));
+  }
+  slow_gauge_.Set(is_slow);
+  round_trip_gauge_.Set(std::chrono::duration<double>(times.round_trip).count());
+
+  left_behind_id_ = {};
+  for (const PeerTiming& timing : timings) {
+    Peer& peer = *find_peer(timing.server_id);
+    peer.is_late =
+        timing.is_slow || slow_detector_.is_outlier({timing.link_delay, timing.times.wal_write});
+    if (timing.is_slow && peer.health.write_pressure_percent > 0 && impaired_count == 1 &&
+        !is_slow) {
+      left_behind_id_ = timing.server_id;
+    }
+  }
+}
+
+void PeerTransport::probe_slow_links(size_t remaining_count) {
+  bool has_slow_link = false;
+  for (auto& [server_id, peer] : peers_) {
+    if (!peer.is_up || !peer.shares_group) continue;
+    if (!peer.timing.is_slow && !slow_detector_.is_slow()) continue;
+    has_slow_link = true;
+    open_frame(peer);
+  }
+  if (!has_slow_link || remaining_count == 1) return;
+  environment_.get_loop().start_timer(
+      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick),
+      [this, remaining_count] { probe_slow_links(remaining_count - 1); });
+}
+
+bool PeerTransport::is_server_slow(ServerId server_id) const {
+  if (server_id == options_.server_id) return slow_detector_.is_slow();
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->timing.is_slow;
+}
+
+bool PeerTransport::is_peer_late(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_late;
 }
 
 void PeerTransport::update_clock_reference() {
@@ -357,7 +459,7 @@ bool PeerTransport::is_peer_disk_full(ServerId server_id) const {
 uint8_t PeerTransport::get_peer_write_pressure() const {
   uint8_t percent = 0;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.is_up && peer.shares_group) {
+    if (peer.is_up && peer.shares_group && !is_peer_left_behind(server_id)) {
       percent = std::max(percent, peer.health.write_pressure_percent);
     }
   }

@@ -11,6 +11,7 @@
 #include "replication/peer_clock.h"
 #include "replication/replica_host.h"
 #include "replication/server_clock.h"
+#include "replication/slow_server_detector.h"
 
 namespace nyala {
 
@@ -73,6 +74,14 @@ class PeerTransport {
   bool has_send_capacity(ServerId server_id);
   bool has_full_peer() const { return full_peer_count_ > 0; }
   bool is_peer_disk_full(ServerId server_id) const;
+  void record_wal_write(Duration write_time) { slow_detector_.record_wal_write(write_time); }
+  /// Returns the server's own verdict. `server_id` may be this server.
+  bool is_server_slow(ServerId server_id) const;
+  /// True if the peer is slow, or if it or its link was an outlier at the last tick.
+  bool is_peer_late(ServerId server_id) const;
+  /// True for the only slow peer, while it reports write pressure and all other peers are up. That
+  /// pressure does not slow this server's writers, so the peer must not get all their entries.
+  bool is_peer_left_behind(ServerId server_id) const { return server_id == left_behind_id_; }
   /// Implements ReplicaHost::get_peer_write_pressure.
   uint8_t get_peer_write_pressure() const;
   /// Returns the ticks since the peer was last up, which is zero if it is up.
@@ -108,11 +117,18 @@ class PeerTransport {
     /// when it is forgotten.
     size_t longest_silence = 0;
     size_t overload_tick_count = 0;
+    /// Of the frames from the peer, and their result at the last tick.
+    DelayWindow round_trips;
+    Duration round_trip{};
+    bool is_late = false;
 
     // From the peer's latest frame.
     bool hears_us = false;
     bool wants_pings = false;
     ServerHealth health;
+    /// Its `link_delay` is the peer's `round_trip` for this server. Only the receiver of a frame
+    /// notices that it has waited, so the longer of the two counts.
+    PeerTiming timing;
     uint64_t boot_id = 0;
     uint32_t incoming_session = 0;
     WalPosition wal_position;
@@ -140,6 +156,9 @@ class PeerTransport {
   void update_peer_state(Peer& peer);
   void update_clock_reference();
   void reconnect_peer(const Peer& peer);
+  void compare_response_times();
+  /// Pings the links of slow servers, which otherwise carry too few frames to show packet loss.
+  void probe_slow_links(size_t remaining_count);
 
   Environment& environment_;
   const ReplicaHostOptions& options_;
@@ -154,6 +173,8 @@ class PeerTransport {
   MonotonicTime last_tick_time_;
   ServerHealth health_;
   size_t full_peer_count_ = 0;
+  SlowServerDetector slow_detector_;
+  ServerId left_behind_id_;
   std::map<ServerId, Peer> peers_;
   std::vector<Address> relay_addresses_;
   absl::flat_hash_map<ServerId, Peer*> peer_index_;
@@ -161,6 +182,8 @@ class PeerTransport {
   std::vector<LogEntry> received_entries_;
   prometheus::Counter& sent_frames_;
   prometheus::Counter& peer_failures_;
+  prometheus::Gauge& slow_gauge_;
+  prometheus::Gauge& round_trip_gauge_;
 };
 
 }  // namespace nyala

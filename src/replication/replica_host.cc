@@ -20,6 +20,8 @@ constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
 /// Leaderships return to a server only after it has been healthy for this long, a few per tick.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
+/// They leave a slow server this many times faster.
+constexpr size_t kSlowLeaderSpeedup = 32;
 /// A host whose WAL waits for space counts as hung once this many messages wait for the WAL.
 constexpr size_t kMaxTasksAwaitingSpace = 10'000;
 constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
@@ -195,6 +197,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
+  bool is_slow() const override {
+    return context_->transport->is_server_slow(context_->options.server_id);
+  }
   Result<void> check_health() const override {
     if (const std::optional<Error> error = context_->wal->get_blocking_error()) {
       return make_error(ErrorCode::kUnavailable, "the WAL cannot be written: {}",
@@ -424,10 +429,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
     size_t request_count = 0;
     for (HostedReplica* replica : live_replicas_) {
-      if (replica->request_preferred_leadership() &&
-          ++request_count == kLeadershipRequestsPerTick) {
-        return;
-      }
+      request_count += replica->request_preferred_leadership() *
+                       (replica->has_slow_leader() ? 1 : kSlowLeaderSpeedup);
+      if (request_count >= kLeadershipRequestsPerTick * kSlowLeaderSpeedup) return;
     }
   }
 

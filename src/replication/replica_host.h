@@ -310,6 +310,8 @@ class ReplicaHost {
 
   /// True while one WAL write has taken longer than disk_hang_timeout.
   virtual bool is_disk_hung() const = 0;
+  /// True while this server is lastingly slower than its peers, which then take its leaderships.
+  virtual bool is_slow() const = 0;
   /// Returns kUnavailable while the WAL cannot be written or a replica has failed. The message has
   /// no path and no data, so anyone may see it.
   virtual Result<void> check_health() const = 0;
@@ -329,7 +331,8 @@ class ReplicaHost {
 
   /// Sets the write pressure that this server's frames report, so that leaders can slow down.
   virtual void set_write_pressure(uint8_t percent) = 0;
-  /// Returns the highest that a live peer in one of this server's groups has reported.
+  /// Returns the highest that a live peer in one of this server's groups has reported, except for
+  /// one slow peer that is left behind.
   virtual uint8_t get_peer_write_pressure() const = 0;
 };
 

@@ -106,6 +106,7 @@ void Heartbeater::send_heartbeat() {
     add_statistics(request);
   }
   request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
+  request.set_is_slow(host.is_slow());
   request.set_refuses_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),

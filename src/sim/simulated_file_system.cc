@@ -88,9 +88,10 @@ void SimulatedFileSystem::start_durable_write() {
 }
 
 void SimulatedFileSystem::finish_durable_write(Result<void> result) {
-  const Duration delay = faults_.is_hung
-                             ? std::chrono::milliseconds(50)
-                             : scheduler_.draw_delay(scheduler_.get_options().max_disk_delay);
+  const Duration delay =
+      faults_.is_hung
+          ? std::chrono::milliseconds(50)
+          : scheduler_.draw_delay(scheduler_.get_options().max_disk_delay) + faults_.write_delay;
   scheduler_.schedule_event(process_, delay, [this, result = std::move(result)]() mutable {
     if (faults_.is_hung) return finish_durable_write(std::move(result));
     DurableWrite write = std::move(durable_writes_.front());

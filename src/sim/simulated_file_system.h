@@ -9,6 +9,7 @@
 namespace nyala::sim {
 
 struct DiskFaults {
+  Duration write_delay{};
   bool is_hung = false;
   bool is_full = false;
   bool is_copy_on_write = false;

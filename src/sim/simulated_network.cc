@@ -200,9 +200,20 @@ void NetworkFabric::transmit_packet(const EndpointPointer& receiver,
                                     std::optional<SharedBytes> frame) {
   if (receiver->is_closed) return;
   receiver->input_bytes += frame ? frame->get_size() : 0;
-  const Duration delay = scheduler_.draw_delay(scheduler_.get_options().max_network_delay);
+  Duration delay = scheduler_.draw_delay(scheduler_.get_options().max_network_delay);
+  if (const Host& sender = hosts_[receiver->peer_host_name];
+      sender.send_delay_probability > 0 &&
+      scheduler_.get_random().draw_bool(sender.send_delay_probability)) {
+    delay += sender.send_delay;
+  }
   receiver->input.push_back({scheduler_.get_time() + delay, std::move(frame)});
   schedule_delivery(receiver);
+}
+
+void NetworkFabric::set_send_delay(const std::string& host_name, Duration delay,
+                                   double probability) {
+  hosts_[host_name].send_delay = delay;
+  hosts_[host_name].send_delay_probability = probability;
 }
 
 void NetworkFabric::schedule_delivery(const EndpointPointer& receiver) {

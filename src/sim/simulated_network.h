@@ -22,6 +22,7 @@ class NetworkFabric {
 
   void set_link_blocked(const std::string& source, const std::string& target, bool is_blocked);
   void unblock_links();
+  void set_send_delay(const std::string& host_name, Duration delay, double probability);
   void reset_connections(const std::string& host_name);
 
  private:
@@ -34,6 +35,8 @@ class NetworkFabric {
   struct Host {
     std::shared_ptr<EventOwner> process;
     bool is_powered_off = false;
+    Duration send_delay{};
+    double send_delay_probability = 0;
     std::map<uint64_t, EndpointPointer> endpoints;
     /// The peers of connections that a power loss ended silently.
     std::vector<EndpointPointer> orphaned_peers;

@@ -178,6 +178,7 @@ class Machine final : public SimulatedMachine {
   void set_wall_clock_offset(Duration offset) override { hardware_.wall_clock_offset = offset; }
 
   void set_executor_delay(Duration delay) override { hardware_.executor_delay = delay; }
+  void set_disk_delay(Duration delay) override { hardware_.disk_faults.write_delay = delay; }
   void set_disk_hung(bool is_hung) override { hardware_.disk_faults.is_hung = is_hung; }
   void set_disk_full(bool is_full) override { hardware_.disk_faults.is_full = is_full; }
   void set_copy_on_write(bool is_copy_on_write) override {
@@ -248,6 +249,9 @@ class SimulationImpl final : public Simulation {
     world_.fabric.set_link_blocked(source, target, is_blocked);
   }
   void unblock_links() override { world_.fabric.unblock_links(); }
+  void set_send_delay(const std::string& host_name, Duration delay, double probability) override {
+    world_.fabric.set_send_delay(host_name, delay, probability);
+  }
   void reset_connections(const std::string& host_name) override {
     world_.fabric.reset_connections(host_name);
   }

@@ -52,6 +52,8 @@ class SimulatedMachine {
 
   /// Adds `delay` to every executor task, as a saturated CPU or a slow disk does.
   virtual void set_executor_delay(Duration delay) = 0;
+  /// Adds `delay` to every write_durably.
+  virtual void set_disk_delay(Duration delay) = 0;
   /// While hung, write_durably does not complete.
   virtual void set_disk_hung(bool is_hung) = 0;
   /// While full, a write that extends a file fails with kDiskFull.
@@ -97,6 +99,9 @@ class Simulation {
   virtual void set_link_blocked(const std::string& source, const std::string& target,
                                 bool is_blocked) = 0;
   virtual void unblock_links() = 0;
+  /// Adds `delay` to each frame that `host_name` sends, with `probability`. Later frames of the
+  /// connection wait for it, as they do for a lost TCP packet.
+  virtual void set_send_delay(const std::string& host_name, Duration delay, double probability) = 0;
   /// Resets the connections of `host_name`, which loses the frames in flight.
   virtual void reset_connections(const std::string& host_name) = 0;
   virtual void set_fault_injection(bool is_enabled) = 0;

@@ -162,7 +162,9 @@ void add_fault_options(CLI::App& command, FaultOptions& fault) {
                    {"kill-each", FaultKind::kKillEach},
                    {"kill-all", FaultKind::kKillAll},
                    {"pause-scans", FaultKind::kPauseScans},
-                   {"overload", FaultKind::kOverload}},
+                   {"overload", FaultKind::kOverload},
+                   {"stutter", FaultKind::kStutter},
+                   {"busy-server", FaultKind::kBusyServer}},
                   "Fault to inject");
   command
       .add_option("--fault-start", fault.start_seconds,

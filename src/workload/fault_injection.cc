@@ -1,6 +1,7 @@
 #include "workload/fault_injection.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sched.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -19,6 +20,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kBusyProcessesPerCpu = 3;
+constexpr size_t kBusyProcessesPerServer = 16;
+constexpr Duration kStutterPause = 300ms;
+constexpr Duration kStutterGap = 700ms;
 
 Result<void> kill_nodes(const std::string& directory, std::span<const NodeStatus> nodes) {
   for (const NodeStatus& node : nodes) kill(*node.pid, SIGKILL);
@@ -148,18 +152,53 @@ Result<int> start_busy_process() {
   return make_error(ErrorCode::kIoError, "cannot start sh: {}", std::strerror(error_number));
 }
 
-Result<FaultRecord> overload_cpus(const RunContext& context, Clock::time_point end_time) {
+/// The processes inherit the CPU affinity of the calling thread.
+Result<FaultRecord> run_busy_processes(const RunContext& context, size_t process_count,
+                                       Clock::time_point end_time) {
   std::vector<int> pids;
   const absl::Cleanup stop_processes = [&] {
     for (const int pid : pids) kill(pid, SIGKILL);
     for (const int pid : pids) waitpid(pid, nullptr, 0);
   };
-  while (pids.size() < kBusyProcessesPerCpu * get_available_cpu_count()) {
+  while (pids.size() < process_count) {
     ASSIGN_OR_RETURN(const int pid, start_busy_process());
     pids.push_back(pid);
   }
   context.sleep_until(end_time);
   return FaultRecord{};
+}
+
+/// Applies to the calling thread and to all threads of `pid`.
+void set_cpu_affinity(int pid, const cpu_set_t& cpus) {
+  sched_setaffinity(0, sizeof cpus, &cpus);
+  std::error_code error;
+  for (const auto& thread :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), error)) {
+    sched_setaffinity(std::stoi(thread.path().filename()), sizeof cpus, &cpus);
+  }
+}
+
+/// Confines a server to one CPU, which it shares with busy processes.
+Result<FaultRecord> starve_server(const RunContext& context, int pid, Clock::time_point end_time) {
+  cpu_set_t all_cpus{};
+  cpu_set_t one_cpu{};
+  const int cpu = sched_getcpu();
+  if (cpu < 0 || sched_getaffinity(0, sizeof all_cpus, &all_cpus) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot read the CPU affinity: {}",
+                      std::strerror(errno));
+  }
+  CPU_SET(cpu, &one_cpu);
+  set_cpu_affinity(pid, one_cpu);
+  const absl::Cleanup restore_affinity = [&] { set_cpu_affinity(pid, all_cpus); };
+  return run_busy_processes(context, kBusyProcessesPerServer, end_time);
+}
+
+FaultRecord pause_repeatedly(const RunContext& context, int pid, Clock::time_point end_time) {
+  while (Clock::now() < end_time) {
+    pause_processes(context, {pid}, Clock::now() + kStutterPause);
+    if (!context.sleep_until(Clock::now() + kStutterGap)) break;
+  }
+  return {};
 }
 
 }  // namespace
@@ -179,16 +218,19 @@ Result<FaultRecord> inject_fault(RunContext& context, FaultKind fault, const std
   std::erase_if(nodes, [&](const NodeStatus& node) {
     return !node.pid || (fault != FaultKind::kKillAll && node.role != NodeRole::kTabletServer);
   });
+  const NodeStatus& server = nodes.at(context.dataset.get_seed() % nodes.size());
   if (fault == FaultKind::kKill || fault == FaultKind::kPause || fault == FaultKind::kWipe) {
-    return fail_server(context, fault, directory,
-                       nodes.at(context.dataset.get_seed() % nodes.size()), fault_range);
+    return fail_server(context, fault, directory, server, fault_range);
   }
   if (!context.sleep_until(fault_range.start)) return FaultRecord{};
   if (fault == FaultKind::kKillEach)
     return kill_each_server(context, directory, nodes, fault_range);
   if (fault == FaultKind::kKillAll) return restart_cluster(directory, nodes);
   if (fault == FaultKind::kPauseScans) return pause_long_scans(context, fault_range.end);
-  return overload_cpus(context, fault_range.end);
+  if (fault == FaultKind::kStutter) return pause_repeatedly(context, *server.pid, fault_range.end);
+  if (fault == FaultKind::kBusyServer) return starve_server(context, *server.pid, fault_range.end);
+  return run_busy_processes(context, kBusyProcessesPerCpu * get_available_cpu_count(),
+                            fault_range.end);
 }
 
 }  // namespace nyala::workload

@@ -55,7 +55,9 @@ enum class FaultKind : uint8_t {
   kKillEach,
   kKillAll,
   kPauseScans,
-  kOverload
+  kOverload,
+  kStutter,
+  kBusyServer
 };
 
 struct FaultOptions {

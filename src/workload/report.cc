@@ -9,6 +9,8 @@ namespace nyala::workload {
 namespace {
 
 constexpr double kReplicaCount = 3;
+/// The time that the cluster has to adapt to a lasting fault.
+constexpr Duration kSettlingTime = std::chrono::seconds(5);
 
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
@@ -129,13 +131,19 @@ Json summarize_fault(const Measurements& measurements, TimeRange fault_range,
   const auto get_longest_stall_ms = [&](std::span<const LatencySample> samples) {
     return samples.empty() ? Json() : summarize_latencies(samples, affected_range)["max_ms"];
   };
+  const TimeRange healthy_range{measurements.time_range.start, affected_range.start};
+  const TimeRange settled_range{fault_range.start + kSettlingTime, fault_range.end};
   return {
       {"start_seconds", get_seconds(fault_range.start - measurements.time_range.start)},
       {"end_seconds", get_seconds(fault_range.end - measurements.time_range.start)},
       {"longest_write_stall_ms", get_longest_stall_ms(measurements.write_latencies)},
       {"unaffected_write_stall_ms", get_longest_stall_ms(record.unaffected_write_latencies)},
-      {"query_p99_before_ms",
-       get_query_p99_ms(measurements, {measurements.time_range.start, affected_range.start})},
+      {"query_p99_before_ms", get_query_p99_ms(measurements, healthy_range)},
+      {"query_p99_settled_ms", get_query_p99_ms(measurements, settled_range)},
+      {"write_p99_before_ms",
+       summarize_latencies(measurements.write_latencies, healthy_range)["p99_ms"]},
+      {"write_p99_settled_ms",
+       summarize_latencies(measurements.write_latencies, settled_range)["p99_ms"]},
       {"query_p99_after_ms",
        get_query_p99_ms(measurements, {fault_range.start, fault_range.start + kSampleInterval})},
       {"restart_seconds", get_seconds(record.restart_duration)}};

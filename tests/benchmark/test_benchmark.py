@@ -22,6 +22,8 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
         ["--scatter-active", "--churn", "0.2", "--memory-limit", "128MiB"],
         ["--fault", "kill"],
         ["--fault", "pause"],
+        ["--fault", "stutter"],
+        ["--fault", "busy-server"],
         ["--fault", "wipe"],
         ["--fault", "kill-all"],
     ],

@@ -176,6 +176,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       machine.set_executor_delay(draw_duration(random_, 300ms));
       return schedule_undo(draw_fault_duration(), [&machine] { machine.set_executor_delay({}); });
     }
+    case FaultKind::kSlowServer:
+      return slow_down_server();
     case FaultKind::kIsolationFromPeers:
       return isolate_from_peers();
     case FaultKind::kClockJump: {
@@ -233,6 +235,20 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
     if (kind == FaultKind::kIsolation || !blocks_output)
       block_link(host_names_[index], host_name, duration);
   }
+}
+
+// It is always the same server, because it takes seconds until its peers take its leaderships.
+void FaultInjector::slow_down_server() {
+  const SimulatedNode& node = *fault_targets_.front().node;
+  const Duration delay = 20ms + draw_duration(random_, 60ms);
+  const Duration duration = 3s + draw_fault_duration();
+  if (random_.draw_bool(0.5)) {
+    node.get_machine().set_disk_delay(delay);
+    return schedule_undo(duration, [&node] { node.get_machine().set_disk_delay({}); });
+  }
+  simulation_.set_send_delay(node.get_host_name(), delay, draw_element(random_, {0.1, 1.0}));
+  schedule_undo(duration,
+                [this, &node] { simulation_.set_send_delay(node.get_host_name(), {}, 0); });
 }
 
 void FaultInjector::isolate_from_peers() {

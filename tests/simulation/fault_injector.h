@@ -47,6 +47,7 @@ class FaultInjector {
   void schedule_fault();
   void inject_fault(FaultKind kind);
   void inject_network_fault(FaultKind kind);
+  void slow_down_server();
   void isolate_from_peers();
   void depose_leader();
   void inject_disk_fault(FaultKind kind);

@@ -118,6 +118,7 @@ std::string_view format_as(FaultKind kind) {
       "graceful_restart",
       "pause",
       "slow_executor",
+      "slow_server",
       "isolation",
       "isolation_from_peers",
       "deposed_leader",

@@ -21,6 +21,7 @@ enum class FaultKind : uint8_t {
   kGracefulRestart,
   kPause,
   kSlowExecutor,
+  kSlowServer,
   kIsolation,
   kIsolationFromPeers,
   kDeposedLeader,
