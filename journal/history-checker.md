@@ -76,7 +76,7 @@ The first patch failed 11 of 200 seeds, but only on an assertion that it had bro
 
 | Defect | Frequency |
 |---|---|
-| Dropping any table failed `REPEATABLE READ` transactions on other tables with 42P01, because their snapshot asks the leaders of all tables | 190 times in 90 s |
+| Dropping any table failed `REPEATABLE READ` transactions on other tables with 42P01, because their snapshot asks the leaders of all tables | 194 times in 90 s |
 | During a copy-and-swap, a query on another gateway got 42P01 for the swapped name | 4 times in 50 swaps |
 
 **Run time.** The outage tests also run the ledger, at no measurable cost: two of them took 66 s with it and 65 s without, on 2 cores of a
