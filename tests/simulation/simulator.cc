@@ -138,8 +138,11 @@ class Simulator {
     RETURN_IF_ERROR(run_operation<void>("the search for commit timestamps", [&](auto on_result) {
       find_commit_timestamps(process_->client, ledger, read, on_result);
     }));
+    // An abandoned commit may execute after this read, where a client's later read shows it.
+    const bool is_last_read = std::ranges::all_of(
+        ledger.history.reads, [&](const auto& other) { return other.timestamp <= read.timestamp; });
     ledger.history.reads.push_back(std::move(read));
-    return check_ledger(ledger.history);
+    return is_last_read ? check_ledger(ledger.history) : verify_ledger();
   }
 
   template <class T, class Start>
