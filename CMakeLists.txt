@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.29)
 project(nyala VERSION 0.3.0 LANGUAGES C CXX)
 
 option(NYALA_MIMALLOC "Link the executables with mimalloc" OFF)
-option(NYALA_SANITIZER "The build is instrumented, so PostgreSQL and Python cannot load it" OFF)
+option(NYALA_SANITIZER "The build is instrumented, so Python cannot load it" OFF)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)

@@ -4,8 +4,9 @@ JOBS ?= $(shell nproc)
 RUN := scripts/with-toolchain
 BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
+PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: configure build test unit-test demo lint format package clean
+.PHONY: configure build test unit-test sql-test sanitizer-test demo lint format package clean
 
 configure:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
@@ -13,11 +14,20 @@ configure:
 build: configure
 	$(COMPILE)
 
-unit-test: build
+unit-test: configure
+	$(COMPILE) --target unit_tests
 	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
 
-test: unit-test
-	NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+test: build unit-test
+	$(PYTEST)
+
+sql-test: configure
+	$(COMPILE) --target nyala nyala_gateway
+	$(PYTEST) tests/sql
+
+sanitizer-test:
+	$(MAKE) unit-test sql-test PRESET=asan
+	$(MAKE) unit-test PRESET=tsan
 
 demo: configure
 	$(COMPILE) --target nyala nyala_gateway

@@ -1,3 +1,6 @@
+# Builds what ctest runs, and nothing else.
+add_custom_target(unit_tests)
+
 # nyala_add_component(NAME [DEPENDS ...] [TEST_DEPENDS ...])
 #
 # Builds the current directory as the static library nyala_NAME from its *.cc and *.proto files.
@@ -28,6 +31,7 @@ function(nyala_add_component name)
                                                GTest::gtest_main)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          TEST_PREFIX ${name}. PROPERTIES TIMEOUT 900)
+    add_dependencies(unit_tests ${name}_test)
   endif()
 endfunction()
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,7 @@ import psycopg
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("NYALA_BUILD", "build/release")
+SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|\w+\.\w+:\d+:\d+: runtime error: ")
 
 
 def wait_until[T](condition: Callable[[], T], timeout: float = 120) -> T:
@@ -64,6 +66,7 @@ class Cluster:
                 shutil.copy(node["log_path"], self.directory / "logs" / f"{node['name']}.log")
             shutil.rmtree(node["data_directory"], ignore_errors=True)
         (self.directory / "cluster.json").unlink()
+        self._check_sanitizer_reports()
 
     def get_status(self) -> dict:
         return json.loads(self.run_command("cluster", "status", "--json").stdout)
@@ -122,6 +125,13 @@ class Cluster:
         """Kills the node and replaces its data directory with a copy from save_disk."""
         self.wipe_node(name)
         shutil.copytree(image_directory, self.get_node(name)["data_directory"])
+
+    def _check_sanitizer_reports(self) -> None:
+        """Replication hides the exit of one server from a test, so this reads the logs."""
+        for path in (self.directory / "logs").glob("*.log"):
+            log = path.read_text(errors="replace")
+            if report := SANITIZER_REPORT.search(log):
+                raise AssertionError(f"{path}:\n{log[report.start() :][:8000]}")
 
     def _send_signal(self, names, signal_number: int) -> None:
         for node in self.get_status()["nodes"]:

@@ -2,10 +2,7 @@
 add_executable(gateway_test ddl/ddl_payload.cc ddl/ddl_payload_test.cc)
 target_link_libraries(gateway_test PRIVATE nyala_common GTest::gtest_main)
 gtest_discover_tests(gateway_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX gateway.)
-
-if(NYALA_SANITIZER)
-  return()
-endif()
+add_dependencies(unit_tests gateway_test)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
