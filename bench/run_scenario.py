@@ -93,7 +93,7 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
             {"write-rate": 0},
             lambda report: {"write-rate": 3 * report["write_rows_per_second"]},
         ),
-        "small-memory-10m": make_small_memory_scenario(10_000_000),
+        "small-memory-40m": make_small_memory_scenario(40_000_000),
         "small-memory-100m": make_small_memory_scenario(100_000_000),
         "long-scans": Scenario(
             long_scans

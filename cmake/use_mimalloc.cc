@@ -5,31 +5,33 @@
 #include <malloc.h>
 #include <mimalloc.h>
 
+#include <atomic>
 #include <cstdint>
 #include <new>
 
 namespace {
 
 /// Larger objects come from glibc's malloc.
-constinit size_t max_mimalloc_bytes = SIZE_MAX;
+constinit std::atomic<size_t> max_mimalloc_bytes = SIZE_MAX;
+
+size_t get_max_mimalloc_bytes() { return max_mimalloc_bytes.load(std::memory_order_relaxed); }
 
 void* allocate_object(size_t size) {
-  if (size <= max_mimalloc_bytes) return mi_new(size);
+  if (size <= get_max_mimalloc_bytes()) return mi_new(size);
   if (void* object = malloc(size)) return object;
   throw std::bad_alloc();
 }
 
 void free_object(void* object) {
-  if (max_mimalloc_bytes == SIZE_MAX || mi_is_in_heap_region(object)) return mi_free(object);
+  if (get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object)) return mi_free(object);
   free(object);
 }
 
 }  // namespace
 
-void nyala::share_large_object_heap() {
-  max_mimalloc_bytes = 8 << 10;
-  mallopt(M_ARENA_MAX, 1);
-}
+void nyala::use_one_malloc_arena() { mallopt(M_ARENA_MAX, 1); }
+
+void nyala::share_large_object_heap(size_t min_bytes) { max_mimalloc_bytes = min_bytes; }
 
 void nyala::release_free_memory() {
   mi_collect(/*force=*/true);

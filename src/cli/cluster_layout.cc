@@ -27,7 +27,6 @@ constexpr char kLayoutFileName[] = "cluster.json";
 constexpr size_t kDefaultReplicationFactor = 3;
 /// The rest is left to the gateways, the clients and the page cache.
 constexpr double kTabletServerMemoryShare = 0.6;
-constexpr uint64_t kMinMemoryLimitBytes = 32 << 20;
 
 struct RoleLimits {
   NodeRole role;
@@ -133,11 +132,12 @@ Result<void> ClusterLayout::apply_options(const LocalClusterOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the ports of an existing cluster cannot change: omit --base-port");
   }
-  if (options.memory_limit_bytes.value_or(kMinMemoryLimitBytes) < kMinMemoryLimitBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "--memory-limit must be at least {} MiB",
-                      kMinMemoryLimitBytes >> 20);
-  }
   memory_limit_bytes_ = options.memory_limit_bytes.value_or(memory_limit_bytes_);
+  if ((options.memory_limit_bytes || memory_limit_bytes_ != 0) &&
+      memory_limit_bytes_ < kMinServerMemoryBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--memory-limit must be at least {} MiB",
+                      kMinServerMemoryBytes >> 20);
+  }
   master_flags_ = options.master_flags.value_or(master_flags_);
   tablet_server_flags_ = options.tablet_server_flags.value_or(tablet_server_flags_);
   const bool is_new = nodes_.empty();
@@ -296,8 +296,9 @@ std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node
     add_default_flag(arguments, flags, "--threads",
                      std::max<size_t>(2, (get_available_cpu_count() - 1) / server_count + 1));
     add_default_flag(arguments, flags, "--memory-limit",
-                     memory_limit_bytes_ != 0 ? memory_limit_bytes_
-                                              : std::max(kMinMemoryLimitBytes, memory_share_bytes));
+                     memory_limit_bytes_ != 0
+                         ? memory_limit_bytes_
+                         : std::max(kMinServerMemoryBytes, memory_share_bytes));
   }
   arguments.append_range(flags);
   return arguments;

@@ -79,7 +79,7 @@ void prefault_heap(std::stop_token stop_token, size_t limit_bytes) {
     const size_t resident_bytes = read_resident_bytes();
     poll_interval =
         resident_bytes < kMinResidentBytes / 4 ? kSmallProcessPollInterval : kPollInterval;
-    if (resident_bytes < kMinResidentBytes || resident_bytes > limit_bytes / 4 * 3) continue;
+    if (resident_bytes < kMinResidentBytes || resident_bytes > limit_bytes) continue;
     std::vector<uintptr_t> pages =
         find_next_free_pages(std::min(resident_bytes / 8 / kBlockBytes, kMaxBlockCount));
     if (pages == resident_pages) continue;

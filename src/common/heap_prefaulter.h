@@ -13,7 +13,7 @@ namespace nyala {
 /// Requires an allocator that reuses its lowest free addresses and keeps freed memory resident.
 class HeapPrefaulter {
  public:
-  /// Adds no memory once the process is near `limit_bytes`.
+  /// Adds no memory once the process is above `limit_bytes`.
   explicit HeapPrefaulter(size_t limit_bytes);
 
  private:

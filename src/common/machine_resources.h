@@ -8,10 +8,22 @@
 
 namespace nyala {
 
-/// Returns the memory of the machine, or the limit of the container if that is lower.
+/// The least --memory-limit within which a tablet server's process stays.
+inline constexpr size_t kMinServerMemoryBytes = size_t{256} << 20;
+
+struct CgroupLimits {
+  size_t memory_bytes = SIZE_MAX;
+  size_t cpu_count = SIZE_MAX;
+};
+
+/// Returns the lowest limits of this process's cgroups and their ancestors, of versions 1 and 2.
+/// `root` is prepended to every path.
+CgroupLimits read_cgroup_limits(const std::string& root = "");
+
+/// Returns the memory of the machine, or the cgroups' limit if that is lower.
 size_t get_available_memory_bytes();
 
-/// Returns the number of CPUs in the affinity mask, or the container's quota if that is lower.
+/// Returns the number of CPUs in the affinity mask, or the cgroups' quota if that is lower.
 size_t get_available_cpu_count();
 
 /// Returns the number after `label` in a /proc file of "label value" lines, or 0.

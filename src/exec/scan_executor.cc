@@ -67,6 +67,7 @@ class ScanExecutor::Implementation {
     return aggregation_ ? static_cast<ResultState&>(*aggregation_) : *row_buffer_;
   }
   const ScanCounters& get_counters() const { return counters_; }
+  size_t get_scratch_bytes() { return evaluator_.get_arena().get_size_bytes(); }
 
  private:
   NodeIndex get_first_sort_node() const {
@@ -242,6 +243,8 @@ ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }
 size_t ScanExecutor::get_size_bytes() const {
   return implementation_->get_state().get_size_bytes();
 }
+
+size_t ScanExecutor::get_scratch_bytes() const { return implementation_->get_scratch_bytes(); }
 
 const ScanCounters& ScanExecutor::get_counters() const { return implementation_->get_counters(); }
 

@@ -78,6 +78,8 @@ class ScanExecutor {
 
   /// The memory that the state occupies. For a streaming plan, about the size of the result.
   size_t get_size_bytes() const;
+  /// The memory that is kept for the intermediate values of a block.
+  size_t get_scratch_bytes() const;
   const ScanCounters& get_counters() const;
 
  private:

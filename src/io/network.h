@@ -28,6 +28,9 @@ struct ConnectionCallbacks {
   /// The last callback. The code is kUnavailable or kPermissionDenied if no frame was delivered to
   /// the peer, and kConnectionLost otherwise.
   std::function<void(const Error& error)> on_close;
+  /// Replaces on_frame for a frame above NetworkMemoryLimits::max_request_bytes, of which only the
+  /// first 64 bytes are kept.
+  std::function<void(SharedBytes prefix, const Error& error)> on_oversized_frame;
 };
 
 /// Destroying a connection closes it without a callback, and is allowed inside a callback.
@@ -42,6 +45,9 @@ class Connection {
   virtual PeerRole get_peer_role() const = 0;
   /// True if it was accepted with a descriptor that is reserved for servers and administrators.
   virtual bool exceeds_client_limit() const { return false; }
+  /// Exempts an accepted connection from NetworkMemoryLimits, because its peer is a server, which
+  /// has flow control of its own.
+  virtual void exempt_from_limits() {}
   /// True if the peer's machine answered that no process listens at the address.
   virtual bool is_refused() const = 0;
 };
@@ -50,6 +56,23 @@ class Connection {
 class Listener {
  public:
   virtual ~Listener() = default;
+};
+
+/// Bounds on the buffers of accepted connections.
+struct NetworkMemoryLimits {
+  /// Of all idle connections. A further one has Connection::exceeds_client_limit.
+  size_t connection_bytes = SIZE_MAX;
+  /// Of all partly received frames. A further frame waits, unless it is the only one.
+  size_t request_bytes = SIZE_MAX;
+  size_t max_request_bytes = SIZE_MAX;
+  /// Of all unsent frames. Above it, the clients that read nothing are disconnected.
+  size_t response_bytes = SIZE_MAX;
+};
+
+struct NetworkMemoryUsage {
+  size_t total_bytes = 0;
+  /// The part that NetworkMemoryLimits::response_bytes applies to.
+  size_t response_bytes = 0;
 };
 
 class Network {
@@ -63,6 +86,10 @@ class Network {
                                                       ConnectionCallbacks callbacks) = 0;
   virtual Result<std::unique_ptr<Listener>> open_listener(const Address& address,
                                                           AcceptCallback on_accept) = 0;
+
+  /// The defaults are for networks whose buffers are not in this process.
+  virtual void limit_memory(const NetworkMemoryLimits& limits) {}
+  virtual NetworkMemoryUsage get_memory_usage() const { return {}; }
 };
 
 }  // namespace nyala

@@ -332,7 +332,12 @@ class RpcServer::Impl {
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
-          .on_close = [this, session_id](const Error&) { sessions_.erase(session_id); }};
+          .on_close = [this, session_id](const Error&) { sessions_.erase(session_id); },
+          .on_oversized_frame =
+              [this, session_id](SharedBytes prefix, const Error& error) {
+                RpcResponder(sessions_.at(session_id), split_header(prefix).call_id, 0)
+                    .send_error(error);
+              }};
     };
     ASSIGN_OR_RETURN(listener_, network_.open_listener(address, on_accept));
     return {};
@@ -394,13 +399,17 @@ class RpcServer::Impl {
                             fmt::format("method {} requires {} credentials; the caller has {}",
                                         method, found->second.required_role, session->get_role())});
     } else if (!session->is_admitted && found->second.required_role < PeerRole::kAdmin) {
-      responder.send_error({ErrorCode::kUnavailable,
-                            "the server has too many connections for its descriptor limit"});
+      responder.send_error(
+          {ErrorCode::kUnavailable,
+           "the server has too many connections for its descriptor or memory limit"});
       close_unless_admitted(session_id, kRefusalCloseDelay);
     } else if (const Result<void> current = check_generation(generation, fence); !current) {
       responder.send_error(current.error());
     } else {
       session->is_admitted = true;
+      if (found->second.required_role == PeerRole::kServer) {
+        session->connection->exempt_from_limits();
+      }
       const auto handler = found->second.handler;
       (*handler)(std::move(frame), std::move(responder));
     }

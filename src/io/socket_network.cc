@@ -25,6 +25,7 @@ class SocketConnection final : public Connection {
   }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   bool exceeds_client_limit() const override { return exceeds_client_limit_; }
+  void exempt_from_limits() override { stream_->exempt_from_limits(); }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
   bool is_refused() const override { return stream_->is_refused(); }
 
@@ -35,6 +36,7 @@ class SocketConnection final : public Connection {
 
 struct Acceptor {
   AsioEventLoop& loop;
+  std::shared_ptr<SocketMemory> memory;
   tcp::acceptor socket;
   asio::ssl::context* tls_context;
   Network::AcceptCallback on_accept;
@@ -44,15 +46,17 @@ struct Acceptor {
 void admit_connection(Acceptor& acceptor, tcp::socket socket) {
   const auto budget = DescriptorBudget::read_budget();
   const auto descriptor = static_cast<size_t>(socket.native_handle());
-  const bool exceeds_client_limit = descriptor >= budget.client_end;
+  const bool exceeds_client_limit =
+      descriptor >= budget.client_end || !acceptor.memory->has_connection_capacity();
   if (const MonotonicTime now = acceptor.loop.get_monotonic_time();
       exceeds_client_limit && now >= acceptor.next_warning_time) {
     acceptor.next_warning_time = now + kLimitWarningInterval;
-    spdlog::warn("refusing new clients: {} descriptors are open; raise RLIMIT_NOFILE (ulimit -n)",
-                 descriptor);
+    spdlog::warn("refusing new clients: {} descriptors are open; raise {}", descriptor,
+                 descriptor >= budget.client_end ? "RLIMIT_NOFILE (ulimit -n)" : "--memory-limit");
   }
   if (descriptor >= budget.connection_end) return;
-  const auto stream = std::make_shared<SocketStream>(acceptor.loop, std::move(socket), "a client");
+  const auto stream =
+      std::make_shared<SocketStream>(acceptor.loop, acceptor.memory, std::move(socket), "a client");
   stream->start_stream(acceptor.tls_context, acceptor.on_accept(std::make_unique<SocketConnection>(
                                                  stream, exceeds_client_limit)));
 }
@@ -95,7 +99,7 @@ class SocketNetwork final : public Network {
   std::unique_ptr<Connection> open_connection(const Address& address,
                                               ConnectionCallbacks callbacks) override {
     const auto stream =
-        std::make_shared<SocketStream>(loop_, tcp::socket(loop_.get_context()), address);
+        std::make_shared<SocketStream>(loop_, memory_, tcp::socket(loop_.get_context()), address);
     // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
     loop_.defer_task([this, stream, callbacks = std::move(callbacks)]() mutable {
       stream->start_stream(tls_context_.get(), std::move(callbacks), &resolver_);
@@ -120,15 +124,19 @@ class SocketNetwork final : public Network {
       tcp::acceptor socket(loop_.get_context(), endpoint);
       fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
       return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
-          loop_, std::move(socket), tls_context_.get(), std::move(on_accept)));
+          loop_, memory_, std::move(socket), tls_context_.get(), std::move(on_accept)));
     } catch (const asio::system_error& error) {
       return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
                         error.code().message());
     }
   }
 
+  void limit_memory(const NetworkMemoryLimits& limits) override { memory_->set_limits(limits); }
+  NetworkMemoryUsage get_memory_usage() const override { return memory_->get_usage(); }
+
  private:
   AsioEventLoop& loop_;
+  const std::shared_ptr<SocketMemory> memory_ = std::make_shared<SocketMemory>(loop_);
   HostResolver resolver_;
   const std::unique_ptr<asio::ssl::context> tls_context_;
   const bool is_insecure_;

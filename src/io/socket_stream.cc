@@ -22,6 +22,9 @@ constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
 /// A peer that lets this much accumulate is disconnected.
 constexpr size_t kMaxQueuedBytes = 4 * kMaxMessageBytes;
 constexpr size_t kMaxRetainedOutputBytes = 1 << 20;
+/// The buffers of Asio and OpenSSL for one connection.
+constexpr size_t kTlsStateBytes = 96 << 10;
+constexpr size_t kOversizedPrefixBytes = 64;
 
 void configure_socket(tcp::socket& socket) {
   const auto set_tcp_option = [&](int option, int value) {
@@ -56,6 +59,8 @@ void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallb
                                 HostResolver* resolver) {
   callbacks_ = std::move(callbacks);
   if (state_ == State::kClosed) return;
+  is_limited_ = resolver == nullptr;
+  update_charge();
   handshake_timer_ = loop_.start_timer(kHandshakeTimeout, [self = shared_from_this()] {
     self->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
   });
@@ -68,6 +73,7 @@ void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallb
         loop_.cancel_timer(handshake_timer_);
         state_ = State::kOpen;
         input_buffer_ = std::make_unique_for_overwrite<char[]>(kInputBufferBytes);
+        update_charge();
         start_read();
         schedule_write();
       });
@@ -107,6 +113,32 @@ void SocketStream::close_stream() {
   loop_.cancel_timer(handshake_timer_);
   asio::error_code ignored_error;
   secure_socket_.socket.close(ignored_error);
+  update_charge();
+}
+
+void SocketStream::exempt_from_limits() {
+  if (std::exchange(is_limited_, false)) update_charge();
+}
+
+void SocketStream::update_charge() {
+  SocketMemory::Charge charge;
+  if (state_ != State::kClosed) {
+    const size_t frame_bytes = frame_ ? frame_size_ : 0;
+    const size_t output_bytes =
+        active_output_.capacity() + full_output_capacity_ + queued_output_.capacity();
+    charge.connection_bytes = kInputBufferBytes + (secure_socket_.tls_stream ? kTlsStateBytes : 0);
+    charge.buffer_bytes = frame_bytes + output_bytes;
+    if (is_limited_ && frame_bytes > kInputBufferBytes) charge.request_bytes = frame_bytes;
+    if (is_limited_ && queued_bytes_ > kInputBufferBytes) charge.response_bytes = output_bytes;
+  }
+  memory_->update_charge(*this, std::exchange(charge_, charge), charge);
+}
+
+bool SocketStream::is_input_stalled() const {
+  // Bytes that wait in the kernel show that this process was the slow one.
+  asio::error_code ignored_error;
+  return charge_.request_bytes != 0 && !has_input_progress_ &&
+         secure_socket_.socket.available(ignored_error) == 0;
 }
 
 void SocketStream::fail_stream(Error error) {
@@ -119,7 +151,15 @@ void SocketStream::fail_stream(Error error) {
   callbacks_.on_close(add_context(error, "connection to " + peer_address_).error());
 }
 
+void SocketStream::resume_input() {
+  if (state_ != State::kOpen) return;
+  admission_ = Admission::kGranted;
+  handle_input(0);
+  if (state_ == State::kOpen) start_read();
+}
+
 void SocketStream::start_read() {
+  if (admission_ == Admission::kWaiting) return;
   const asio::mutable_buffer buffer =
       frame_ ? asio::buffer(frame_.get(), frame_size_) + frame_filled_size_
              : asio::buffer(input_buffer_.get(), kInputBufferBytes) + buffered_size_;
@@ -134,32 +174,64 @@ void SocketStream::start_read() {
 }
 
 void SocketStream::handle_input(size_t size) {
+  has_input_progress_ = true;
   if (frame_) {
     frame_filled_size_ += size;
-    if (frame_filled_size_ == frame_size_) deliver_frame();
-    return;
+    if (frame_filled_size_ != frame_size_) return;
+    deliver_frame();
+    return update_charge();
   }
   std::string_view input(input_buffer_.get(), buffered_size_ + size);
-  while (input.size() >= sizeof(FrameLength) && state_ == State::kOpen) {
+  while (state_ == State::kOpen) {
+    const size_t skipped_size = std::min(discarded_size_, input.size());
+    input.remove_prefix(skipped_size);
+    discarded_size_ -= skipped_size;
+    if (input.size() < sizeof(FrameLength)) break;
     frame_size_ = load_unaligned<FrameLength>(input.data());
     if (frame_size_ > kMaxFrameBytes) {
       return fail_stream(
           {ErrorCode::kConnectionLost,
            fmt::format("frame has {} bytes; the limit is {}", frame_size_, kMaxFrameBytes)});
     }
+    if (!allocate_frame()) break;
     input.remove_prefix(sizeof(FrameLength));
-    frame_ = std::make_shared_for_overwrite<char[]>(frame_size_);
     frame_filled_size_ = input.copy(frame_.get(), frame_size_);
     input.remove_prefix(frame_filled_size_);
-    if (frame_filled_size_ == frame_size_) deliver_frame();
+    if (frame_filled_size_ != frame_size_) {
+      update_charge();
+      break;
+    }
+    deliver_frame();
   }
   buffered_size_ = input.size();
   std::memmove(input_buffer_.get(), input.data(), input.size());
 }
 
+bool SocketStream::allocate_frame() {
+  if (is_limited_ && frame_size_ > kInputBufferBytes) {
+    if (frame_size_ > memory_->get_max_request_bytes()) {
+      oversized_frame_size_ = std::exchange(frame_size_, kOversizedPrefixBytes);
+    } else if (std::exchange(admission_, Admission::kNotRequested) != Admission::kGranted &&
+               !memory_->admit_frame(shared_from_this(), frame_size_)) {
+      admission_ = Admission::kWaiting;
+      return false;
+    }
+  }
+  frame_ = std::make_shared_for_overwrite<char[]>(frame_size_);
+  return true;
+}
+
 void SocketStream::deliver_frame() {
   const std::string_view view(frame_.get(), frame_size_);
-  callbacks_.on_frame(SharedBytes(std::exchange(frame_, nullptr), view));
+  SharedBytes frame(std::exchange(frame_, nullptr), view);
+  if (oversized_frame_size_ == 0) return callbacks_.on_frame(std::move(frame));
+  const size_t size = std::exchange(oversized_frame_size_, 0);
+  discarded_size_ = size - frame_size_;
+  const Error error{ErrorCode::kLimitExceeded,
+                    fmt::format("the request has {} bytes; the server's memory limit allows {}",
+                                size, memory_->get_max_request_bytes())};
+  if (!callbacks_.on_oversized_frame) return fail_stream(error);
+  callbacks_.on_oversized_frame(std::move(frame), error);
 }
 
 void SocketStream::send_frame(std::string_view header, std::string_view body) {
@@ -169,44 +241,71 @@ void SocketStream::send_frame(std::string_view header, std::string_view body) {
       self->fail_stream({ErrorCode::kConnectionLost, "the peer does not read its input"});
     });
   }
+  const size_t frame_bytes = sizeof(FrameLength) + header.size() + body.size();
+  if (!queued_output_.empty() && queued_output_.size() + frame_bytes > kMaxRetainedOutputBytes) {
+    full_output_capacity_ += queued_output_.capacity();
+    full_outputs_.push_back(std::exchange(queued_output_, {}));
+  }
+  if (queued_output_.empty()) queued_output_.reserve(frame_bytes);
   ByteWriter writer(queued_output_);
   writer.write_fixed<FrameLength>(header.size() + body.size());
   writer.write_raw(header);
   writer.write_raw(body);
+  if (charge_.response_bytes == 0) has_output_progress_ = true;
+  queued_bytes_ += frame_bytes;
+  update_charge();
   schedule_write();
 }
 
 void SocketStream::schedule_write() {
-  if (is_writing_ || state_ != State::kOpen || queued_output_.empty()) return;
+  if (is_writing_ || state_ != State::kOpen || queued_bytes_ == 0) return;
   is_writing_ = true;
   loop_.defer_socket_write([self = shared_from_this()] { self->write_output(); });
+}
+
+void SocketStream::advance_output(size_t size) {
+  unwritten_output_.remove_prefix(size);
+  queued_bytes_ -= size;
+  has_output_progress_ |= size != 0;
 }
 
 void SocketStream::write_output() {
   if (state_ != State::kOpen) return;
   if (unwritten_output_.empty()) {
-    active_output_.clear();
-    active_output_.swap(queued_output_);
+    if (full_outputs_.empty()) {
+      active_output_.clear();
+      active_output_.swap(queued_output_);
+    } else {
+      full_output_capacity_ -= full_outputs_.front().capacity();
+      active_output_.swap(full_outputs_.front());
+      full_outputs_.pop_front();
+    }
     unwritten_output_ = active_output_;
   }
   if (!secure_socket_.tls_stream && !unwritten_output_.empty()) {
     // The common case needs no completion handler. After an error, the asynchronous write reports
     // it.
     asio::error_code ignored_error;
-    unwritten_output_.remove_prefix(
+    advance_output(
         secure_socket_.socket.write_some(asio::buffer(unwritten_output_), ignored_error));
   }
   if (unwritten_output_.empty()) {
-    if (active_output_.capacity() > kMaxRetainedOutputBytes) std::string().swap(active_output_);
+    const size_t retained_bytes = memory_->has_spare_capacity() ? kMaxRetainedOutputBytes : 0;
+    if (active_output_.capacity() > retained_bytes) std::string().swap(active_output_);
+    if (queued_output_.empty() && queued_output_.capacity() > retained_bytes) {
+      std::string().swap(queued_output_);
+    }
+    update_charge();
     is_writing_ = false;
     return schedule_write();
   }
+  update_charge();
   visit_transport([&](auto& transport) {
     transport.async_write_some(
         asio::buffer(unwritten_output_),
         [self = shared_from_this()](const asio::error_code& error, size_t size) {
           if (error) return self->fail_stream({ErrorCode::kConnectionLost, error.message()});
-          self->unwritten_output_.remove_prefix(size);
+          self->advance_output(size);
           self->write_output();
         });
   });

@@ -1,19 +1,26 @@
 // Frames over one TCP socket: a 32-bit length, then that many bytes. Internal to src/io.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "io/asio_event_loop.h"
 #include "io/host_resolver.h"
 #include "io/socket_handshake.h"
+#include "io/socket_memory.h"
 
 namespace nyala {
 
 /// Pending operations keep the stream alive after its owner has closed it.
 class SocketStream : public std::enable_shared_from_this<SocketStream> {
  public:
-  SocketStream(AsioEventLoop& loop, asio::ip::tcp::socket socket, Address peer_address)
-      : loop_(loop), secure_socket_{std::move(socket)}, peer_address_(std::move(peer_address)) {}
+  /// The owner must call close_stream.
+  SocketStream(AsioEventLoop& loop, std::shared_ptr<SocketMemory> memory,
+               asio::ip::tcp::socket socket, Address peer_address)
+      : loop_(loop),
+        memory_(std::move(memory)),
+        secure_socket_{std::move(socket)},
+        peer_address_(std::move(peer_address)) {}
 
   /// With a `resolver`, connects to the peer address; without one, the socket is an accepted one.
   /// Then performs the handshake.
@@ -21,19 +28,33 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
                     HostResolver* resolver = nullptr);
   /// No callback runs afterwards.
   void close_stream();
+  /// Closes the stream and runs on_close.
+  void fail_stream(Error error);
 
   void send_frame(std::string_view header, std::string_view body);
-  size_t get_queued_bytes() const { return queued_output_.size() + unwritten_output_.size(); }
+  size_t get_queued_bytes() const { return queued_bytes_; }
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   bool is_refused() const { return is_refused_; }
+  void exempt_from_limits();
+
+  // These are for SocketMemory.
+  /// Continues with the frame that SocketMemory::admit_frame has delayed.
+  void resume_input();
+  void reset_progress() { has_input_progress_ = has_output_progress_ = false; }
+  /// True if a transfer is pending and has not advanced since reset_progress.
+  bool is_input_stalled() const;
+  bool is_output_stalled() const { return charge_.response_bytes != 0 && !has_output_progress_; }
 
  private:
   asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context,
                                                      HostResolver* resolver);
-  void fail_stream(Error error);
   void start_read();
   void handle_input(size_t size);
+  /// Returns false if the frame of frame_size_ bytes must wait for memory.
+  bool allocate_frame();
   void deliver_frame();
+  void update_charge();
+  void advance_output(size_t size);
   void schedule_write();
   void write_output();
 
@@ -47,12 +68,18 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
   AsioEventLoop& loop_;
+  const std::shared_ptr<SocketMemory> memory_;
   SecureSocket secure_socket_;
   const Address peer_address_;
   ConnectionCallbacks callbacks_;
   State state_ = State::kConnecting;
   bool is_refused_ = false;
   TimerId handshake_timer_;
+  /// NetworkMemoryLimits apply.
+  bool is_limited_ = false;
+  bool has_input_progress_ = false;
+  bool has_output_progress_ = false;
+  SocketMemory::Charge charge_;
 
   /// Small frames are read in bulk and copied out; the rest of a partial frame is read in place.
   std::unique_ptr<char[]> input_buffer_;
@@ -60,7 +87,19 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   std::shared_ptr<char[]> frame_;
   size_t frame_size_ = 0;
   size_t frame_filled_size_ = 0;
+  /// Not 0 while frame_ is the prefix of an oversized frame.
+  size_t oversized_frame_size_ = 0;
+  /// The rest of an oversized frame.
+  size_t discarded_size_ = 0;
+  enum class Admission : uint8_t { kNotRequested, kWaiting, kGranted };
+  /// Of the frame at the start of input_buffer_.
+  Admission admission_ = Admission::kNotRequested;
 
+  /// The output is unwritten_output_, then full_outputs_, then queued_output_. It has several
+  /// buffers so that a long queue is never copied to grow, and shrinks as it is written.
+  std::deque<std::string> full_outputs_;
+  size_t full_output_capacity_ = 0;
+  size_t queued_bytes_ = 0;
   std::string queued_output_;
   std::string active_output_;
   std::string_view unwritten_output_;  ///< A suffix of active_output_.

@@ -154,6 +154,7 @@ void Block::update_charge(Slot& slot, bool is_dirty) {
   const auto units =
       static_cast<uint32_t>(slot.page ? slot.page.get_size_bytes() / kChargeUnitBytes + 1 : 0);
   if (units == slot.charged_units && is_dirty == slot.is_dirty) return;
+  accounts_.record_block(summary.string_bytes);
   const auto add_units = [&](bool is_dirty_account, int64_t unit_count) {
     if (unit_count == 0) return;
     if (!is_dirty_account) cached_units_ += unit_count;
@@ -173,6 +174,7 @@ void Block::release_page(Slot& slot) {
 }
 
 void Block::update_metadata_charge() {
+  accounts_.record_block(summary.string_bytes);
   metadata_charge_.set_bytes(sizeof(Block) + slots.size() * sizeof(Slot) + summary.min_key.size() +
                              summary.max_key.size() + (stored ? stored->get_size_bytes() : 0));
 }

@@ -62,6 +62,15 @@ struct MemoryAccounts {
 
   size_t get_buffer_bytes() const { return dirty_pages.get_bytes() + undo.get_bytes(); }
 
+  void record_block(int64_t string_bytes) {
+    int64_t maximum = max_block_string_bytes.load(std::memory_order_relaxed);
+    while (string_bytes > maximum &&
+           !max_block_string_bytes.compare_exchange_weak(maximum, string_bytes)) {
+    }
+  }
+
+  /// The highest BlockSummary::string_bytes so far. It does not apply to the parent.
+  std::atomic<int64_t> max_block_string_bytes = 0;
   MemoryAccount dirty_pages;
   MemoryAccount undo;
   MemoryAccount metadata;

@@ -18,6 +18,7 @@ class Snapshot final : public TabletSnapshot, public std::enable_shared_from_thi
 
   const Schema& get_schema() const override { return layout->get_schema(); }
   size_t get_row_count_bound() const override { return row_count_bound_; }
+  size_t get_block_string_bytes() const override { return state->accounts.max_block_string_bytes; }
   std::unique_ptr<BlockCursor> open_cursor(const RowSelection& selection, size_t part_index,
                                            size_t part_count) const override;
   Result<std::string> find_chunk_end(std::string_view start_key, size_t row_count) const override;

@@ -93,6 +93,8 @@ class TabletSnapshot {
   virtual const Schema& get_schema() const = 0;
   /// An upper bound on the number of rows.
   virtual size_t get_row_count_bound() const = 0;
+  /// About the size of the strings in the largest block, which a cursor may hold in memory.
+  virtual size_t get_block_string_bytes() const { return 0; }
 
   /// Returns the cursor over part `part_index` of `part_count`. For one snapshot and selection, the
   /// parts are disjoint, cover the selection and have similar cost. The cursor keeps the snapshot

@@ -91,7 +91,10 @@ class ChecksumJob::Worker final : public ReadWorker {
     return false;
   }
 
-  size_t get_size_bytes() const override { return executor_->get_size_bytes(); }
+  size_t get_size_bytes() const override { return 0; }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() : 0;
+  }
 
  private:
   ChecksumJob& job_;
@@ -104,6 +107,11 @@ Result<std::unique_ptr<ReadWorker>> ChecksumJob::prepare_job() {
   for (const ReadTarget& target : get_input().targets) {
     checksums_.push_back({target.tablet_id, target.snapshot->get_schema().version});
   }
+  std::vector<ColumnId> columns;
+  for (const ColumnSchema& column : get_input().targets.front().snapshot->get_schema().columns) {
+    columns.push_back(column.id);
+  }
+  estimate_memory(columns, /*reads_keys=*/false);
   const size_t worker_count = std::min(
       checksums_.size(), get_resources().environment.get_executor().get_thread_count() / 2);
   for (size_t count = 1; count < worker_count; ++count) add_worker(std::make_unique<Worker>(*this));

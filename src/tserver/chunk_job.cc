@@ -74,9 +74,9 @@ class ChunkJob final : public ReadJob {
   ChunkJob(ReadResources& resources, ReadInput input, ReadChunkRequest request)
       : ReadJob(resources, std::move(input), choose_priority(request)),
         request_(std::move(request)),
-        target_bytes_(
-            std::clamp<size_t>(request_.target_bytes, 1,
-                               std::min(kMaxTargetBytes, resources.memory_limit_bytes / 64))) {}
+        target_bytes_(std::clamp<size_t>(
+            request_.target_bytes, 1,
+            std::min(kMaxTargetBytes, resources.memory.get_limit_bytes() / 80))) {}
 
  private:
   class Worker;
@@ -122,6 +122,9 @@ class ChunkJob::Worker final : public ReadWorker {
   size_t get_size_bytes() const override {
     return response_bytes_ + (executor_ ? executor_->get_size_bytes() : 0);
   }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() : 0;
+  }
 
  private:
   /// Returns true at the end of the interval.
@@ -137,13 +140,14 @@ class ChunkJob::Worker final : public ReadWorker {
                                                   interval_row_count_));
       }
       executor_.emplace(job_.plan_, interval_row_count_ == 1
-                                        ? job_.get_resources().memory_limit_bytes
+                                        ? job_.get_resources().get_max_state_bytes()
                                         : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
       if (interval_.is_empty()) return true;
       cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
     }
-    ASSIGN_OR_RETURN(const ScanProgress progress,
-                     executor_->consume_blocks(*cursor_, kStepBlockCount));
+    ASSIGN_OR_RETURN(
+        const ScanProgress progress,
+        executor_->consume_blocks(*cursor_, job_.get_step_block_count(kStepBlockCount)));
     return progress != ScanProgress::kPaused;
   }
 
@@ -192,7 +196,9 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
     return make_error(ErrorCode::kInvalidArgument, "a row stream cannot aggregate or sort");
   }
   plan.limit.reset();
-  const size_t row_bytes = kBytesPerValue * std::max<size_t>(1, plan.projections.size());
+  estimate_memory(get_referenced_columns(plan), /*reads_keys=*/true, target_bytes_);
+  const size_t row_bytes = std::max(kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
+                                    get_block_bytes() / kMaxBlockRows);
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
   for (const ReadTarget& target : targets) {

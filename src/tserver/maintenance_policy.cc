@@ -11,7 +11,8 @@ constexpr double kUrgentFlushScore = 2;
 /// As a multiple of MaintenanceOptions::max_unflushed_bytes.
 constexpr double kUrgentBacklog = 1.5;
 
-/// A flush is due from a score of 1.
+}  // namespace
+
 double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options) {
   // Not the buffer's size: pages that are updated continuously are dirty again after a flush.
   const double size_score = static_cast<double>(candidate.unflushed_bytes) /
@@ -27,10 +28,9 @@ double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceO
   return std::max(size_score, is_old ? 1.0 : 0.0);
 }
 
-}  // namespace
-
 std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> candidates,
-                                        double write_pressure, const MaintenanceOptions& options) {
+                                        double write_pressure, const MaintenanceOptions& options,
+                                        uint64_t other_unflushed_bytes) {
   if (candidates.empty()) return std::nullopt;
   if (write_pressure >= kFlushPressure) {
     const auto largest = std::ranges::max_element(
@@ -39,7 +39,8 @@ std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> ca
       return FlushChoice{static_cast<size_t>(largest - candidates.begin()), true};
     }
   }
-  double backlog = 0;
+  double backlog =
+      static_cast<double>(other_unflushed_bytes) / static_cast<double>(options.max_unflushed_bytes);
   for (const MaintenanceCandidate& candidate : candidates) {
     backlog += static_cast<double>(candidate.unflushed_bytes) /
                static_cast<double>(options.max_unflushed_bytes);
@@ -55,18 +56,6 @@ std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> ca
   }
   if (score < 1) return std::nullopt;
   return FlushChoice{static_cast<size_t>(best - candidates.begin()), score >= kUrgentFlushScore};
-}
-
-std::vector<size_t> list_due_flushes(std::span<const MaintenanceCandidate> candidates,
-                                     const MaintenanceOptions& options) {
-  const auto get_score = [&](size_t index) { return get_flush_score(candidates[index], options); };
-  std::vector<size_t> indexes;
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const double score = get_score(index);
-    if (score >= 1 && score < kUrgentFlushScore) indexes.push_back(index);
-  }
-  std::ranges::stable_sort(indexes, {}, get_score);
-  return indexes;
 }
 
 std::optional<size_t> choose_compaction(std::span<const MaintenanceCandidate> candidates) {

@@ -3,7 +3,6 @@
 
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "storage/tablet_store.h"
 #include "tablet/tablet_state.h"
@@ -47,14 +46,15 @@ struct FlushChoice {
   bool is_urgent = false;
 };
 
+/// A flush is due from a score of 1.
+double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options);
+
+/// `other_unflushed_bytes` are those of idle tablets that are not among the candidates.
 /// Priorities: the largest buffer under memory pressure, then a backlog of unflushed writes, then
 /// log trimming, then the tablet that is furthest beyond a threshold.
 std::optional<FlushChoice> choose_flush(std::span<const MaintenanceCandidate> candidates,
-                                        double write_pressure, const MaintenanceOptions& options);
-
-/// Returns the indexes of the candidates whose flush is due but not urgent, the most overdue last.
-std::vector<size_t> list_due_flushes(std::span<const MaintenanceCandidate> candidates,
-                                     const MaintenanceOptions& options);
+                                        double write_pressure, const MaintenanceOptions& options,
+                                        uint64_t other_unflushed_bytes = 0);
 
 /// Returns the index of the candidate with the highest compaction score, if that is at least 1.
 std::optional<size_t> choose_compaction(std::span<const MaintenanceCandidate> candidates);

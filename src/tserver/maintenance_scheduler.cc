@@ -17,6 +17,10 @@ constexpr Duration kCompactionRetryDelay = std::chrono::seconds(10);
 constexpr Duration kMaxRateLimitCredit = std::chrono::seconds(1);
 /// A tablet may have an unreadable page, which only a copy repairs.
 constexpr size_t kMaxIoErrorCount = 8;
+/// Enough to fill every slot for flushes and compactions at once.
+constexpr size_t kExaminedCountPerOrder = 6;
+/// With so few tablets, every choice examines the current state of all.
+constexpr size_t kMaxUnrankedTabletCount = 32;
 
 }  // namespace
 
@@ -74,6 +78,7 @@ void MaintenanceScheduler::poll_tablets(Timestamp now) {
   backlog.unflushed_bytes += static_cast<uint64_t>(
       get_withheld_share() * static_cast<double>(last_release_.unflushed_bytes));
   backlog_monitor_.observe_backlog(backlog);
+  expire_ranking();
   start_operations();
 }
 
@@ -125,26 +130,48 @@ void MaintenanceScheduler::handle_write_pressure() {
   });
 }
 
+void MaintenanceScheduler::rank_tablet(const Tablet* tablet, MonotonicTime now) {
+  if (tablet == nullptr) return;
+  metrics_.examined_tablets.Increment();
+  const MaintenanceCandidate candidate = make_candidate(*tablet, now);
+  if (tablet->is_in_maintenance()) return;
+  ranking_.set_tablet(tablet->get_tablet_id(), candidate, get_flush_score(candidate, options_));
+}
+
+void MaintenanceScheduler::rank_tablets(MonotonicTime now) {
+  registry_.count_tablet_state();
+  ranking_ = {};
+  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) rank_tablet(tablet, now);
+  is_ranking_expired_ = false;
+}
+
+void MaintenanceScheduler::continue_operations(TabletId tablet_id) {
+  rank_tablet(registry_.find_tablet(tablet_id), environment_.get_loop().get_monotonic_time());
+  start_operations();
+}
+
 void MaintenanceScheduler::start_operations() {
-  due_flushes_.clear();
-  registry_.refresh_memory_usage();
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  if (is_ranking_expired_ || registry_.get_tablets().size() <= kMaxUnrankedTabletCount) {
+    rank_tablets(now);
+  }
+  registry_.resume_applies();
   if ((flush_retry_time_ && now < *flush_retry_time_) || is_rate_limited(now)) return;
 
   std::vector<Tablet*> tablets;
   std::vector<MaintenanceCandidate> candidates;
-  tablets.reserve(registry_.get_tablets().size());
-  candidates.reserve(registry_.get_tablets().size());
-  size_t total_buffer_bytes = 0;
-  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
-    const MaintenanceCandidate candidate = make_candidate(*tablet, now);
-    total_buffer_bytes += candidate.store.buffer_bytes;
-    if (tablet->is_in_maintenance()) continue;
+  for (const TabletId tablet_id : ranking_.take_first_tablets(kExaminedCountPerOrder)) {
+    Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr || tablet->is_in_maintenance()) continue;
+    metrics_.examined_tablets.Increment();
     tablets.push_back(tablet);
-    candidates.push_back(candidate);
+    candidates.push_back(make_candidate(*tablet, now));
   }
+  const uint64_t other_unflushed_bytes = ranking_.get_unflushed_bytes();
+  const size_t total_buffer_bytes = storage_.get_memory_usage().buffer_bytes;
   // While the large buffers are in maintenance, flushing the small ones would release little.
   const size_t min_buffer_bytes = total_buffer_bytes / (2 * registry_.get_tablets().size() + 1);
+  const std::vector<MaintenanceCandidate> examined = candidates;
   for (MaintenanceCandidate& candidate : candidates) {
     if (candidate.store.buffer_bytes < min_buffer_bytes) candidate.store.buffer_bytes = 0;
   }
@@ -158,31 +185,21 @@ void MaintenanceScheduler::start_operations() {
     candidates[*index] = {};
   }
   while (running_flush_count_ < max_flush_count_) {
-    const std::optional<FlushChoice> choice = choose_flush(candidates, write_pressure, options_);
+    const std::optional<FlushChoice> choice =
+        choose_flush(candidates, write_pressure, options_, other_unflushed_bytes);
     if (!choice || (running_flush_count_ != 0 && !choice->is_urgent)) break;
     start_flush(*tablets[choice->candidate_index], choice->is_urgent);
     candidates[choice->candidate_index] = {};
   }
-  for (const size_t index : list_due_flushes(candidates, options_)) {
-    due_flushes_.push_back(tablets[index]->get_tablet_id());
+  for (size_t index = 0; index < tablets.size(); ++index) {
+    if (tablets[index]->is_in_maintenance()) continue;
+    ranking_.set_tablet(tablets[index]->get_tablet_id(), examined[index],
+                        get_flush_score(examined[index], options_));
   }
   if (running_flush_count_ == 0) {
     flush_retry_time_.reset();
     is_disk_full_ = false;
   }
-}
-
-bool MaintenanceScheduler::start_due_flush() {
-  if (due_flushes_.empty() || running_flush_count_ != 0 ||
-      registry_.get_write_pressure() >= kFlushPressure ||
-      is_rate_limited(environment_.get_loop().get_monotonic_time())) {
-    return false;
-  }
-  Tablet* tablet = registry_.find_tablet(due_flushes_.back());
-  due_flushes_.pop_back();
-  if (tablet == nullptr || tablet->is_in_maintenance()) return false;
-  start_flush(*tablet, /*is_urgent=*/false);
-  return true;
 }
 
 void MaintenanceScheduler::count_io_errors(TabletId tablet_id, const Result<void>& result,
@@ -199,28 +216,28 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
   const TaskPriority priority = is_urgent ? TaskPriority::kWrite : TaskPriority::kMaintenance;
   const FlushRelease release{tablet.get_store()->get_status().buffer_bytes,
                              tablet.get_unflushed_bytes()};
-  tablet.start_flush(priority, [this, release, is_urgent,
-                                tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
-    --running_flush_count_;
-    count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
-    if (flushed) {
-      metrics_.flushes.Increment();
-      flush_retry_time_.reset();
-      is_disk_full_ = false;
-      last_release_ = release;
-      last_release_.time = environment_.get_loop().get_monotonic_time();
-      TabletSchedule& schedule = get_schedule(tablet_id);
-      schedule.jitter_factor = draw_jitter_factor();
-      schedule.first_unflushed_time.reset();
-      schedule.next_cleanup_time =
-          environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
-    } else if (is_resource_error(flushed.error())) {
-      if (!flush_retry_time_) spdlog::warn("a flush will be repeated: {}", flushed.error());
-      is_disk_full_ = flushed.error().code == ErrorCode::kDiskFull;
-      flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
-    }
-    if (!flushed || is_urgent || !start_due_flush()) start_operations();
-  });
+  tablet.start_flush(
+      priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
+        --running_flush_count_;
+        count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
+        if (flushed) {
+          metrics_.flushes.Increment();
+          flush_retry_time_.reset();
+          is_disk_full_ = false;
+          last_release_ = release;
+          last_release_.time = environment_.get_loop().get_monotonic_time();
+          TabletSchedule& schedule = get_schedule(tablet_id);
+          schedule.jitter_factor = draw_jitter_factor();
+          schedule.first_unflushed_time.reset();
+          schedule.next_cleanup_time =
+              environment_.get_loop().get_monotonic_time() + kMinCleanupInterval;
+        } else if (is_resource_error(flushed.error())) {
+          if (!flush_retry_time_) spdlog::warn("a flush will be repeated: {}", flushed.error());
+          is_disk_full_ = flushed.error().code == ErrorCode::kDiskFull;
+          flush_retry_time_ = environment_.get_loop().get_monotonic_time() + kFlushRetryDelay;
+        }
+        continue_operations(tablet_id);
+      });
 }
 
 void MaintenanceScheduler::start_compaction(Tablet& tablet) {
@@ -232,7 +249,7 @@ void MaintenanceScheduler::start_compaction(Tablet& tablet) {
     if (!compacted && is_resource_error(compacted.error())) {
       compaction_retry_time_ = environment_.get_loop().get_monotonic_time() + kCompactionRetryDelay;
     }
-    start_operations();
+    continue_operations(tablet_id);
   });
 }
 

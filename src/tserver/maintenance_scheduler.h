@@ -8,13 +8,15 @@
 
 #include "tserver/backlog_monitor.h"
 #include "tserver/maintenance_policy.h"
+#include "tserver/maintenance_ranking.h"
 #include "tserver/tablet_registry.h"
 
 namespace nyala {
 
 /// One flush runs at a time unless flushes are urgent, which spreads them even when the log asks
 /// for all at once. Compactions have slots of their own, so a long one never delays a flush of
-/// another tablet. Thread ownership: the event loop.
+/// another tablet. A poll ranks all tablets, and the end of an operation examines only the first of
+/// that ranking. Thread ownership: the event loop.
 class MaintenanceScheduler {
  public:
   MaintenanceScheduler(Environment& environment, const StorageContext& storage,
@@ -26,6 +28,8 @@ class MaintenanceScheduler {
   void poll_tablets(Timestamp now);
   /// Starts flushes at the end of this event loop iteration, if a slot is free.
   void handle_write_pressure();
+  /// Makes the next choice rank all tablets. Call it when the write buffers have changed much.
+  void expire_ranking() { is_ranking_expired_ = true; }
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
   bool is_disk_full() const { return is_disk_full_; }
   /// Returns the write pressure of the buffers, or that of the backlog at the last poll.
@@ -59,10 +63,12 @@ class MaintenanceScheduler {
   bool is_rate_limited(MonotonicTime now);
   /// Returns the share of last_release_ that writers do not get yet.
   double get_withheld_share() const;
-  /// Examines every tablet.
+  void rank_tablets(MonotonicTime now);
+  /// Adds the tablet to the ranking if it has no operation in progress.
+  void rank_tablet(const Tablet* tablet, MonotonicTime now);
   void start_operations();
-  /// Starts the next of due_flushes_. Returns false if start_operations has to decide instead.
-  bool start_due_flush();
+  /// Calls start_operations after the end of an operation on `tablet_id`.
+  void continue_operations(TabletId tablet_id);
   void start_flush(Tablet& tablet, bool is_urgent);
   void start_compaction(Tablet& tablet);
   /// Fails the replica if `result` is one of too many consecutive I/O errors.
@@ -79,9 +85,8 @@ class MaintenanceScheduler {
   const size_t max_compaction_count_;
 
   absl::btree_map<TabletId, TabletSchedule> schedules_;
-  /// What the last start_operations left waiting, the next one last. Without it, a flush of every
-  /// tablet would examine every tablet after each.
-  std::vector<TabletId> due_flushes_;
+  MaintenanceRanking ranking_;
+  bool is_ranking_expired_ = true;
   size_t running_flush_count_ = 0;
   size_t running_compaction_count_ = 0;
   bool is_pressure_check_pending_ = false;

@@ -21,7 +21,7 @@ size_t subtract_saturating(size_t left, size_t right) { return left - std::min(l
 
 size_t MemoryUsage::get_total_bytes() const {
   return storage.buffer_bytes + storage.metadata_bytes + storage.block_cache_bytes +
-         retry_record_bytes + log_bytes + scan_bytes + throttled_write_bytes;
+         tablet_state_bytes + log_bytes + scan_bytes + socket_bytes + throttled_write_bytes;
 }
 
 MemoryBudget::MemoryBudget(size_t limit_bytes, size_t base_bytes)
@@ -32,6 +32,7 @@ MemoryBudget::MemoryBudget(size_t limit_bytes, size_t base_bytes)
 
 void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_bytes,
                                           MonotonicTime now) {
+  resident_bytes_ = resident_bytes;
   if (resident_bytes >= peak_resident_bytes_ || now >= peak_time_ + kPeakHoldTime) {
     peak_resident_bytes_ = resident_bytes;
     peak_time_ = now;
@@ -65,6 +66,17 @@ StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
   return options;
 }
 
+size_t MemoryBudget::get_free_bytes() const {
+  return subtract_saturating(limit_bytes_ / 100 * 92, resident_bytes_);
+}
+
+NetworkMemoryLimits MemoryBudget::get_network_limits() const {
+  return {.connection_bytes = limit_bytes_ / 8,
+          .request_bytes = limit_bytes_ / 32,
+          .max_request_bytes = limit_bytes_ / 8,
+          .response_bytes = get_scan_bytes() / 8};
+}
+
 size_t MemoryBudget::get_log_cache_bytes() const {
   return std::min(limit_bytes_ / 32, size_t{64} << 20);
 }
@@ -74,21 +86,21 @@ size_t MemoryBudget::get_unapplied_log_bytes() const {
 }
 
 size_t MemoryBudget::get_buffer_share_bytes(const StorageMemoryUsage& storage,
-                                            size_t retry_record_bytes) const {
+                                            size_t tablet_state_bytes) const {
   return std::max(
       limit_bytes_ / 8,
-      subtract_saturating(usable_bytes_ / 5 * 3, storage.metadata_bytes + retry_record_bytes));
+      subtract_saturating(usable_bytes_ / 5 * 3, storage.metadata_bytes + tablet_state_bytes));
 }
 
 double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
-                                        size_t retry_record_bytes) const {
+                                        size_t tablet_state_bytes) const {
   return static_cast<double>(storage.buffer_bytes) /
-         static_cast<double>(get_buffer_share_bytes(storage, retry_record_bytes));
+         static_cast<double>(get_buffer_share_bytes(storage, tablet_state_bytes));
 }
 
 size_t MemoryBudget::get_dirty_page_bytes(const MemoryUsage& usage) const {
   const auto share_bytes =
-      static_cast<double>(get_buffer_share_bytes(usage.storage, usage.retry_record_bytes));
+      static_cast<double>(get_buffer_share_bytes(usage.storage, usage.tablet_state_bytes));
   return static_cast<size_t>(share_bytes * kFlushPressure / 2);
 }
 

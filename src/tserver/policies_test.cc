@@ -5,6 +5,7 @@
 
 #include "tserver/backlog_monitor.h"
 #include "tserver/maintenance_policy.h"
+#include "tserver/maintenance_ranking.h"
 #include "tserver/memory_budget.h"
 #include "tserver/write_throttle.h"
 
@@ -16,7 +17,7 @@ using namespace std::chrono_literals;
 constexpr size_t kMebibyte = 1 << 20;
 
 TEST(MemoryBudget, keeps_the_sum_of_all_maxima_below_the_limit) {
-  for (const size_t limit_bytes : {kMinMemoryLimitBytes, 512 * kMebibyte, 100'000 * kMebibyte}) {
+  for (const size_t limit_bytes : {kMinAccountedLimitBytes, 512 * kMebibyte, 100'000 * kMebibyte}) {
     const MemoryBudget budget(limit_bytes);
     MemoryUsage usage{.log_bytes = budget.get_log_cache_bytes() + budget.get_unapplied_log_bytes(),
                       .scan_bytes = budget.get_scan_bytes(),
@@ -29,14 +30,20 @@ TEST(MemoryBudget, keeps_the_sum_of_all_maxima_below_the_limit) {
   }
 }
 
-TEST(MaintenancePolicy, lists_the_flushes_that_are_due_but_not_urgent) {
+TEST(MaintenanceRanking, returns_the_first_tablets_of_each_order) {
   const MaintenanceOptions options;
   const uint64_t threshold_bytes = options.flush_threshold_bytes;
   const MaintenanceCandidate candidates[] = {{.is_flush_requested = true},
                                              {.unflushed_bytes = threshold_bytes / 2},
                                              {.unflushed_bytes = 3 * threshold_bytes},
                                              {.unflushed_bytes = threshold_bytes}};
-  EXPECT_EQ(list_due_flushes(candidates, options), (std::vector<size_t>{3, 0}));
+  MaintenanceRanking ranking;
+  for (uint64_t index = 0; index < std::size(candidates); ++index) {
+    ranking.set_tablet({index}, candidates[index], get_flush_score(candidates[index], options));
+  }
+  EXPECT_EQ(ranking.take_first_tablets(1), (std::vector<TabletId>{{2}, {0}}));
+  EXPECT_EQ(ranking.get_unflushed_bytes(), threshold_bytes / 2 * 3);
+  EXPECT_EQ(ranking.take_first_tablets(6), (std::vector<TabletId>{{3}, {1}}));
 }
 
 TEST(MemoryBudget, gives_unused_memory_to_the_block_cache) {

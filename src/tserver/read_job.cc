@@ -1,5 +1,7 @@
 #include "tserver/read_job.h"
 
+#include <algorithm>
+
 #include "tablet/empty_snapshot.h"
 #include "tserver/tablet_registry.h"
 
@@ -11,6 +13,10 @@ constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
 constexpr size_t kMaxTaskStepCount = 64;
 /// A job below this size is never rejected because of the memory of other jobs.
 constexpr size_t kSmallJobBytes = 256 << 10;
+constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
+/// A block is in memory as read from its file, as decoded, and in intermediate values.
+constexpr size_t kBlockCopyCount = 3;
+constexpr size_t kMaxStepBytes = 4 << 20;
 
 }  // namespace
 
@@ -19,20 +25,28 @@ void ReadJob::start_job(OutcomeCallback on_done) {
   // A refusal must not wait in the queue of an overloaded executor.
   if (input_.targets.empty()) return finish_job();
   if (input_.runs_on_event_loop) return run_on_event_loop();
-  add_worker(nullptr);
+  ++worker_count_;
+  submit_worker({});
 }
 
 void ReadJob::run_on_event_loop() {
   ++worker_count_;
   WorkerState state;
   Result<bool> is_finished = false;
+  if (resources_.memory.is_exhausted()) {
+    is_finished = make_error(ErrorCode::kResourceExhausted, "the read must wait for memory");
+  } else if (Result<void> started = start_first_worker(state); !started) {
+    is_finished = std::unexpected(std::move(started).error());
+  }
   while (!is_finished.value_or(true)) is_finished = run_step(state);
   finish_worker(std::move(state.worker), std::move(is_finished));
 }
 
 void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
+  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes())) return;
+  added_bytes_ += get_worker_bytes();
   ++worker_count_;
-  submit_worker({.worker = std::move(worker)});
+  submit_worker(make_worker_state(std::move(worker)));
 }
 
 void ReadJob::submit_worker(WorkerState state) {
@@ -47,6 +61,12 @@ void ReadJob::run_worker(WorkerState state) {
   const Executor& executor = resources_.environment.get_executor();
   const Duration task_start = executor.get_thread_cpu_time();
   Duration step_start = task_start;
+  if (!state.worker) {
+    if (Result<void> started = start_first_worker(state); !started) {
+      return finish_worker(nullptr, std::unexpected(std::move(started).error()));
+    }
+    if (state.worker && !reserve_memory(state)) return;
+  }
   for (size_t step = 1;; ++step) {
     Result<bool> is_finished = run_step(state);
     const bool has_more_steps = !is_finished.value_or(true);
@@ -72,36 +92,104 @@ void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> las
   if (--worker_count_ == 0) finish_job();
 }
 
-Result<bool> ReadJob::run_step(WorkerState& state) {
-  if (has_failed_) return true;
+Result<void> ReadJob::check_call() const {
   if (is_cancelled()) {
     return make_error(ErrorCode::kCancelled, "the client has cancelled the read or disconnected");
   }
   if (resources_.environment.get_loop().get_monotonic_time() >= input_.deadline) {
     return make_error(ErrorCode::kTimedOut, "the read did not finish within its timeout");
   }
-  if (!state.worker) {
-    open_snapshots();
-    if (input_.targets.empty()) return true;
-    ASSIGN_OR_RETURN(state.worker, prepare_job());
-  }
+  return {};
+}
+
+Result<void> ReadJob::start_first_worker(WorkerState& state) {
+  RETURN_IF_ERROR(check_call());
+  open_snapshots();
+  if (input_.targets.empty()) return {};
+  ASSIGN_OR_RETURN(std::unique_ptr<ReadWorker> worker, prepare_job());
+  state = input_.runs_on_event_loop ? WorkerState{.worker = std::move(worker)}
+                                    : make_worker_state(std::move(worker));
+  return {};
+}
+
+Result<bool> ReadJob::run_step(WorkerState& state) {
+  if (has_failed_ || !state.worker) return true;
+  RETURN_IF_ERROR(check_call());
   ASSIGN_OR_RETURN(const bool is_finished, state.worker->run_step());
-  if (!is_finished) RETURN_IF_ERROR(account_memory(state));
+  if (account_memory(state) && !is_finished) RETURN_IF_ERROR(check_memory());
   return is_finished;
 }
 
-Result<void> ReadJob::account_memory(WorkerState& state) {
-  const size_t size_bytes = state.worker->get_size_bytes();
-  if (size_bytes <= state.accounted_bytes) return {};
-  const size_t growth_bytes = size_bytes - std::exchange(state.accounted_bytes, size_bytes);
-  const size_t job_bytes = memory_bytes_ += growth_bytes;
-  const size_t server_bytes = resources_.memory_bytes += growth_bytes;
-  const size_t limit_bytes = resources_.memory_limit_bytes;
-  if (server_bytes <= limit_bytes || job_bytes <= kSmallJobBytes) return {};
-  return make_error(
-      job_bytes > limit_bytes ? ErrorCode::kLimitExceeded : ErrorCode::kResourceExhausted,
-      "the scan needs {} bytes, all scans {} bytes, and the server's memory limit allows {}",
-      job_bytes, server_bytes, limit_bytes);
+void ReadJob::estimate_memory(std::span<const ColumnId> columns, bool reads_keys,
+                              size_t result_bytes) {
+  const Schema& schema = input_.targets.front().snapshot->get_schema();
+  const auto has_strings = [&](ColumnId id) {
+    const ColumnSchema* column = schema.find_column(id);
+    return column != nullptr && get_physical_type(column->type) == PhysicalType::kBytes;
+  };
+  size_t string_bytes = 0;
+  if (std::ranges::any_of(columns, has_strings) ||
+      (reads_keys && std::ranges::any_of(schema.key_columns, has_strings))) {
+    for (const ReadTarget& target : input_.targets) {
+      string_bytes = std::max(string_bytes, target.snapshot->get_block_string_bytes());
+    }
+  }
+  block_bytes_ = string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn;
+  result_bytes_ = result_bytes;
+}
+
+size_t ReadJob::get_step_block_count(size_t max_count) const {
+  return std::clamp<size_t>(kMaxStepBytes / block_bytes_, 1, max_count);
+}
+
+size_t ReadJob::get_worker_bytes() const {
+  return kBlockCopyCount * block_bytes_ + 2 * result_bytes_;
+}
+
+ReadJob::WorkerState ReadJob::make_worker_state(std::unique_ptr<ReadWorker> worker) const {
+  return {.worker = std::move(worker),
+          .state_bytes = result_bytes_ + block_bytes_ / 2,
+          .scratch_bytes = block_bytes_};
+}
+
+bool ReadJob::reserve_memory(WorkerState& state) {
+  reserved_bytes_ = get_worker_bytes();
+  waiting_worker_ = std::move(state);
+  const bool is_reserved = resources_.memory.reserve_bytes(
+      reserved_bytes_,
+      [self = shared_from_this()] { self->submit_worker(std::move(self->waiting_worker_)); });
+  if (is_reserved) state = std::move(waiting_worker_);
+  return is_reserved;
+}
+
+bool ReadJob::account_memory(WorkerState& state) {
+  const auto raise_size = [](size_t& accounted_bytes, size_t size_bytes) {
+    return size_bytes > accounted_bytes ? size_bytes - std::exchange(accounted_bytes, size_bytes)
+                                        : 0;
+  };
+  const size_t state_growth_bytes = raise_size(state.state_bytes, state.worker->get_size_bytes());
+  const size_t growth_bytes =
+      2 * state_growth_bytes + raise_size(state.scratch_bytes, state.worker->get_scratch_bytes());
+  if (growth_bytes == 0) return false;
+  state_bytes_ += state_growth_bytes;
+  added_bytes_ += growth_bytes;
+  resources_.memory.add_bytes(growth_bytes);
+  return true;
+}
+
+Result<void> ReadJob::check_memory() {
+  ReadMemory& memory = resources_.memory;
+  if (const size_t state_bytes = state_bytes_; state_bytes > resources_.get_max_state_bytes()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's state has {} bytes, and the server's memory limit allows {}",
+                      state_bytes, resources_.get_max_state_bytes());
+  }
+  if (!memory.is_exhausted() || added_bytes_ <= kSmallJobBytes || memory.acquire_priority(this)) {
+    return {};
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "all scans need {} bytes, and the server's memory limit allows at most {}",
+                    memory.get_used_bytes(), memory.get_limit_bytes());
 }
 
 void ReadJob::prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const {
@@ -166,10 +254,15 @@ void ReadJob::finish_job() {
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);
-  resources_.memory_bytes -= memory_bytes_;
+  resources_.memory.release_priority(this);
   resources_.environment.get_loop().post_task(
-      [on_done = std::move(on_done_), outcome = std::move(outcome)] mutable {
+      [&resources = resources_, reserved_bytes = reserved_bytes_, added_bytes = added_bytes_.load(),
+       on_done = std::move(on_done_), outcome = std::move(outcome)] mutable {
         on_done(std::move(outcome));
+        // The response is now in the socket's queue.
+        resources.memory.set_response_bytes(
+            resources.environment.get_network().get_memory_usage().response_bytes);
+        resources.memory.release_bytes(reserved_bytes, added_bytes);
       });
 }
 

@@ -14,6 +14,7 @@
 #include "protocol/tserver_protocol.h"
 #include "storage/tablet_store.h"
 #include "tablet/tablet_descriptor.h"
+#include "tserver/read_memory.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {
@@ -22,8 +23,10 @@ namespace nyala {
 struct ReadResources {
   Environment& environment;
   TabletServerMetrics& metrics;
-  const size_t memory_limit_bytes;
-  std::atomic<size_t> memory_bytes = 0;
+  ReadMemory& memory;
+
+  /// The limit on the state of one read, which needs as much again to grow or to be encoded.
+  size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
 };
 
 /// A replica that has applied every write up to the snapshot.
@@ -64,7 +67,9 @@ class ReadWorker {
 
   /// Does well under a millisecond of work where it can. Returns true when it has finished.
   virtual Result<bool> run_step() = 0;
+  /// The size of the result so far, and of the memory for intermediate values.
   virtual size_t get_size_bytes() const = 0;
+  virtual size_t get_scratch_bytes() const = 0;
 };
 
 /// A job holds no thread for more than about two milliseconds at a time, and drops to
@@ -101,12 +106,22 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   bool is_cancelled() const { return call_token_.expired(); }
 
  protected:
-  /// Runs first. Returns the first worker, which continues in the same task.
+  /// Runs first, and calls estimate_memory. Returns the first worker, which continues in the same
+  /// task unless it has to wait for memory.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
   /// Runs after every worker has finished without an error.
   virtual Result<std::string> encode_response() = 0;
 
-  /// These are thread-safe, and require that prepare_job or a worker's step is running.
+  /// Sets what each worker reserves: memory for a block of `columns` and of the key columns if
+  /// `reads_keys`, and for a result of `result_bytes`.
+  void estimate_memory(std::span<const ColumnId> columns, bool reads_keys, size_t result_bytes = 0);
+  /// The estimated size of those columns in one block.
+  size_t get_block_bytes() const { return block_bytes_; }
+  /// Returns how many blocks a step may read, so that its state grows by a few megabytes at most.
+  size_t get_step_block_count(size_t max_count) const;
+
+  // These are thread-safe, and require that prepare_job or a worker's step is running.
+  /// Drops `worker` if no memory is spare, so the other workers must be able to do its work.
   void add_worker(std::unique_ptr<ReadWorker> worker);
   /// Returns `error`, and blames `target` if it came from the tablet's files.
   std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
@@ -123,7 +138,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
  private:
   struct WorkerState {
     std::unique_ptr<ReadWorker> worker;
-    size_t accounted_bytes = 0;
+    /// The highest values so far, or what the reservation covers.
+    size_t state_bytes = 0;
+    size_t scratch_bytes = 0;
   };
 
   void open_snapshots();
@@ -133,7 +150,16 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// A null worker is the first one, which has yet to prepare the job.
   void run_worker(WorkerState state);
   Result<bool> run_step(WorkerState& state);
-  Result<void> account_memory(WorkerState& state);
+  Result<void> check_call() const;
+  /// Leaves the worker null if no target remains.
+  Result<void> start_first_worker(WorkerState& state);
+  /// Returns false if `state` was moved into the queue of waiting reads.
+  bool reserve_memory(WorkerState& state);
+  WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
+  size_t get_worker_bytes() const;
+  /// Returns true if the worker has outgrown its previous size.
+  bool account_memory(WorkerState& state);
+  Result<void> check_memory();
   void finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step);
   void finish_job();
 
@@ -143,11 +169,18 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   ReadInput input_;
   const TaskPriority initial_priority_;
   OutcomeCallback on_done_;
+  /// The first worker, while it waits for its reservation.
+  WorkerState waiting_worker_;
 
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
-  /// This job's share of ReadResources::memory_bytes.
-  std::atomic<size_t> memory_bytes_ = 0;
+  size_t block_bytes_ = 0;
+  size_t result_bytes_ = 0;
+  /// This job's share of ReadMemory: the first worker's reservation, and everything else.
+  size_t reserved_bytes_ = 0;
+  std::atomic<size_t> added_bytes_ = 0;
+  /// The size of all workers' states beyond their reservations.
+  std::atomic<size_t> state_bytes_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::mutex failure_mutex_;
   std::optional<Error> error_;              ///< Guarded by failure_mutex_.

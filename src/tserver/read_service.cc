@@ -49,11 +49,10 @@ std::string_view describe_refusal(ErrorCode code) {
 }  // namespace
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         TabletRegistry& registry, const MemoryBudget& budget,
-                         TabletServerMetrics& metrics)
+                         TabletRegistry& registry, ReadMemory& memory, TabletServerMetrics& metrics)
     : host_(host),
       registry_(registry),
-      resources_{environment, metrics, budget.get_scan_bytes()},
+      resources_{environment, metrics, memory},
       admission_(environment, metrics) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));

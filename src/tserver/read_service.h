@@ -28,9 +28,8 @@ class ReadService {
 
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              TabletRegistry& registry, const MemoryBudget& budget, TabletServerMetrics& metrics);
+              TabletRegistry& registry, ReadMemory& memory, TabletServerMetrics& metrics);
 
-  size_t get_memory_bytes() const { return resources_.memory_bytes; }
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
 

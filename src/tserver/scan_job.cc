@@ -77,10 +77,11 @@ class ScanJob::Worker final : public ReadWorker {
   explicit Worker(ScanJob& job) : job_(job) {}
 
   Result<bool> run_step() override {
-    if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().memory_limit_bytes);
+    if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().get_max_state_bytes());
     job_.adjust_worker_count(executor_->get_size_bytes());
+    const size_t step_block_count = job_.get_step_block_count(kStepBlockCount);
     const uint64_t last_block_count =
-        executor_->get_counters().scanned_block_count + kStepBlockCount;
+        executor_->get_counters().scanned_block_count + step_block_count;
     for (size_t count = 0; count < kStepMorselCount; ++count) {
       if (!cursor_) {
         morsel_ = job_.claim_morsel();
@@ -88,7 +89,7 @@ class ScanJob::Worker final : public ReadWorker {
         cursor_ = morsel_->target->snapshot->open_cursor(morsel_->selection, morsel_->part_index,
                                                          morsel_->part_count);
       }
-      Result<ScanProgress> progress = executor_->consume_blocks(*cursor_, kStepBlockCount);
+      Result<ScanProgress> progress = executor_->consume_blocks(*cursor_, step_block_count);
       if (!progress) return job_.attribute_error(*morsel_->target, std::move(progress).error());
       if (*progress == ScanProgress::kLimitReached) {
         job_.next_morsel_index_ = job_.morsels_.size();
@@ -101,16 +102,23 @@ class ScanJob::Worker final : public ReadWorker {
     return false;
   }
 
-  size_t get_size_bytes() const override { return executor_->get_size_bytes(); }
+  size_t get_size_bytes() const override {
+    return executor_ ? executor_->get_size_bytes() : final_size_bytes_;
+  }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() : 0;
+  }
 
  private:
   Result<bool> finish_scan() {
-    RETURN_IF_ERROR(job_.merge_state(*std::move(executor_)));
+    final_size_bytes_ = executor_->get_size_bytes();
+    RETURN_IF_ERROR(job_.merge_state(*std::exchange(executor_, std::nullopt)));
     return true;
   }
 
   ScanJob& job_;
   std::optional<ScanExecutor> executor_;
+  size_t final_size_bytes_ = 0;
   const Morsel* morsel_ = nullptr;
   std::unique_ptr<BlockCursor> cursor_;
 };
@@ -127,6 +135,10 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   has_whole_groups_ = can_select_groups_by_tablet(get_scan_plan(*plan_), schema,
                                                   targets.front().descriptor->partition_schema);
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
+  const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
+  const bool is_whole_table =
+      !selection_.keys && !selection_.is_empty() && selection_.ranges.front() == KeyRange{};
+  estimate_memory(columns, /*reads_keys=*/!is_whole_table);
 
   if (selection_.keys) {
     target_keys_.reserve(targets.size());
@@ -138,8 +150,7 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
                   divide_rounding_up(keys.size(), kMorselKeyCount));
     }
   } else if (!selection_.is_empty()) {
-    prefetch_metadata(TabletStore::kColumnDepth, get_referenced_columns(get_scan_plan(*plan_)));
-    const bool is_whole_table = selection_.ranges.front() == KeyRange{};
+    prefetch_metadata(TabletStore::kColumnDepth, columns);
     RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
     if (!is_whole_table) selection.key_ranges = selection_.ranges;
     const bool uses_small_morsels =
@@ -216,6 +227,7 @@ Result<std::string> ScanJob::encode_response() {
     add_counters(merged_state_->get_counters());
     if (has_whole_groups_) RETURN_IF_ERROR(merged_state_->keep_result_groups());
     response.partial_result = SharedBytes(merged_state_->take_partial_result());
+    merged_state_.reset();
   }
   constexpr size_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
   if (response.partial_result.get_size() > kMaxResultBytes) {

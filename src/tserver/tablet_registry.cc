@@ -69,7 +69,7 @@ void TabletRegistry::handle_schema_change(Tablet& tablet) {
 double TabletRegistry::get_write_pressure(size_t extra_bytes) const {
   StorageMemoryUsage usage = storage_.get_memory_usage();
   usage.buffer_bytes += extra_bytes;
-  return budget_.get_write_pressure(usage, retry_record_bytes_);
+  return budget_.get_write_pressure(usage, get_tablet_state_bytes());
 }
 
 bool TabletRegistry::admit_apply() {
@@ -80,18 +80,22 @@ bool TabletRegistry::admit_apply() {
     reported_buffer_bytes_ = usage.buffer_bytes;
     callbacks_.on_buffer_change();
   }
-  const double pressure = budget_.get_write_pressure(usage, retry_record_bytes_);
+  const double pressure = budget_.get_write_pressure(usage, get_tablet_state_bytes());
   if (pressure >= kFlushPressure) callbacks_.on_write_pressure();
   if (pressure < kSuspendApplyPressure) return true;
   if (!std::exchange(is_apply_suspended_, true)) metrics_.apply_suspensions.Increment();
   return false;
 }
 
-void TabletRegistry::refresh_memory_usage() {
-  retry_record_bytes_ = 0;
+void TabletRegistry::count_tablet_state() {
+  retry_record_bytes_ = held_bytes_ = 0;
   for (const auto& [tablet_id, tablet] : tablets_) {
     retry_record_bytes_ += tablet->get_summary().retry_record_bytes;
+    held_bytes_ += tablet->get_summary().held_bytes;
   }
+}
+
+void TabletRegistry::resume_applies() {
   if (!is_apply_suspended_ || get_write_pressure() >= kSuspendApplyPressure) return;
   is_apply_suspended_ = false;
   // From a random tablet, or the first ones could use up the memory every time.

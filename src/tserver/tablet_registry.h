@@ -50,8 +50,12 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
   /// Returns the pressure of the write buffers if they had `extra_bytes` more.
   double get_write_pressure(size_t extra_bytes = 0) const;
-  /// Recounts the retry records, and resumes suspended applies if the pressure allows it.
-  void refresh_memory_usage();
+  /// Recounts the retry records and the held work of every tablet.
+  void count_tablet_state();
+  /// Resumes suspended applies if the pressure allows it.
+  void resume_applies();
+  size_t get_held_bytes() const { return held_bytes_; }
+  size_t get_tablet_state_bytes() const { return retry_record_bytes_ + held_bytes_; }
   size_t get_retry_record_bytes() const { return retry_record_bytes_; }
   /// The number of admit_apply calls.
   uint64_t get_apply_count() const { return apply_count_; }
@@ -64,6 +68,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
+  size_t held_bytes_ = 0;
   /// The size of the write buffers when on_buffer_change last ran.
   size_t reported_buffer_bytes_ = 0;
   uint64_t apply_count_ = 0;

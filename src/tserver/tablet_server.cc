@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/machine_resources.h"
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
 #include "tserver/decision_service.h"
@@ -18,8 +19,8 @@ namespace nyala {
 namespace {
 
 constexpr int kIdlePollFactor = 4;
-/// Under a small limit, a few large requests are a peak that one sample per poll would miss.
-constexpr int kMemorySamplesPerPoll = 10;
+/// While memory use changes, one sample per poll would miss its peaks.
+constexpr Duration kMemorySampleInterval = std::chrono::milliseconds(20);
 
 Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Partition partition) {
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
@@ -40,7 +41,10 @@ class TabletServer final : public Server, public TabletService {
         poll_interval_(options.maintenance.poll_interval),
         read_resident_bytes_(options.read_resident_bytes),
         release_free_memory_(options.release_free_memory),
+        on_memory_shortage_(options.on_memory_shortage),
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
+        read_memory_(budget_.get_scan_bytes(),
+                     [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),
@@ -48,9 +52,14 @@ class TabletServer final : public Server, public TabletService {
                   {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
                    .on_unresolved_state = [this](TabletId id) { resolver_->watch_tablet(id); },
                    .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
-                   .on_buffer_change = [this] { balance_memory(); }}),
+                   .on_buffer_change =
+                       [this] {
+                         scheduler_.expire_ranking();
+                         balance_memory();
+                       }}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
+    environment.get_network().limit_memory(budget_.get_network_limits());
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
   }
 
@@ -78,7 +87,7 @@ class TabletServer final : public Server, public TabletService {
     host_ = &host;
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
                            metrics_);
-    read_service_.emplace(environment_, rpc_server, host, registry_, budget_, metrics_);
+    read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_, metrics_);
     const CommandTarget target{environment_.get_loop(), host, registry_};
     resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_);
     decision_service_.emplace(target, rpc_server, metrics_,
@@ -136,12 +145,6 @@ class TabletServer final : public Server, public TabletService {
     if (release_free_memory_ && budget_.is_reduced() && !(is_idle && budget_.is_small())) {
       environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
     }
-    if (read_resident_bytes_ && budget_.is_small() && !is_idle) {
-      for (int index = 1; index < kMemorySamplesPerPoll; ++index) {
-        environment_.get_loop().start_timer(poll_interval_ * index / kMemorySamplesPerPoll,
-                                            [this] { balance_memory(); });
-      }
-    }
     environment_.get_loop().start_timer(is_idle ? kIdlePollFactor * poll_interval_ : poll_interval_,
                                         [this] { poll_tablets(); });
   }
@@ -156,15 +159,21 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void balance_memory() {
+    const NetworkMemoryUsage network = environment_.get_network().get_memory_usage();
     const MemoryUsage usage{.storage = storage_->get_memory_usage(),
-                            .retry_record_bytes = registry_.get_retry_record_bytes(),
+                            .tablet_state_bytes = registry_.get_tablet_state_bytes(),
                             .log_bytes = host_->get_log_memory_bytes(),
-                            .scan_bytes = read_service_->get_memory_bytes(),
+                            .scan_bytes = read_memory_.get_used_bytes(),
+                            .socket_bytes = network.total_bytes,
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
     if (read_resident_bytes_) {
       budget_.observe_resident_bytes(read_resident_bytes_(), usage.get_total_bytes(),
                                      environment_.get_loop().get_monotonic_time());
+      if (on_memory_shortage_ && budget_.has_shortage()) std::exchange(on_memory_shortage_, {})();
+      schedule_memory_sample(usage.get_total_bytes());
     }
+    read_memory_.set_response_bytes(network.response_bytes);
+    read_memory_.set_free_bytes(budget_.get_free_bytes());
     storage_->set_dirty_page_limit(budget_.get_dirty_page_bytes(usage));
     const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
     Task resize_cache = [this, cache_bytes] { storage_->set_block_cache_limit(cache_bytes); };
@@ -175,9 +184,20 @@ class TabletServer final : public Server, public TabletService {
       resize_cache();
     }
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
-    metrics_.retry_record_bytes.Set(static_cast<double>(usage.retry_record_bytes));
+    metrics_.retry_record_bytes.Set(static_cast<double>(registry_.get_retry_record_bytes()));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
     report_write_pressure();
+  }
+
+  void schedule_memory_sample(size_t used_bytes) {
+    const bool has_changed = std::exchange(sampled_bytes_, used_bytes) != used_bytes;
+    const bool is_near_limit = budget_.get_free_bytes() < budget_.get_limit_bytes() / 2;
+    const bool is_needed = (has_changed && is_near_limit) || read_memory_.has_waiting_reads();
+    if (!is_needed || std::exchange(is_sample_scheduled_, true)) return;
+    environment_.get_loop().start_timer(kMemorySampleInterval, [this] {
+      is_sample_scheduled_ = false;
+      balance_memory();
+    });
   }
 
   void update_tablet_metrics() {
@@ -207,7 +227,9 @@ class TabletServer final : public Server, public TabletService {
   const Duration poll_interval_;
   const std::function<size_t()> read_resident_bytes_;
   const std::function<void()> release_free_memory_;
+  std::function<void()> on_memory_shortage_;
   MemoryBudget budget_;
+  ReadMemory read_memory_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;
   TabletRegistry registry_;
@@ -216,6 +238,8 @@ class TabletServer final : public Server, public TabletService {
   uint64_t last_activity_count_ = 0;
   /// As of the last poll.
   std::vector<pb::OpenScans> open_scans_;
+  size_t sampled_bytes_ = 0;
+  bool is_sample_scheduled_ = false;
   Address own_address_;
   std::vector<Address> master_addresses_;
   /// These five are set by start_service.
@@ -233,10 +257,12 @@ class TabletServer final : public Server, public TabletService {
 Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
                                                     ServerOptions server_options,
                                                     const TabletServerOptions& options) {
-  if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+  const size_t min_limit_bytes =
+      options.read_resident_bytes ? kMinServerMemoryBytes : kMinAccountedLimitBytes;
+  if (options.memory_limit_bytes < min_limit_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the memory limit is {} bytes; the minimum is {} MiB",
-                      options.memory_limit_bytes, kMinMemoryLimitBytes >> 20);
+                      "--memory-limit is {} bytes; a server cannot stay within less than {} MiB",
+                      options.memory_limit_bytes, min_limit_bytes >> 20);
   }
   auto server = std::make_unique<TabletServer>(environment, options);
   RETURN_IF_ERROR(

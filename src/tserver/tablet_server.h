@@ -22,12 +22,15 @@ struct TabletServerOptions {
   /// Returns the allocator's free memory to the operating system. If set, it runs on the executor
   /// at each poll while the resident size holds the memory budget below its maximum.
   std::function<void()> release_free_memory;
+  /// Runs once under a limit that is not small, when the resident size first exceeds
+  /// get_shortage_threshold_bytes.
+  std::function<void()> on_memory_shortage;
 };
 
 /// Opens the data directory and starts listening; the rest of the start is asynchronous. It uses
 /// nothing but `environment`, so it also runs in simulation.
-/// Errors: kInvalidArgument for a memory limit below kMinMemoryLimitBytes, and those of
-/// ClusterMember::start_member.
+/// Errors: kInvalidArgument for a memory limit below kMinServerMemoryBytes, or without
+/// read_resident_bytes below kMinAccountedLimitBytes, and those of ClusterMember::start_member.
 Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
                                                     ServerOptions server_options,
                                                     const TabletServerOptions& options);

@@ -33,13 +33,15 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
   const bool is_limit_small = limit_bytes < nyala::kSmallLimitBytes;
   if (is_limit_small) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #ifdef NYALA_MIMALLOC
+  nyala::use_one_malloc_arena();
   if (is_limit_small) {
     mi_option_set_default(mi_option_purge_delay, 0);
     mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
-    nyala::share_large_object_heap();
+    nyala::share_large_object_heap(8 << 10);
   } else {
     mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
-    static const nyala::HeapPrefaulter kPrefaulter(limit_bytes);
+    static const nyala::HeapPrefaulter kPrefaulter(
+        nyala::get_shortage_threshold_bytes(limit_bytes));
   }
 #endif
 }
@@ -52,6 +54,8 @@ int main(int argc, char** argv) {
       .read_resident_bytes = nyala::read_resident_bytes};
 #ifdef NYALA_MIMALLOC
   options.release_free_memory = nyala::release_free_memory;
+  // The pages of fixed-size values are smaller, and so stay on huge pages.
+  options.on_memory_shortage = [] { nyala::share_large_object_heap(64 << 10); };
 #endif
   nyala::ReplicaHostOptions replication;
   const auto add_flags = [&](CLI::App& app) {

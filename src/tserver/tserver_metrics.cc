@@ -37,6 +37,8 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                            "Time that a read waited for its snapshot to be safe")),
       flushes(get_counter(registry, "nyala_flushes_total", "Completed tablet flushes")),
       compactions(get_counter(registry, "nyala_compactions_total", "Completed merge compactions")),
+      examined_tablets(get_counter(registry, "nyala_maintenance_examinations_total",
+                                   "Times that the scheduler has read the state of a tablet")),
       scrub_passes(get_counter(registry, "nyala_scrub_passes_total",
                                "Completed checksum passes over all tablet files")),
       is_disk_full(get_gauge(registry, "nyala_disk_full", "1 while a full disk prevents flushes")),

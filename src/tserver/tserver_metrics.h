@@ -29,6 +29,7 @@ struct TabletServerMetrics {
 
   prometheus::Counter& flushes;
   prometheus::Counter& compactions;
+  prometheus::Counter& examined_tablets;
   prometheus::Counter& scrub_passes;
   prometheus::Gauge& is_disk_full;
 

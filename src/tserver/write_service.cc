@@ -8,6 +8,7 @@ namespace nyala {
 namespace {
 
 /// The limit on a tablet's held work is its part of 1/16 of the memory limit, within this range.
+/// The minimum does not apply while the tablets together hold that much.
 constexpr size_t kMinHeldBytes = 2 << 20;
 constexpr size_t kMaxHeldBytes = 32 << 20;
 
@@ -136,9 +137,11 @@ void WriteService::propose_request(ReceivedWrite write) {
 
 template <class Batch>
 void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
+  const size_t tablet_share_bytes =
+      budget_.get_held_work_bytes() / (registry_.get_tablets().size() + 1);
+  const bool has_spare_share = registry_.get_held_bytes() < budget_.get_held_work_bytes();
   const size_t max_held_bytes =
-      std::clamp(budget_.get_limit_bytes() / 16 / (registry_.get_tablets().size() + 1),
-                 kMinHeldBytes, kMaxHeldBytes);
+      std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
   PayloadBuilder payloads(write);
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {

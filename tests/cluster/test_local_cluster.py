@@ -129,7 +129,7 @@ def test_invalid_requests_say_what_to_do(create_cluster, tmp_path):
 
     assert "nyala cluster start --dir" in get_error(tmp_path, "cluster", "status")
     assert "between 1 and" in get_error(tmp_path, "cluster", "start", "--tservers=0")
-    assert "at least 32 MiB" in get_error(tmp_path, "cluster", "start", "--memory-limit=1MB")
+    assert "at least 256 MiB" in get_error(tmp_path, "cluster", "start", "--memory-limit=255MiB")
     assert list(tmp_path.iterdir()) == []
 
     cluster = create_cluster(masters=1, tservers=2, gateways=0)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from cluster_control import Cluster
 
-CLUSTER_OPTIONS = {"masters": 1, "tservers": 1, "memory_limit": "128MiB"}
+CLUSTER_OPTIONS = {"masters": 1, "tservers": 1, "memory_limit": "256MiB"}
 NODE_NAMES = ["master-0", "tserver-0"]
 FIXTURE_DIRECTORY = Path(__file__).parent
 

@@ -7,7 +7,7 @@ namespace {
 
 class OverloadTest : public TabletServerTest {
  protected:
-  OverloadTest() { options_.tserver.memory_limit_bytes = kMinMemoryLimitBytes; }
+  OverloadTest() { options_.tserver.memory_limit_bytes = kMinAccountedLimitBytes; }
 
   /// Repeats the scan while `node` is starting or lagging.
   Result<Totals> wait_for_totals(const SimulatedNode& node, Timestamp timestamp) {
@@ -35,12 +35,12 @@ class OverloadTest : public TabletServerTest {
 TEST_F(OverloadTest, stores_and_scans_more_data_than_fits_in_memory) {
   options_.tserver.maintenance.poll_interval = 10ms;
   start_cluster(2);
-  EXPECT_LT(write_large_rows(80'000), kMinMemoryLimitBytes);
+  EXPECT_LT(write_large_rows(80'000), kMinAccountedLimitBytes);
   find_leader();
   EXPECT_TRUE(wait_until_replicas_agree(latest_snapshot_));
   EXPECT_EQ(scan_totals(find_follower(), latest_snapshot_), (Totals{80'000, 80'000}));
-  EXPECT_GT(sum_metric("nyala_disk_bytes"), 3 * 1.5 * kMinMemoryLimitBytes);
-  EXPECT_LT(sum_metric("nyala_memory_bytes"), 3 * kMinMemoryLimitBytes);
+  EXPECT_GT(sum_metric("nyala_disk_bytes"), 3 * 1.5 * kMinAccountedLimitBytes);
+  EXPECT_LT(sum_metric("nyala_memory_bytes"), 3 * kMinAccountedLimitBytes);
 }
 
 // Tablets apply in parallel, but flush one at a time, so a slow executor limits only the flushes.
@@ -79,7 +79,7 @@ TEST_F(OverloadTest, slows_writers_down_when_flushes_are_slow) {
     send_call<WriteResponse>(*leaders[index], kWriteMethod, WriteRequest{kRequestTimeout, {write}},
                              count_rows);
     for (const SimulatedNode& node : cluster_->get_tservers()) {
-      ASSERT_LT(node.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+      ASSERT_LT(node.get_metric("nyala_memory_bytes"), kMinAccountedLimitBytes);
     }
   }
   ASSERT_TRUE(wait_until([&] { return pending_count == 0; }));
@@ -110,7 +110,7 @@ TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_r
   }
   EXPECT_NE(&find_leader(), &follower);
   EXPECT_EQ(follower.get_metric("nyala_apply_suspensions_total"), 0);
-  EXPECT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+  EXPECT_LT(follower.get_metric("nyala_memory_bytes"), kMinAccountedLimitBytes);
   EXPECT_EQ(find_leader().get_metric("nyala_rejected_writes_total"), 0);
 
   ASSERT_TRUE(
@@ -131,6 +131,20 @@ TEST_F(OverloadTest, admits_writes_evenly_between_rate_limited_flushes) {
   }
   EXPECT_EQ(sum_metric("nyala_rejected_writes_total"), 0);
   EXPECT_EQ(scan_totals(find_leader()), (Totals{row_count, row_count}));
+}
+
+TEST_F(OverloadTest, examines_few_tablets_after_each_flush) {
+  constexpr size_t kTabletCount = 400;
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  options_.tserver.maintenance.poll_interval = 10s;
+  start_cluster(kTabletCount);
+  ASSERT_TRUE(
+      wait_until([&] { return sum_metric("nyala_tablet_replicas") == 3 * kTabletCount; }, 5min));
+  write_keys(0, 10 * kTabletCount);
+  ASSERT_TRUE(
+      wait_until([&] { return sum_metric("nyala_flushes_total") >= 3 * kTabletCount; }, 5min));
+  EXPECT_LT(sum_metric("nyala_maintenance_examinations_total") / sum_metric("nyala_flushes_total"),
+            kTabletCount / 8);
 }
 
 TEST_F(OverloadTest, bounds_the_history_of_a_hot_row) {
@@ -199,14 +213,14 @@ TEST_F(OverloadTest, bounds_the_memory_of_a_follower_that_cannot_flush) {
   write_large_rows(30'000);
   // A full server gets no more entries, so these have to be in its log, and unapplied, before.
   follower.get_machine().set_executor_delay(2s);
-  EXPECT_LT(write_large_rows(50'000), kMinMemoryLimitBytes);
+  EXPECT_LT(write_large_rows(50'000), kMinAccountedLimitBytes);
   follower.get_machine().set_executor_delay({});
   follower.get_machine().set_disk_full(true);
   for (size_t count = 0; count < 1000; ++count, run_for(10ms)) {
-    ASSERT_LT(follower.get_metric("nyala_memory_bytes"), kMinMemoryLimitBytes);
+    ASSERT_LT(follower.get_metric("nyala_memory_bytes"), kMinAccountedLimitBytes);
   }
   EXPECT_GT(follower.get_metric("nyala_apply_suspensions_total"), 0);
-  EXPECT_LT(write_large_rows(50'000), kMinMemoryLimitBytes);
+  EXPECT_LT(write_large_rows(50'000), kMinAccountedLimitBytes);
 
   follower.get_machine().set_disk_full(false);
   find_leader();
