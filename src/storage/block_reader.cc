@@ -25,6 +25,7 @@ Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::stri
 }
 
 Result<size_t> BlockReader::open_block(StoreLock& lock, Block& block) {
+  lock.assert_held(state_.mutex);
   block_ = &block;
   reset_reverts();
   expected_column_count_ = read_columns_.size();

@@ -46,7 +46,7 @@ class BlockReader {
   /// Restricts reverts_ to the expected columns that need it, if any are expected.
   void select_columns();
   /// Adds the undo records that were written since the last call. May release `lock`.
-  Result<void> update_reverts(StoreLock& lock);
+  Result<void> update_reverts(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   Result<void> add_saved_records(const StoredBlock& stored, Timestamp after);
   Result<void> add_records(std::string_view records, Timestamp after);
   /// Adds the latest value of each cell that `chunks` write at or before the timestamp.

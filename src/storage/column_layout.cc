@@ -48,7 +48,7 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
 std::shared_ptr<const ColumnLayout> LayoutRegistry::get_layout(
     Schema schema, const std::shared_ptr<const ColumnLayout>& previous) {
   std::pair key(encode_schema(schema), previous.get());
-  const std::scoped_lock lock(mutex_);
+  const StoreLock lock(mutex_);
   if (entries_.size() >= sweep_size_) {
     std::erase_if(entries_, [](const auto& entry) { return entry.second.layout.expired(); });
     sweep_size_ = 2 * entries_.size() + 1;

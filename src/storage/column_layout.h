@@ -5,11 +5,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "common/schema.h"
+#include "storage/mutex.h"
 #include "storage/page.h"
 #include "storage/tablet_store.h"
 
@@ -95,11 +95,11 @@ class LayoutRegistry {
   };
 
   MemoryAccount& account_;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// By encoded schema and previous layout, whose address may since have been reused.
-  std::map<std::pair<std::string, const ColumnLayout*>, Entry> entries_;
+  std::map<std::pair<std::string, const ColumnLayout*>, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   /// Expired entries are removed when the registry has this size.
-  size_t sweep_size_ = 0;
+  size_t sweep_size_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace nyala::storage

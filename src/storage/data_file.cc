@@ -18,7 +18,7 @@ uint32_t compute_checksum(std::string_view contents) {
 
 Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   std::shared_ptr<File> evicted;  // Closed after the mutex is released.
-  std::unique_lock lock(mutex_);
+  StoreLock lock(mutex_);
   if (file.handle_ == nullptr) {
     lock.unlock();
     Result<std::shared_ptr<File>> opened = file_system_.open_file(file.path, OpenMode::kRead);
@@ -45,7 +45,7 @@ Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
 
 void OpenFileCache::close_idle_files() {
   std::vector<std::shared_ptr<File>> handles;  // Closed after the mutex is released.
-  const std::scoped_lock lock(mutex_);
+  const StoreLock lock(mutex_);
   for (size_t count = (open_files_.size() + 1) / 2; count > 0; --count) {
     handles.push_back(std::move(open_files_.back()->handle_));
     open_files_.pop_back();
@@ -53,7 +53,7 @@ void OpenFileCache::close_idle_files() {
 }
 
 void OpenFileCache::close_file(const DataFile& file) {
-  const std::scoped_lock lock(mutex_);
+  const StoreLock lock(mutex_);
   if (file.handle_ != nullptr) open_files_.erase(file.cache_position_);
 }
 

@@ -3,12 +3,12 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 
 #include "common/result.h"
 #include "io/file_system.h"
+#include "storage/mutex.h"
 
 namespace nyala::storage {
 
@@ -32,9 +32,9 @@ class OpenFileCache {
 
   FileSystem& file_system_;
   const size_t max_file_count_;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The most recently used file is first.
-  std::list<const DataFile*> open_files_;
+  std::list<const DataFile*> open_files_ ABSL_GUARDED_BY(mutex_);
 };
 
 /// The values are part of the file format.

@@ -85,7 +85,7 @@ Result<void> Flush::run_flush() {
   if (finish_state_) std::exchange(finish_state_, nullptr)(result_.mark.caller_state);
   SharedContext& context = state_->context;
   FileSystem& file_system = context.environment.get_file_system();
-  if (state_->durable.manifest_file_number == 0) {
+  if (state_->get_durable_state().manifest_file_number == 0) {
     RETURN_IF_ERROR(file_system.create_directories(state_->directory));
   }
   context.charge_working_memory(working_memory_, DataFileWriter::kMaxBufferBytes);
@@ -109,7 +109,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
                            timestamp_,
                            timestamps_,
                            retained_,
-                           state_->durable.file_usage.choose_files_to_empty(),
+                           state_->get_durable_state().file_usage.choose_files_to_empty(),
                            writer};
   BlockFlusher flusher(*state_, target);
   Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_, timestamps_};

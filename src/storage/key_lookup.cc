@@ -44,7 +44,7 @@ bool has_key(const ColumnLayout& layout, const Block& block, size_t row, std::st
 
 /// Leaves the index absent if the segment outgrows it during the build.
 Result<void> try_build_index(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
-                             const KeySegment& segment) {
+                             const KeySegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const auto get_block_count = [&] { return segment.block ? 1 : segment.rowset->blocks.size(); };
   size_t key_count = segment.block ? segment.block->summary.row_count : segment.rowset->row_count;
   if (const Rowset* tail = state.live->get_tail(); segment.rowset == tail) {
@@ -85,7 +85,8 @@ Result<void> try_build_index(StoreState& state, StoreLock& lock, const ColumnLay
 
 /// Returns true if the segment's Bloom filter excludes `hash`.
 Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegment& segment,
-                             uint64_t hash, LoadMode mode) {
+                             uint64_t hash, LoadMode mode)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   KeyCache& cache = segment.get_cache();
   const Block* block = segment.block;
   if (cache.bloom_filter.empty() && block && block->stored && block->stored->bloom_filter) {
@@ -105,7 +106,8 @@ Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegmen
 Result<std::optional<RowLocation>> find_row_or_build_index(StoreState& state, StoreLock& lock,
                                                            const ColumnLayout& layout,
                                                            const KeySegment& segment,
-                                                           const HashedKey& key, LoadMode mode) {
+                                                           const HashedKey& key, LoadMode mode)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   KeyCache& cache = segment.get_cache();
   const ScopedPin pin(cache.pin_count);
   ASSIGN_OR_RETURN(const bool is_excluded, is_key_excluded(state, lock, segment, key.hash, mode));
@@ -224,6 +226,7 @@ Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLay
   RowLocation match;
   cache.index.visit_candidates(key.hash, [&](size_t position) {
     const RowLocation candidate{&segment.get_block(position), position % kMaxBlockRows};
+    lock.assert_held(state.mutex);
     if (!load_pages(state, lock, *candidate.block, layout.get_key_columns(),
                     LoadMode::kCachedOnly)) {
       uncached_candidates.push_back(candidate);

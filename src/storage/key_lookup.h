@@ -31,7 +31,8 @@ class KeyReader {
  public:
   /// Covers the rows that the block has on return. May release `lock` meanwhile.
   static Result<KeyReader> open_reader(StoreState& state, StoreLock& lock,
-                                       const ColumnLayout& layout, Block& block);
+                                       const ColumnLayout& layout, Block& block)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
   size_t get_row_count() const { return pages_.front().get_row_count(); }
   /// The result is valid until the next call.
@@ -55,12 +56,13 @@ class KeyReader {
 /// Returns the row with `key`, deleted or not, or an empty location. It loads what it needs, as
 /// load_pages does.
 Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
-                             const KeySegment& segment, const HashedKey& key, LoadMode mode);
+                             const KeySegment& segment, const HashedKey& key, LoadMode mode)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 /// Returns the result for the first of `segments` that has the key.
 inline Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
                                     std::span<const KeySegment> segments, const HashedKey& key,
-                                    LoadMode mode) {
+                                    LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   for (const KeySegment& segment : segments) {
     Result<RowLocation> location = find_row(state, lock, layout, segment, key, mode);
     if (!location || *location) return location;

@@ -8,7 +8,8 @@ namespace nyala::storage {
 
 /// Loads the pages that is_row_live needs, and those that read_latest_cell needs for `columns`.
 Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation location,
-                            ColumnSpan columns, LoadMode mode);
+                            ColumnSpan columns, LoadMode mode)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 [[gnu::always_inline]] inline ValueView read_latest_cell(RowLocation location,
                                                          const ColumnInfo& column) {

@@ -28,13 +28,14 @@ bool is_unordered(const Rowset& rowset) {
          rowset.get_overlap_depth() > std::max(kMaxClusteredDepth, rowset.blocks.size() / 2);
 }
 
-bool is_tail_due(const StoreState& state) {
+bool is_tail_due(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   return state.has_unordered_tail &&
          add_duration(state.live->get_tail()->blocks.back()->summary.appended_at, kTailIdleTime) <=
              state.log_time;
 }
 
-RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset) {
+RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const StorageOptions& options = state.context.options;
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
                         .is_tail = &rowset == state.live->get_tail()};
@@ -118,9 +119,10 @@ class Merge {
 };
 
 Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : state_(*state) {
-  const std::scoped_lock writer_lock(state_.writer_mutex);
+  const StoreLock writer_lock(state_.writer_mutex);
   const StoreLock lock(state_.mutex);
-  const auto is_tail = [&](const auto& input) { return input.get() == state_.live->get_tail(); };
+  const Rowset* tail = state_.live->get_tail();
+  const auto is_tail = [&](const auto& input) { return input.get() == tail; };
   if (std::ranges::any_of(inputs, is_tail)) state_.seal_tail();
   timestamp_ = state_.log_time;
   base_timestamp_ = state_.timestamps.get_log_time();
@@ -289,7 +291,7 @@ Result<void> merge_rowsets(const std::shared_ptr<StoreState>& state, RowsetList 
     ASSIGN_OR_RETURN(const size_t changed_row_count, merge.replay_changes());
     if (changed_row_count <= kFewReplayedRows) break;
   }
-  std::unique_lock writer_lock(state->writer_mutex);
+  StoreLock writer_lock(state->writer_mutex);
   RETURN_IF_ERROR(merge.replay_changes());
   merge.replace_inputs();
   writer_lock.unlock();
@@ -317,7 +319,7 @@ void update_merge_score(StoreState& state) {
 
 Result<void> run_merge(const std::shared_ptr<StoreState>& state) {
   // The directory exists only after the first flush.
-  if (state->durable.manifest_file_number == 0) return {};
+  if (state->get_durable_state().manifest_file_number == 0) return {};
   if (MergePlan plan = plan_merge(*state); plan.score >= 1) {
     RETURN_IF_ERROR(merge_rowsets(state, std::move(plan.inputs)));
   }

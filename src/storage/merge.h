@@ -7,8 +7,8 @@
 
 namespace nyala::storage {
 
-/// Returns StoreStatus::compaction_score. Requires the store's mutex.
-double get_merge_score(const StoreState& state);
+/// Returns StoreStatus::compaction_score.
+double get_merge_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 // These require being the store's maintenance operation.
 

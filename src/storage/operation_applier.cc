@@ -22,19 +22,20 @@ Result<void> apply_rows(std::span<RowOperation> rows, RowMutator& mutator,
   return {};
 }
 
-/// Holds the store's writer_mutex.
+/// Requires both mutexes of the store, and that `batch` has read the first rows of `operations`.
 class EntryApplier {
  public:
-  EntryApplier(StoreState& state, WriteTime time, std::string_view operations)
+  EntryApplier(StoreState& state, StoreLock& lock, WriteTime time, std::string_view operations,
+               OperationBatch& batch)
       : state_(state),
-        layout_(*state.layout),
-        lock_(state.mutex, std::defer_lock),
+        layout_(*state.get_writer_layout()),
+        lock_(lock),
         operations_(operations),
-        mutator_(state, lock_, time, batch_.get_decision(), batch_.get_undo_builder()) {}
+        batch_(batch),
+        mutator_(state, lock, time, batch.get_decision(), batch.get_undo_builder()) {}
 
-  /// Returns false, having changed nothing, if kCachedOnly prevents it. Leaves the lock held.
+  /// Returns false, having changed nothing, if kCachedOnly prevents it.
   Result<bool> apply_entry(LoadMode mode, std::vector<RowOutcome>& outcomes) {
-    read_first_batch();
     bool is_located = false;
     if (mode == LoadMode::kCachedOnly) {
       if (!locate_rows(mode)) return false;
@@ -43,7 +44,8 @@ class EntryApplier {
         while (read_batch()) {
           if (!locate_rows(mode)) return false;
         }
-        read_first_batch();
+        batch_.reset_input(operations_);
+        read_batch();
       }
     }
     // After the check above, this blocks only if a page was evicted just now, or if the entry's own
@@ -60,18 +62,12 @@ class EntryApplier {
   }
 
  private:
-  void read_first_batch() {
-    batch_.reset_input(operations_);
-    read_batch();
-  }
-  /// Decodes without the lock, which lets readers in, and then takes it.
+  /// Decodes without the lock, which lets readers in.
   bool read_batch() {
-    if (lock_) lock_.unlock();
-    const bool has_rows = batch_.read_batch(layout_);
-    lock_.lock();
-    return has_rows;
+    return run_unlocked(lock_, [&] { return batch_.read_batch(layout_); });
   }
   Result<void> locate_rows(LoadMode mode) {
+    lock_.assert_held(state_.mutex);
     RETURN_IF_ERROR(batch_.locate_rows(state_, lock_, mode));
     if (mode == LoadMode::kMayBlock) return {};
     for (const RowOperation& row : batch_.get_rows()) {
@@ -82,9 +78,9 @@ class EntryApplier {
 
   StoreState& state_;
   const ColumnLayout& layout_;
-  StoreLock lock_;
+  StoreLock& lock_;
   const std::string_view operations_;
-  OperationBatch& batch_ = OperationBatch::get_thread_batch();
+  OperationBatch& batch_;
   RowMutator mutator_;
 };
 
@@ -92,18 +88,21 @@ class EntryApplier {
 
 Result<bool> apply_operations(StoreState& state, Timestamp timestamp, std::string_view operations,
                               LoadMode mode, std::vector<RowOutcome>& outcomes) {
-  const StoreLock writer_lock = lock_writer(state, mode);
-  if (!writer_lock) return false;
-  // Only writer methods change the failure, the log time and the layout, so reading needs no lock.
+  if (!lock_writer(state, mode)) return false;
+  const StoreLock writer_lock(state.writer_mutex, std::adopt_lock);
+  // These cache misses overlap with the decoding of the first rows.
+  __builtin_prefetch(&state.flush_time);
+  if (const Rowset* tail = state.get_writer_version().get_tail()) tail->prefetch_lookup_state();
+  OperationBatch& batch = OperationBatch::get_thread_batch();
+  batch.reset_input(operations);
+  batch.read_batch(*state.get_writer_layout());
+
+  StoreLock lock(state.mutex);
   if (state.failure != nullptr) return std::unexpected(*state.failure);
   NYALA_CHECK(timestamp >= state.timestamps.get_log_time() && timestamp <= kMaxTimestamp,
               "timestamp={} log_time={}", timestamp, state.timestamps.get_log_time());
   const WriteTime time{timestamp, std::max(timestamp, state.log_time + 1)};
-
-  // These cache misses overlap with the decoding of the first rows.
-  __builtin_prefetch(&state.flush_time);
-  if (const Rowset* tail = state.live->get_tail()) tail->prefetch_lookup_state();
-  EntryApplier applier(state, time, operations);
+  EntryApplier applier(state, lock, time, operations, batch);
   Result<bool> is_applied = applier.apply_entry(mode, outcomes);
   if (!is_applied) {
     state.failure = std::make_unique<const Error>(is_applied.error());

@@ -58,7 +58,8 @@ class Evaluator final : public OperationEvaluator {
   Result<void> evaluate_batches(OperationBatch& batch, LoadMode mode,
                                 std::vector<RowOutcome>& outcomes);
   Result<RowOutcome> evaluate_row(StoreLock& lock, const RowOperation& operation,
-                                  RowDecision& decision, LoadMode mode);
+                                  RowDecision& decision, LoadMode mode)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_->mutex);
   /// Fills changed_cells_.
   void decode_cells(const ChangedRow* changed);
   void record_change(const RowOperation& operation, RowOutcome outcome, OperationBatch& batch);
@@ -83,9 +84,12 @@ void Evaluator::declare_operations(std::string_view operations) {
 Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool may_block,
                                             std::vector<RowOutcome>& outcomes) {
   const auto mode = may_block ? LoadMode::kMayBlock : LoadMode::kCachedOnly;
-  const StoreLock writer_lock = lock_writer(*state_, mode);
-  if (!writer_lock) return false;
-  if (state_->failure != nullptr) return std::unexpected(*state_->failure);
+  StoreState& state = *state_;
+  if (!lock_writer(state, mode)) return false;
+  const StoreLock writer_lock(state.writer_mutex, std::adopt_lock);
+  if (const StoreLock lock(state.mutex); state.failure != nullptr) {
+    return std::unexpected(*state.failure);
+  }
   filter_.finish_keys();
   OperationBatch& batch = OperationBatch::get_thread_batch();
   batch.reset_input(operations);
@@ -100,7 +104,7 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
 
 Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
                                          std::vector<RowOutcome>& outcomes) {
-  while (batch.read_batch(*state_->layout)) {
+  while (batch.read_batch(*state_->get_writer_layout())) {
     StoreLock lock(state_->mutex);
     RETURN_IF_ERROR(batch.locate_rows(*state_, lock, mode));
     for (const RowOperation& operation : batch.get_rows()) {
@@ -125,7 +129,7 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
 void Evaluator::decode_cells(const ChangedRow* changed) {
   changed_cells_.clear();
   if (changed == nullptr) return;
-  const ColumnLayout& layout = *state_->layout;
+  const ColumnLayout& layout = *state_->get_writer_layout();
   changed_cells_.resize(layout.get_columns().size());
   visit_cells(changed->cells, [&](ColumnId id, const ValueView& value) {
     if (const ColumnInfo* column = layout.find_column(id)) {
@@ -136,7 +140,7 @@ void Evaluator::decode_cells(const ChangedRow* changed) {
 
 Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& operation,
                                            RowDecision& decision, LoadMode mode) {
-  const ColumnLayout& layout = *state_->layout;
+  const ColumnLayout& layout = *state_->get_writer_layout();
   const auto entry = changed_rows_.find(operation.key.key);
   const ChangedRow* changed = entry != changed_rows_.end() ? &entry->second : nullptr;
   decode_cells(changed);
@@ -159,7 +163,7 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
 
 void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
                               OperationBatch& batch) {
-  const ColumnLayout& layout = *state_->layout;
+  const ColumnLayout& layout = *state_->get_writer_layout();
   const RowDecision& decision = batch.get_decision();
   UndoRecordBuilder& builder = batch.get_undo_builder();
   if (outcome == RowOutcome::kInserted) {

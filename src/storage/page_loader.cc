@@ -7,7 +7,7 @@ namespace {
 
 /// Leaves the page absent if the block changed while it was read.
 Result<void> try_load_page(StoreState& state, StoreLock& lock, Block& block,
-                           const ColumnInfo& column) {
+                           const ColumnInfo& column) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   if (state.is_column_released(column)) {
     return make_error(ErrorCode::kSchemaMismatch, "load_page: column_id={} has been dropped",
                       column.id);

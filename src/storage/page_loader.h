@@ -20,12 +20,15 @@ inline std::unexpected<Error> make_not_cached_error() {
   return std::unexpected(Error{ErrorCode::kUnavailable, "not cached"});
 }
 
-/// Takes the store's writer_mutex. With kCachedOnly it does not wait, and may return no lock.
-inline StoreLock lock_writer(StoreState& state, LoadMode mode) {
-  if (mode == LoadMode::kMayBlock) return StoreLock(state.writer_mutex);
-  StoreLock lock(state.writer_mutex, std::try_to_lock);
-  if (lock && state.context.environment.should_inject_fault("storage.apply_not_cached")) return {};
-  return lock;
+/// Takes the store's writer_mutex. With kCachedOnly it does not wait, and may return false.
+inline bool lock_writer(StoreState& state, LoadMode mode)
+    ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true, state.writer_mutex) {
+  if (mode == LoadMode::kMayBlock) {
+    state.writer_mutex.lock();
+    return true;
+  }
+  return !state.context.environment.should_inject_fault("storage.apply_not_cached") &&
+         state.writer_mutex.try_lock();
 }
 
 /// Increments a pin count for its lifetime. Construct and destroy it under the store's mutex.
@@ -39,18 +42,6 @@ class ScopedPin {
   uint32_t& pin_count_;
 };
 
-/// Returns `function()`, which runs while `lock` is released.
-template <class Function>
-auto run_unlocked(StoreLock& lock, Function function) {
-  struct Relock {
-    ~Relock() { lock.lock(); }
-    StoreLock& lock;
-  };
-  lock.unlock();
-  const Relock relock{lock};
-  return function();
-}
-
 /// Reads a page without caching it. If `block` is null or lacks the page, returns `row_count`
 /// default values. Blocks. Errors: kCorruption, kIoError.
 Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
@@ -58,13 +49,14 @@ Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
 
 /// The slow path of load_pages.
 Result<void> load_absent_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
-                               LoadMode mode);
+                               LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 /// On success, the pages of `columns` are present until `lock` is next released. It may release
 /// `lock` meanwhile, which invalidates references to slots.
 /// Errors: kCorruption, kIoError, and kSchemaMismatch if a flush has released a dropped column.
 inline Result<void> load_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
-                               LoadMode mode = LoadMode::kMayBlock) {
+                               LoadMode mode = LoadMode::kMayBlock)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   bool are_all_present = true;
   for (const ColumnInfo* column : columns) {
     Slot& slot = block.slots[column->slot];

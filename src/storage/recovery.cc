@@ -31,27 +31,28 @@ Result<std::vector<DirectoryEntry>> list_data_files(FileSystem& file_system,
 
 Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   const TimestampSet retained = manifest.timestamps.map_timestamps(manifest.servable);
+  const ColumnLayout& layout = *state.get_writer_layout();
   RowsetList live_rowsets;
   Rowset* tail = nullptr;
   for (const RowsetEntry& entry : manifest.rowsets) {
     ASSIGN_OR_RETURN(const std::string encoded, entry.directory.read_contents());
     ASSIGN_OR_RETURN(const StoredBlockList blocks,
-                     decode_directory(encoded, *state.layout, manifest.files));
+                     decode_directory(encoded, layout, manifest.files));
     const auto rowset = std::make_shared<Rowset>(state.accounts);
     rowset->created_at = entry.created_at;
     rowset->retired_at = entry.retired_at;
     rowset->is_clustered = entry.is_clustered;
     rowset->directory = entry.directory;
     for (const auto& stored : blocks) {
-      std::unique_ptr<Block> block = state.create_block(*state.layout);
+      std::unique_ptr<Block> block = state.create_block(layout);
       block->restore_from(stored);
       rowset->add_block(std::move(block));
     }
+    const StoreLock lock(state.mutex);
     state.durable.file_usage.add_rowset(entry, blocks, retained);
     state.last_merge_time = std::max(state.last_merge_time, entry.created_at);
     if (entry.retired_at <= kMaxTimestamp) {
       state.last_merge_time = std::max(state.last_merge_time, entry.retired_at);
-      const StoreLock lock(state.mutex);
       state.retired.push_back(rowset);
     } else {
       live_rowsets.push_back(rowset);
@@ -60,6 +61,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   }
   const StoreLock lock(state.mutex);
   state.live = std::make_shared<RowsetVersion>(std::move(live_rowsets), tail);
+  state.durable.file_usage.compute_totals();
   return {};
 }
 
@@ -81,6 +83,7 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
 
   auto state = std::make_shared<StoreState>(context, std::move(directory),
                                             context.layouts.get_layout(manifest.schema, nullptr));
+  StoreLock lock(state->mutex);
   state->log_time = state->flush_time = manifest.log_time;
   state->servable = manifest.servable;
   state->timestamps = manifest.timestamps;
@@ -96,8 +99,8 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
     }
     state->durable.file_usage.add_file(file);
   }
+  lock.unlock();
   RETURN_IF_ERROR(restore_rowsets(*state, manifest));
-  state->durable.file_usage.compute_totals();
   update_merge_score(*state);
 
   // The process may have stopped between naming the newest file and syncing the directory.

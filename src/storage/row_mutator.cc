@@ -34,6 +34,7 @@ bool RowMutator::should_start_deferring(const Block& block, const WritePlan& pla
 }
 
 Result<void> RowMutator::load_operation_pages(const RowOperation& operation, LoadMode mode) {
+  lock_.assert_held(state_.mutex);
   const WritePlan& plan = *operation.plan;
   Block* block = operation.location.block;
   is_deferred_ = block != nullptr && should_defer(*block, plan);
@@ -73,6 +74,7 @@ Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
     const RowLocation location{&block, record.row};
     visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
       const ColumnInfo& column = *layout->find_column(id);
+      lock_.assert_held(state_.mutex);
       if (state_.is_column_released(column)) return block.release_page(block.slots[column.slot]);
       overwrite_cell(location, column, value, record.timestamp);
     });
@@ -83,6 +85,7 @@ Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
 }
 
 Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
+  lock_.assert_held(state_.mutex);
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
   if (location && is_row_live(layout_, location)) return apply_to_live_row(operation);

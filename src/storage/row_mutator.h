@@ -19,7 +19,7 @@ class RowMutator {
              UndoRecordBuilder& undo)
       : state_(state),
         lock_(lock),
-        layout_(*state.layout),
+        layout_(*state.get_writer_layout()),
         timestamp_(time.store_timestamp),
         last_write_(static_cast<int64_t>(time.timestamp.value)),
         decision_(decision),
@@ -32,25 +32,31 @@ class RowMutator {
   Result<RowOutcome> apply_operation(RowOperation& operation);
 
  private:
-  bool should_defer(const Block& block, const WritePlan& plan) const;
+  bool should_defer(const Block& block, const WritePlan& plan) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// For a block without a change since the last flush began.
-  bool should_start_deferring(const Block& block, const WritePlan& plan) const;
+  bool should_start_deferring(const Block& block, const WritePlan& plan) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// Moves the deferred writes of `block` into its pages and its undo log.
-  Result<void> apply_deferred_writes(Block& block, LoadMode mode);
+  Result<void> apply_deferred_writes(Block& block, LoadMode mode)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
 
-  RowOutcome apply_to_live_row(const RowOperation& operation);
-  void reinsert_row(RowLocation location);
-  RowLocation append_row(const HashedKey& key);
+  RowOutcome apply_to_live_row(const RowOperation& operation)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  void reinsert_row(RowLocation location) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  RowLocation append_row(const HashedKey& key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// Returns the last block of the tail if it has room.
-  Block* find_append_block() const;
-  Block& add_append_block();
+  Block* find_append_block() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Block& add_append_block() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   // A row changes by set_cell for each column, and then finish_row.
-  void set_cell(RowLocation location, const ColumnInfo& column, const ValueView& value);
-  void finish_row(RowLocation location);
+  void set_cell(RowLocation location, const ColumnInfo& column, const ValueView& value)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  void finish_row(RowLocation location) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   // The same for a change that is not deferred.
   void overwrite_cell(RowLocation location, const ColumnInfo& column, const ValueView& value,
-                      Timestamp timestamp);
-  void finish_undo_record(RowLocation location, Timestamp timestamp);
+                      Timestamp timestamp) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  void finish_undo_record(RowLocation location, Timestamp timestamp)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
 
   StoreState& state_;
   StoreLock& lock_;

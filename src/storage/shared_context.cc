@@ -55,12 +55,12 @@ uint64_t SharedContext::get_written_bytes() const {
 }
 
 SharedContext::MemberHandle SharedContext::add_cache_member(CacheMember& member) {
-  const std::scoped_lock lock(members_mutex_);
+  const StoreLock lock(members_mutex_);
   return members_.insert(members_.end(), &member);
 }
 
 void SharedContext::remove_cache_member(MemberHandle handle) {
-  const std::scoped_lock lock(members_mutex_);
+  const StoreLock lock(members_mutex_);
   members_.erase(handle);
 }
 
@@ -71,7 +71,7 @@ void SharedContext::evict_excess() {
            limit_bytes;
   };
   if (!has_excess()) return;
-  const std::scoped_lock lock(members_mutex_);
+  const StoreLock lock(members_mutex_);
   for (size_t swept_count = 0;
        swept_count < kMaxSweepPassCount * members_.size() && has_excess();) {
     if (members_.front()->sweep_cache()) {

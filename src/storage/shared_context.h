@@ -3,11 +3,11 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 
 #include "storage/column_layout.h"
 #include "storage/data_file.h"
 #include "storage/memory_account.h"
+#include "storage/mutex.h"
 #include "storage/tablet_store.h"
 
 namespace nyala::storage {
@@ -77,9 +77,9 @@ class SharedContext final : public StorageContext {
  private:
   std::atomic<size_t> cache_limit_bytes_;
   std::atomic<size_t> dirty_page_limit_bytes_;
-  std::mutex members_mutex_;
+  Mutex members_mutex_;
   /// The first member is the next to be swept.
-  std::list<CacheMember*> members_;
+  std::list<CacheMember*> members_ ABSL_GUARDED_BY(members_mutex_);
 };
 
 }  // namespace nyala::storage

@@ -30,8 +30,8 @@ class SnapshotCursor final : public BlockCursor {
  private:
   // These return false at the end, and otherwise set first_row_ and end_row_, possibly to an empty
   // range.
-  Result<bool> advance_scan(StoreLock& lock);
-  Result<bool> advance_key_list(StoreLock& lock);
+  Result<bool> advance_scan(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Result<bool> advance_key_list(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
 
   const Rowset& get_current_rowset() const;
   void enter_rowset();
@@ -43,8 +43,9 @@ class SnapshotCursor final : public BlockCursor {
   /// Returns the ranges that overlap [min_key, max_key].
   std::span<const KeyRange> get_overlapping_ranges(std::string_view min_key,
                                                    std::string_view max_key) const;
-  Result<void> select_rows_in_ranges(StoreLock& lock, std::span<const KeyRange> ranges);
-  Result<void> locate_keys(StoreLock& lock);
+  Result<void> select_rows_in_ranges(StoreLock& lock, std::span<const KeyRange> ranges)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Result<void> locate_keys(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void clear_selection();
   /// Requires ascending rows.
   void select_row(size_t row);

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,8 +14,6 @@
 #include "storage/timestamp_map.h"
 
 namespace nyala::storage {
-
-using StoreLock = std::unique_lock<std::mutex>;
 
 /// What the last successful flush saved.
 struct DurableState {
@@ -41,55 +38,68 @@ struct StoreState final : CacheMember {
 
   std::unique_ptr<Block> create_block(const ColumnLayout& block_layout);
   /// Stops the tail from growing, so that the next insert starts a rowset. Requires both mutexes.
-  void seal_tail();
-  /// Returns true if the last flush that began discards the pages of `column`. Requires `mutex`.
-  bool is_column_released(const ColumnInfo& column) const {
+  void seal_tail() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  /// Returns true if the last flush that began discards the pages of `column`.
+  bool is_column_released(const ColumnInfo& column) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     return column.slot < flush_layout->get_slot_count() &&
            flush_layout->find_column_in_slot(column.slot) == nullptr;
   }
-  /// Returns the live rowsets and then the retired ones. Requires `mutex`.
-  RowsetList get_all_rowsets() const;
+  /// Returns the live rowsets and then the retired ones.
+  RowsetList get_all_rowsets() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+
+  /// Only writer methods change the layout, so they read it without `mutex`.
+  const std::shared_ptr<const ColumnLayout>& get_writer_layout() const
+      ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    return layout;
+  }
+  /// `live` is replaced only under both mutexes.
+  const RowsetVersion& get_writer_version() const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    return *live;
+  }
 
   // These require being the maintenance operation, and that `mutex` is not held.
+  /// Only that operation changes `durable`.
+  const DurableState& get_durable_state() const ABSL_NO_THREAD_SAFETY_ANALYSIS { return durable; }
   std::shared_ptr<DataFile> create_file(FileKind kind);
   /// Makes the file of `writer` durable under its name, and adds it to unreferenced_files.
-  Result<void> commit_file(DataFileWriter& writer);
+  Result<void> commit_file(DataFileWriter& writer) ABSL_LOCKS_EXCLUDED(mutex);
 
   /// Held throughout a write, and to replace `live`. So its holder sees no partly applied write,
   /// and `live` stays the same while it releases `mutex` to load a page.
-  std::mutex writer_mutex;
-  /// Guards the members up to `durable`, and the rowsets and their blocks.
-  mutable std::mutex mutex;
+  Mutex writer_mutex ABSL_ACQUIRED_BEFORE(mutex);
+  /// Also guards the rowsets and their blocks, which the analysis cannot express.
+  mutable Mutex mutex;
 
-  std::shared_ptr<const ColumnLayout> layout;
+  std::shared_ptr<const ColumnLayout> layout ABSL_GUARDED_BY(mutex);
   /// The store timestamp of the last complete write, or later.
-  Timestamp log_time;
-  Timestamp last_write_time;
-  TimestampMap timestamps;
+  Timestamp log_time ABSL_GUARDED_BY(mutex);
+  Timestamp last_write_time ABSL_GUARDED_BY(mutex);
+  TimestampMap timestamps ABSL_GUARDED_BY(mutex);
   /// The error after which a write was left incomplete.
-  std::unique_ptr<const Error> failure;
+  std::unique_ptr<const Error> failure ABSL_GUARDED_BY(mutex);
   MemoryAccounts accounts;
-  std::shared_ptr<RowsetVersion> live;
+  std::shared_ptr<RowsetVersion> live ABSL_GUARDED_BY(mutex);
   /// `live` serves the snapshots from this timestamp on.
-  Timestamp last_merge_time;
-  RowsetList retired;
+  Timestamp last_merge_time ABSL_GUARDED_BY(mutex);
+  RowsetList retired ABSL_GUARDED_BY(mutex);
 
-  HistoryPolicy policy;
-  TimestampSet servable;
-  std::vector<Timestamp> open_snapshot_timestamps;
+  HistoryPolicy policy ABSL_GUARDED_BY(mutex);
+  TimestampSet servable ABSL_GUARDED_BY(mutex);
+  std::vector<Timestamp> open_snapshot_timestamps ABSL_GUARDED_BY(mutex);
   /// The timestamp and layout of the last flush that began. It narrows Slot::bounds to the values
   /// at its timestamp, and releases the pages of the columns that its layout has dropped.
-  Timestamp flush_time;
-  std::shared_ptr<const ColumnLayout> flush_layout;
+  Timestamp flush_time ABSL_GUARDED_BY(mutex);
+  std::shared_ptr<const ColumnLayout> flush_layout ABSL_GUARDED_BY(mutex);
 
   /// Of the best merge at the end of the last maintenance operation.
-  double merge_score = 0;
-  size_t merge_backlog = 0;
-  bool has_unordered_tail = false;
-  bool has_unsaved_merge = false;
+  double merge_score ABSL_GUARDED_BY(mutex) = 0;
+  size_t merge_backlog ABSL_GUARDED_BY(mutex) = 0;
+  bool has_unordered_tail ABSL_GUARDED_BY(mutex) = false;
+  bool has_unsaved_merge ABSL_GUARDED_BY(mutex) = false;
   /// Files that the manifest does not reference. A flush removes those that nothing else does.
-  FileMap unreferenced_files;
-  DurableState durable;
+  FileMap unreferenced_files ABSL_GUARDED_BY(mutex);
+  DurableState durable ABSL_GUARDED_BY(mutex);
 
   /// Only the maintenance operation uses this.
   uint64_t last_file_number = 0;
@@ -98,8 +108,8 @@ struct StoreState final : CacheMember {
 
  private:
   std::atomic<uint64_t> last_block_id_ = 0;
-  size_t sweep_rowset_index_ = 0;
-  size_t sweep_block_index_ = 0;
+  size_t sweep_rowset_index_ ABSL_GUARDED_BY(mutex) = 0;
+  size_t sweep_block_index_ ABSL_GUARDED_BY(mutex) = 0;
   SharedContext::MemberHandle member_handle_;
 };
 

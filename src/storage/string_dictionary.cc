@@ -38,7 +38,7 @@ size_t StringDictionary::add_string(std::string_view value) {
   if (value.size() > kMaxEntryBytes || get_dictionary().entries.size() == kMaxEntryCount) {
     return kNoCode;
   }
-  const std::scoped_lock lock(mutex_);
+  const StoreLock lock(mutex_);
   Table* table = tables_.back().get();
   const size_t entry_count = table->entry_count.load(std::memory_order_relaxed);
   if (const size_t code = table->find_code(value);

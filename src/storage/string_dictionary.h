@@ -3,13 +3,13 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <string_view>
 #include <vector>
 
 #include "common/bytes.h"
 #include "exec/block_cursor.h"
 #include "storage/memory_account.h"
+#include "storage/mutex.h"
 #include "storage/string_arena.h"
 
 namespace nyala::storage {
@@ -72,10 +72,10 @@ class StringDictionary {
 
   const uint64_t id_;
   std::atomic<Table*> table_;
-  std::mutex mutex_;  ///< Guards the members below.
-  std::vector<std::unique_ptr<Table>> tables_;
-  StringArena arena_;
-  MemoryCharge charge_;
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Table>> tables_ ABSL_GUARDED_BY(mutex_);
+  StringArena arena_ ABSL_GUARDED_BY(mutex_);
+  MemoryCharge charge_ ABSL_GUARDED_BY(mutex_);
 };
 
 inline StringDictionary::Fingerprint::Fingerprint(std::string_view value) {

@@ -18,8 +18,7 @@ constexpr double kMinCleanupBytes = 4 << 10;
 /// While writes continue, it is also not due only to free less than this.
 constexpr double kMinBusyCleanupBytes = 32 << 20;
 
-/// Requires the store's mutex.
-double get_cleanup_score(const StoreState& state) {
+double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const auto is_removable = [](const auto& entry) { return entry.second.use_count() == 1; };
   if (state.has_unsaved_merge || std::ranges::any_of(state.unreferenced_files, is_removable)) {
     return 1;
@@ -31,19 +30,20 @@ double get_cleanup_score(const StoreState& state) {
   const bool is_idle = state.last_write_time <= horizon;
   uint64_t freed_bytes = usage.get_expired_bytes(horizon) + usage.get_reclaimable_bytes();
   if (is_idle) freed_bytes += state.accounts.undo.get_bytes();
-  const auto is_released = [&](Timestamp timestamp) {
-    const auto map_lease = [&](Timestamp leased) { return timestamps.map_timestamp(leased); };
-    return !std::ranges::contains(state.policy.leased_timestamps, timestamp, map_lease) &&
-           !std::ranges::contains(state.open_snapshot_timestamps, timestamp);
-  };
-  if (std::ranges::any_of(state.durable.retained_timestamps, is_released)) {
+  for (const Timestamp timestamp : state.durable.retained_timestamps) {
+    bool is_used = std::ranges::contains(state.open_snapshot_timestamps, timestamp);
+    for (const Timestamp leased : state.policy.leased_timestamps) {
+      is_used = is_used || timestamps.map_timestamp(leased) == timestamp;
+    }
+    if (is_used) continue;
     freed_bytes += usage.get_leased_bytes();
+    break;
   }
   return static_cast<double>(freed_bytes) / (is_idle ? kMinCleanupBytes : kMinBusyCleanupBytes);
 }
 
-/// Requires the store's mutex.
-std::shared_ptr<RowsetVersion> get_version_at(const StoreState& state, Timestamp timestamp) {
+std::shared_ptr<RowsetVersion> get_version_at(const StoreState& state, Timestamp timestamp)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   if (timestamp >= state.last_merge_time) return state.live;
   RowsetList rowsets = state.get_all_rowsets();
   std::erase_if(rowsets, [=](const auto& rowset) { return !rowset->is_visible_at(timestamp); });
@@ -74,7 +74,8 @@ class Store final : public TabletStore {
   }
 
   void alter_schema(Schema schema) override {
-    auto layout = state_->context.layouts.get_layout(std::move(schema), state_->layout);
+    auto layout =
+        state_->context.layouts.get_layout(std::move(schema), state_->get_writer_layout());
     const StoreLock lock(state_->mutex);
     for (const auto& rowset : state_->get_all_rowsets()) {
       for (const auto& block : rowset->blocks) block->add_slots(*layout);
@@ -197,8 +198,8 @@ Result<std::unique_ptr<TabletStore>> TabletStore::install_checkpoint(StorageCont
                                                                      std::string_view manifest) {
   ASSIGN_OR_RETURN(auto state, storage::recover_state(storage::get_shared_context(context),
                                                       std::move(directory)));
-  const std::string newest_name =
-      storage::get_file_name(state->durable.manifest_file_number, storage::FileKind::kFlush);
+  const std::string newest_name = storage::get_file_name(
+      state->get_durable_state().manifest_file_number, storage::FileKind::kFlush);
   if (newest_name != manifest) {
     return make_error(ErrorCode::kCorruption,
                       "install_checkpoint: wrong manifest: directory={} expected={} actual={}",
