@@ -297,10 +297,12 @@ Result<void> run_postgres_command(const PostgresRuntime& runtime, const Postgres
                                           "PATH=/usr/bin:/bin", "TZ=UTC"};
 #ifdef __SANITIZE_ADDRESS__
   // The runtime must load first, and must find __cxa_throw when it starts. PostgreSQL frees nothing
-  // at exit, and measures its stack depth by the addresses of local variables.
+  // at exit, and measures its stack depth by the addresses of local variables. The first two
+  // options are those of scripts/with-toolchain.
   environment.emplace_back("LD_PRELOAD=libasan.so.8 libstdc++.so.6");
   environment.emplace_back(
-      "ASAN_OPTIONS=detect_container_overflow=0:detect_leaks=0:detect_stack_use_after_return=0");
+      "ASAN_OPTIONS=allow_user_poisoning=0:detect_container_overflow=0:"
+      "detect_leaks=0:detect_stack_use_after_return=0");
 #endif
   const std::vector<char*> argument_pointers = make_pointer_array(arguments);
   const std::vector<char*> environment_pointers = make_pointer_array(environment);
