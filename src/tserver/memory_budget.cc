@@ -15,6 +15,12 @@ constexpr std::chrono::duration<double> kGrowthTime{4};
 /// proportion. The smaller they are, the more often the disorder of a parallel load causes a merge.
 constexpr size_t kMaxRowsetDivisor = 4;
 
+/// The room above the target is for bursts of reads, which arrive faster than evicted memory is
+/// returned.
+size_t get_target_bytes(size_t limit_bytes) {
+  return limit_bytes - std::clamp(size_t{400} << 20, limit_bytes / 10, limit_bytes / 5);
+}
+
 size_t subtract_saturating(size_t left, size_t right) { return left - std::min(left, right); }
 
 }  // namespace
@@ -44,8 +50,7 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
   // Under a large limit, evicted pages leave gaps that the allocator reuses but cannot return, so
   // an excess may never go away. This term bounds the reduction at five times the excess.
   if (!is_small()) usable_bytes_ += (max_usable_bytes_ - usable_bytes_) / 20;
-  // A small limit needs more room for bursts, such as the first chunks of a row stream.
-  const size_t target_bytes = limit_bytes_ / 100 * (is_small() ? 85 : 90);
+  const size_t target_bytes = get_target_bytes(limit_bytes_);
   // The gains are low because the resident size follows with a delay of several observations.
   if (resident_bytes > target_bytes) {
     usable_bytes_ = subtract_saturating(usable_bytes_, (resident_bytes - target_bytes) / 4);
@@ -67,7 +72,8 @@ StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
 }
 
 size_t MemoryBudget::get_free_bytes() const {
-  return subtract_saturating(limit_bytes_ / 100 * 92, resident_bytes_);
+  return subtract_saturating(std::midpoint(get_target_bytes(limit_bytes_), limit_bytes_),
+                             resident_bytes_);
 }
 
 NetworkMemoryLimits MemoryBudget::get_network_limits() const {

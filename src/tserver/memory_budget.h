@@ -46,8 +46,8 @@ class MemoryBudget {
   /// `base_bytes` is the resident size of the process before it has any data.
   explicit MemoryBudget(size_t limit_bytes, size_t base_bytes = 0);
 
-  /// Corrects for the memory that no account covers, such as what the allocator retains. Above 90%
-  /// of the limit, or 85% of a small one, it shrinks the write buffers' and the cache's shares. It
+  /// Corrects for the memory that no account covers, such as what the allocator retains. Above a
+  /// target of 80% to 90% of the limit, it shrinks the write buffers' and the cache's shares. It
   /// slowly restores them while the peaks of the last seconds stay below that. Under a small limit
   /// they start low, and grow only while `used_bytes`, the total of the accounts, comes near them.
   /// Call it a few times a second, and while memory use grows quickly.

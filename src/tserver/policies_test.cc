@@ -61,7 +61,7 @@ TEST(MemoryBudget, settles_below_the_limit_despite_memory_that_is_not_accounted)
       const size_t used_bytes = budget.get_block_cache_bytes({});
       budget.observe_resident_bytes(used_bytes + unaccounted_bytes, used_bytes, now += 3s);
     }
-    EXPECT_NEAR(budget.get_block_cache_bytes({}) + unaccounted_bytes, 850 * kMebibyte, kMebibyte);
+    EXPECT_NEAR(budget.get_block_cache_bytes({}) + unaccounted_bytes, 800 * kMebibyte, kMebibyte);
     EXPECT_TRUE(budget.is_reduced());
   }
   for (int step = 0; step < 200; ++step)

@@ -176,9 +176,20 @@ class TabletServer final : public Server, public TabletService {
     read_memory_.set_free_bytes(budget_.get_free_bytes());
     storage_->set_dirty_page_limit(budget_.get_dirty_page_bytes(usage));
     const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
-    Task resize_cache = [this, cache_bytes] { storage_->set_block_cache_limit(cache_bytes); };
+    // The allocator keeps evicted memory, which the next allocations may not fit into.
+    const size_t free_bytes = budget_.get_free_bytes();
+    const size_t step_bytes = budget_.get_limit_bytes() / 64;
+    const bool must_release = release_free_memory_ && budget_.is_reduced() &&
+                              (free_bytes + step_bytes < free_bytes_at_release_ ||
+                               (free_bytes == 0 && usage.scan_bytes > 4 * step_bytes));
+    free_bytes_at_release_ =
+        must_release ? free_bytes : std::max(free_bytes, free_bytes_at_release_);
+    Task resize_cache = [this, cache_bytes, must_release] {
+      storage_->set_block_cache_limit(cache_bytes);
+      if (must_release) release_free_memory_();
+    };
     // Evicting can take milliseconds.
-    if (usage.storage.block_cache_bytes > cache_bytes / 8 * 7) {
+    if (must_release || usage.storage.block_cache_bytes > cache_bytes / 8 * 7) {
       environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(resize_cache));
     } else {
       resize_cache();
@@ -239,6 +250,8 @@ class TabletServer final : public Server, public TabletService {
   /// As of the last poll.
   std::vector<pb::OpenScans> open_scans_;
   size_t sampled_bytes_ = 0;
+  /// The most that was free since the last release of free memory in balance_memory.
+  size_t free_bytes_at_release_ = 0;
   bool is_sample_scheduled_ = false;
   Address own_address_;
   std::vector<Address> master_addresses_;
