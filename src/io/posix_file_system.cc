@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "common/check.h"
+#include "io/resource_errors.h"
 
 namespace nyala {
 namespace {
@@ -24,14 +25,8 @@ ErrorCode get_error_code(int error_number) {
     case EDQUOT:
     case EFBIG:
       return ErrorCode::kDiskFull;
-    case EMFILE:
-    case ENFILE:
-    case ENOMEM:
-    case ENOBUFS:
-    case EAGAIN:
-      return ErrorCode::kResourceExhausted;
     default:
-      return ErrorCode::kIoError;
+      return classify_error_number(error_number, ErrorCode::kIoError);
   }
 }
 

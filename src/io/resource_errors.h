@@ -1,6 +1,7 @@
 // Errors that come from a lack of resources or from the device, and say nothing about stored data.
 #pragma once
 
+#include <cerrno>
 #include <memory>
 #include <string>
 
@@ -13,6 +14,15 @@ namespace nyala {
 constexpr bool is_resource_error(const Error& error) {
   return error.code == ErrorCode::kResourceExhausted || error.code == ErrorCode::kDiskFull ||
          error.code == ErrorCode::kIoError;
+}
+
+/// Returns kResourceExhausted if `error_number` says that the process lacks descriptors, memory or
+/// threads, and otherwise `other_code`.
+constexpr ErrorCode classify_error_number(int error_number, ErrorCode other_code) {
+  const bool is_exhausted = error_number == EMFILE || error_number == ENFILE ||
+                            error_number == ENOMEM || error_number == ENOBUFS ||
+                            error_number == EAGAIN;
+  return is_exhausted ? ErrorCode::kResourceExhausted : other_code;
 }
 
 /// Removes a file or a directory tree on the executor, and retries a failure with backoff for about

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/descriptor_budget.h"
+#include "io/resource_errors.h"
 #include "io/socket_stream.h"
 
 namespace nyala {
@@ -126,8 +127,8 @@ class SocketNetwork final : public Network {
       return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
           loop_, memory_, std::move(socket), tls_context_.get(), std::move(on_accept)));
     } catch (const asio::system_error& error) {
-      return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address,
-                        error.code().message());
+      return make_error(classify_error_number(error.code().value(), ErrorCode::kUnavailable),
+                        "cannot listen on {}: {}", address, error.code().message());
     }
   }
 

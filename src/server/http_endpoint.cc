@@ -12,6 +12,7 @@
 
 #include "common/machine_resources.h"
 #include "io/credentials.h"
+#include "io/resource_errors.h"
 
 namespace nyala {
 namespace {
@@ -172,8 +173,9 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
   });
   if (!http_server->bind_to_port(host, port)) {
-    return make_error(ErrorCode::kIoError, "cannot listen for HTTP: address={}: {}",
-                      options.address, std::strerror(errno));
+    return make_error(classify_error_number(errno, ErrorCode::kUnavailable),
+                      "cannot listen for HTTP: address={}: {}", options.address,
+                      std::strerror(errno));
   }
   return std::make_unique<HttpEndpointImpl>(std::move(http_server), std::move(password),
                                             is_loopback, environment, server);

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include "io/resource_errors.h"
 #include "server/http_endpoint.h"
 #include "server/memory_holder.h"
 
@@ -20,6 +21,11 @@ using namespace std::chrono_literals;
 
 /// Lets the responses and leader hints that are queued at shutdown reach the network.
 constexpr Duration kDrainTime = 20ms;
+/// A start that fails with a resource error is repeated for about a minute. kIoError gets 10 s,
+/// because it also stands for mistakes such as a wrong permission.
+constexpr int kMaxStartAttemptCount = 120;
+constexpr int kMaxStartIoErrorCount = 20;
+constexpr timespec kStartRetryDelay{.tv_nsec = 500'000'000};
 
 struct ProcessOptions {
   ServerOptions server;
@@ -95,14 +101,20 @@ void run_until_signal(EventLoop& loop, Server& server, const sigset_t& signals) 
   while (!is_finished) loop.run_until([&] { return is_finished; }, 1h);
 }
 
-Result<void> run_server(const ProcessOptions& options, const ServerProgram& program) {
-  const Address& address = options.server.get_advertised_address();
-  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "other servers cannot connect to {}: pass --advertise HOST:PORT", address);
+/// Asio and std::thread report a lack of descriptors or threads by an exception.
+Result<std::unique_ptr<Environment>> try_create_environment(const RealEnvironmentOptions& options) {
+  try {
+    return create_real_environment(options);
+  } catch (const std::system_error& error) {
+    return make_error(classify_error_number(error.code().value(), ErrorCode::kInvalidArgument),
+                      "{}", error.what());
   }
-  const sigset_t signals = block_termination_signals();
-  ASSIGN_OR_RETURN(const auto environment, create_real_environment(options.environment));
+}
+
+/// Returns only if the start fails. Its environment ends with it, so it leaves no task or lock.
+Result<void> try_run_server(const ProcessOptions& options, const ServerProgram& program,
+                            const sigset_t& signals) {
+  ASSIGN_OR_RETURN(const auto environment, try_create_environment(options.environment));
   ASSIGN_OR_RETURN(const auto server, program.start_server(*environment, options.server));
   Result<std::unique_ptr<HttpEndpoint>> endpoint;
   if (!options.server.http_address.empty()) {
@@ -119,6 +131,25 @@ Result<void> run_server(const ProcessOptions& options, const ServerProgram& prog
   // Everything acknowledged is durable, so the exit need not wait for a running compaction.
   spdlog::info("stopped");
   _exit(EXIT_SUCCESS);
+}
+
+Result<void> run_server(const ProcessOptions& options, const ServerProgram& program) {
+  const Address& address = options.server.get_advertised_address();
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other servers cannot connect to {}: pass --advertise HOST:PORT", address);
+  }
+  const sigset_t signals = block_termination_signals();
+  for (int attempt_count = 1, io_error_count = 0;; ++attempt_count) {
+    const Error error = try_run_server(options, program, signals).error();
+    if (error.code == ErrorCode::kIoError) ++io_error_count;
+    if (!is_resource_error(error) || attempt_count == kMaxStartAttemptCount ||
+        io_error_count == kMaxStartIoErrorCount) {
+      return std::unexpected(error);
+    }
+    spdlog::warn("repeating the start: attempt_count={}: {}", attempt_count, error);
+    if (sigtimedwait(&signals, nullptr, &kStartRetryDelay) > 0) return std::unexpected(error);
+  }
 }
 
 }  // namespace

@@ -5,8 +5,10 @@ import resource
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
+import pytest
 from cluster.checked_load import create_counters, run_checked_load, wait_until_healthy
 from cluster_control import BUILD_DIRECTORY, wait_until
 
@@ -99,3 +101,28 @@ def test_servers_recover_in_place_from_a_time_without_any_descriptor(create_clus
     assert get_process_ids(cluster) == process_ids
     wait_until_healthy(cluster)
     cluster.run_command("check")
+
+
+@pytest.mark.parametrize("name", ["master-0", "tserver-0"])
+def test_a_start_is_repeated_after_resource_errors(create_cluster, name):
+    cluster = create_cluster(masters=1, tservers=1)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        cluster.stop_nodes(name)
+        # Reading a directory gives an I/O error.
+        (path,) = Path(cluster.get_node(name)["data_directory"]).rglob("ceiling")
+        saved_path = path.rename(path.with_suffix(".saved"))
+        path.mkdir()
+        cluster.start_nodes(name, wait=False)
+        node = cluster.get_node(name)
+        log_path = Path(node["log_path"])
+        wait_until(lambda: "repeating the start" in log_path.read_text())
+        limits = resource.prlimit(node["pid"], resource.RLIMIT_NOFILE)
+        resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (3, limits[1]))
+        wait_until(lambda: "Too many open files" in log_path.read_text())
+        path.rmdir()
+        saved_path.rename(path)
+        resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, limits)
+        wait_until_healthy(cluster)
+        assert connection.execute("TABLE t").fetchall() == [(1,)]
+        assert cluster.get_node(name)["pid"] == node["pid"]
