@@ -11,8 +11,8 @@ namespace nyala {
 /// event loop.
 class CeilingFile {
  public:
-  /// Creates the file if it is absent. Blocks. Errors: kCorruption, kUnsupported, kDiskFull,
-  /// kIoError.
+  /// Creates the file if it is absent, and replaces one of an older format. Blocks. Errors:
+  /// kCorruption, kUnsupported, kDiskFull, kIoError.
   static Result<CeilingFile> open_file(FileSystem& file_system, const std::string& directory);
 
   /// Returns the ceiling that the file held when it was opened, or zero.
@@ -22,6 +22,8 @@ class CeilingFile {
  private:
   std::shared_ptr<File> file_;
   Timestamp recovered_ceiling_;
+  /// Remains 1 if an old file could not be replaced, so that the next start tries again.
+  uint64_t format_version_ = 0;
 };
 
 }  // namespace nyala
