@@ -38,8 +38,31 @@ int64_t find_max_dictionary_value_bytes(parquet::RowGroupReader& group, int colu
   return max_bytes;
 }
 
+/// Returns the size of the longest value of a column chunk with DELTA_BYTE_ARRAY pages, or 0.
+int64_t find_max_delta_value_bytes(parquet::RowGroupReader& group, int column_index) {
+  const auto chunk = group.metadata()->ColumnChunk(column_index);
+  if (chunk->type() != parquet::Type::BYTE_ARRAY ||
+      !std::ranges::contains(chunk->encodings(), parquet::Encoding::DELTA_BYTE_ARRAY)) {
+    return 0;
+  }
+  constexpr int kReadValueCount = 8;
+  const auto reader =
+      std::static_pointer_cast<parquet::ByteArrayReader>(group.Column(column_index));
+  std::array<parquet::ByteArray, kReadValueCount> values;
+  std::array<int16_t, kReadValueCount> definition_levels{};
+  std::array<int16_t, kReadValueCount> repetition_levels{};
+  int64_t max_bytes = 0;
+  for (int64_t value_count = 0;
+       reader->ReadBatch(kReadValueCount, definition_levels.data(), repetition_levels.data(),
+                         values.data(), &value_count) > 0;) {
+    for (const parquet::ByteArray& value : std::span(values).first(value_count))
+      max_bytes = std::max<int64_t>(max_bytes, value.len);
+  }
+  return max_bytes;
+}
+
 /// Returns the rows to decode at once. The metadata has only encoded sizes, in which a long value
-/// that repeats takes a few bits.
+/// or prefix that repeats takes a few bits.
 int64_t choose_read_row_count(parquet::ParquetFileReader& file) {
   const auto metadata = file.metadata();
   double max_row_bytes = 1;
@@ -48,7 +71,8 @@ int64_t choose_read_row_count(parquet::ParquetFileReader& file) {
     double size_bytes = group->metadata()->total_byte_size();
     for (int column = 0; column < metadata->num_columns(); ++column) {
       size_bytes += static_cast<double>(group->metadata()->ColumnChunk(column)->num_values()) *
-                    find_max_dictionary_value_bytes(*group, column);
+                    std::max(find_max_dictionary_value_bytes(*group, column),
+                             find_max_delta_value_bytes(*group, column));
     }
     max_row_bytes =
         std::max(max_row_bytes, size_bytes / std::max<int64_t>(group->metadata()->num_rows(), 1));

@@ -249,10 +249,14 @@ def test_pandas_metadata_is_not_lost(cluster, connection, tmp_path):
     assert_refused(cluster, ["import", table, path], '"v"', "periods")
 
 
-def test_a_long_repeated_parquet_value_takes_bounded_memory(cluster, connection, tmp_path):
+@pytest.mark.parametrize(
+    "options", [{}, {"use_dictionary": False, "column_encoding": {"note": "DELTA_BYTE_ARRAY"}}]
+)
+def test_a_long_repeated_parquet_value_takes_bounded_memory(cluster, connection, tmp_path, options):
     row_count, path = 8000, tmp_path / "rows.parquet"
-    notes = pa.DictionaryArray.from_arrays([0] * row_count, ["x" * 250_000])
-    pq.write_table(pa.table({"id": range(row_count), "note": notes}), path, store_schema=False)
+    notes = pa.chunked_array([pa.array(["x" * 250_000] * 100)] * (row_count // 100))
+    pq.write_table(pa.table({"id": range(row_count), "note": notes}), path, **options)
+    assert path.stat().st_size < 1_000_000
     table = create_table(connection, "id int PRIMARY KEY")
     command = [BUILD_DIRECTORY / "bin" / "nyala", "import", "--dir", cluster.directory]
     # A child's peak starts at the size of its parent, so a small process starts the command.
