@@ -6,6 +6,7 @@
 
 extern "C" {
 #include <catalog/objectaccess.h>
+#include <storage/proc.h>
 #include <tcop/utility.h>
 #include <utils/fmgroids.h>
 }
@@ -13,7 +14,12 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// The rest is for the notifications of transactions that are already committing.
+constexpr double kMaxNotificationQueueUsage = 0.5;
+
 bool is_primary_gateway = false;
+/// The last transaction of this backend that may have sent a notification.
+LocalTransactionId notifying_transaction_id = InvalidLocalTransactionId;
 object_access_hook_type previous_object_access_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
 
@@ -26,9 +32,16 @@ void require_primary_gateway(const char* feature) {
                   "local cluster, or the one that was started with --primary."));
 }
 
+void allow_notification(const char* feature) {
+  require_primary_gateway(feature);
+  notifying_transaction_id = MyProc->vxid.lxid;
+}
+
 // Releasing advisory locks and UNLISTEN work everywhere, because connection pools reset with them.
 void check_function(Oid function_id) {
   switch (function_id) {
+    case F_PG_NOTIFY:
+      return allow_notification("pg_notify");
     case F_PG_ADVISORY_LOCK_INT4_INT4:
     case F_PG_ADVISORY_LOCK_INT8:
     case F_PG_ADVISORY_LOCK_SHARED_INT4_INT4:
@@ -38,7 +51,6 @@ void check_function(Oid function_id) {
     case F_PG_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
     case F_PG_ADVISORY_XACT_LOCK_SHARED_INT8:
     case F_PG_CURRENT_XACT_ID:
-    case F_PG_NOTIFY:
     case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
     case F_PG_TRY_ADVISORY_LOCK_INT8:
     case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
@@ -81,12 +93,24 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
                      QueryEnvironment* environment, DestReceiver* destination,
                      QueryCompletion* completion) {
   if (IsA(planned->utilityStmt, ListenStmt)) require_primary_gateway("LISTEN");
-  if (IsA(planned->utilityStmt, NotifyStmt)) require_primary_gateway("NOTIFY");
+  if (IsA(planned->utilityStmt, NotifyStmt)) allow_notification("NOTIFY");
   next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
                     destination, completion);
 }
 
 }  // namespace
+
+void check_notification_queue() {
+  if (notifying_transaction_id != MyProc->vxid.lxid) return;
+  const double usage = DatumGetFloat8(OidFunctionCall0(F_PG_NOTIFICATION_QUEUE_USAGE));
+  if (usage < kMaxNotificationQueueUsage) return;
+  ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
+          errmsg("too many notifications in the NOTIFY queue"),
+          errdetail("The queue is %.0f%% full. The limit for a transaction that changes Nyala "
+                    "tables is %.0f%%.",
+                    100 * usage, 100 * kMaxNotificationQueueUsage),
+          errhint("End the open transactions of sessions that listen."));
+}
 
 void install_local_feature_checks() {
   DefineCustomBoolVariable("nyala.is_primary_gateway",

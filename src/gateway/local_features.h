@@ -11,4 +11,8 @@ namespace nyala {
 /// Defines nyala.is_primary_gateway and installs the hooks. Requires PostgreSQL mode.
 void install_local_feature_checks();
 
+/// Raises SQLSTATE 54000 if the transaction's notifications might not fit into the queue, which
+/// PostgreSQL would notice only after the cluster has committed. Requires PostgreSQL mode.
+void check_notification_queue();
+
 }  // namespace nyala

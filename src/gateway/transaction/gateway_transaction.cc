@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "gateway/error_bridge.h"
+#include "gateway/local_features.h"
 #include "gateway/transaction/commit.h"
 #include "gateway/transaction/per_row_commit.h"
 #include "gateway/transaction/write_errors.h"
@@ -50,7 +51,10 @@ void GatewayTransaction::end_attempts() {
 }
 
 std::optional<uint64_t> GatewayTransaction::send_changes() {
-  pg_call([] { CHECK_FOR_INTERRUPTS(); });
+  pg_call([] {
+    CHECK_FOR_INTERRUPTS();
+    check_notification_queue();
+  });
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
     return commit_per_row(writes_);
