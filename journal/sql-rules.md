@@ -22,8 +22,27 @@ keeps the old version instead, so the tablet's refusal ends the write on the exi
 
 **Old tables.** Version 0.1.0 recorded no rules. A gateway compares every table's rules with the masters' copy when it
 starts and after a restore, and corrects it. Doing so after every DDL statement would also catch `DROP FUNCTION ...
-CASCADE`, but two gateways that disagreed would then correct each other forever. An outdated copy of that kind only
-refuses too much.
+CASCADE`, but two gateways that disagreed would then correct each other forever.
+
+**Indirect changes.** The copy also went stale through `ALTER SEQUENCE`, `setval`, a renamed function or schema and a cascaded
+drop, so a table that was restored alone got old options or lost a rule. These statements now follow `pg_depend` from each
+object that they alter, and commit the new rules of those tables with themselves. Comparing all tables before and after would
+lock every table. The cost is that `setval` gives its table a new schema version.
+
+## Objects that only gateways know
+
+**Problem.** The DDL log's statements are opaque to the masters. A native table with a view's name stayed hidden from SQL, and a
+restored table lost each rule that called a missing function. Only `gateway.log` said so.
+
+| Option | Result |
+|---|---|
+| Gateways report a failed definition, and the client undoes its change | Exact, but not atomic, and silent while no gateway runs. Not tried |
+| The rules carry the definitions of their functions | PL/pgSQL bodies have no recorded dependencies. Not tried |
+| **Each SQL change sends the names of all views, sequences and functions** | The masters refuse the name in the change itself, and a restore checks its rules before it loads a row |
+
+The list replaces the previous one and stays out of the DDL log, which would otherwise grow quadratically. The restore reads the
+qualified names from the text of the rules, so the check covers backups of 0.2.0. It does not compare argument types. The names of
+primary key indexes are not listed, because native changes create them without a gateway's request.
 
 ## Types that the servers do not know
 

@@ -6,6 +6,7 @@
 #include "interchange/backup.h"
 #include "interchange/backup_manifest.h"
 #include "interchange/restored_sequences.h"
+#include "interchange/rule_dependencies.h"
 #include "interchange/table_import.h"
 #include "interchange/table_names.h"
 #include "protocol/ddl_entry.h"
@@ -81,7 +82,10 @@ class Restoration {
       }
       is_new_cluster &= is_staging_name(name);
     }
-    if (!restores_ddl_log_) return response.catalog_version();
+    if (!restores_ddl_log_) {
+      RETURN_IF_ERROR(check_sql_objects(response));
+      return response.catalog_version();
+    }
     ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
     if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
     return make_error(ErrorCode::kAlreadyExists,
@@ -128,7 +132,28 @@ class Restoration {
   }
 
   Result<pb::ListTablesResponse> list_tables() {
-    return call_master(client_, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout);
+    pb::ListTablesRequest request;
+    request.set_includes_sql_objects(true);
+    return call_master(client_, kListTablesMethod, request, kCatalogTimeout);
+  }
+
+  /// Refuses a table that gateways could not define whole without the DDL log.
+  Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
+    std::set<std::string> table_names;
+    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
+    for (const RestoredTable& table : tables_) {
+      pb::TableDefinition definition = table.source.definition();
+      if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "a view or sequence is named \"{}\"; drop or rename it",
+                          definition.name());
+      }
+      // Gateways define the tables in this order.
+      table_names.insert(definition.name());
+      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(), complete_sequences(definition));
+      RETURN_IF_ERROR(check_rule_dependencies(definition, cluster.sql_objects(), table_names));
+    }
+    return {};
   }
 
   Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request) {

@@ -52,12 +52,18 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
 
 }  // namespace
 
+Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table) {
+  ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
+  pb::SqlRules rules = table.sql_rules();
+  if (rules.sequences().empty()) add_unrecorded_sequences(schema, rules);
+  return rules;
+}
+
 Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
                                         const pb::BackupManifest& manifest,
                                         const ProgressObserver& observer) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
-  pb::SqlRules rules = table.sql_rules();
-  if (rules.sequences().empty()) add_unrecorded_sequences(schema, rules);
+  ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table));
   if (rules.sequences().empty()) return rules;
   std::random_device random;
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {

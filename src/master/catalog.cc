@@ -30,6 +30,23 @@ bool is_staging_request(const pb::ChangeCatalogRequest& request) {
   return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty();
 }
 
+/// Gateways could not show a table that has the name of a view or sequence. PostgreSQL has already
+/// checked the names in a gateway's own request, which may also have released one.
+Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
+                                      const pb::SqlObjectNames& sql_objects) {
+  if (!request.sql_payload().empty() || is_staging_request(request)) return {};
+  for (const pb::TableChange& change : request.changes()) {
+    if (!change.has_create_table() && !change.has_rename_table()) continue;
+    const std::string& name =
+        change.has_create_table() ? change.table_name() : change.rename_table();
+    if (std::ranges::contains(sql_objects.relation_names(), name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table name \"{}\" belongs to a SQL view or sequence", name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 /// Applies table changes to copies of the records, so that a failed request changes nothing.
@@ -190,6 +207,7 @@ Catalog::Catalog(const pb::CatalogState& state)
       next_id_(state.next_id()),
       is_bootstrapped_(state.is_bootstrapped()),
       gateways_(state.gateways()) {
+  sql_objects_ = state.sql_objects();
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
     tables_[table_id] = table;
@@ -227,6 +245,7 @@ pb::CatalogState Catalog::make_state() const {
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
   *state.mutable_gateways() = gateways_;
+  *state.mutable_sql_objects() = sql_objects_;
   for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
@@ -327,6 +346,7 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
   if (find_ddl_entry(request.request_id()) != nullptr) return {};
   RETURN_IF_ERROR(check_preconditions(request));
+  RETURN_IF_ERROR(check_native_table_names(request, sql_objects_));
   // Snapshots of a truncated table must also lie at or above the commit timestamp.
   Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()));
   pb::DdlEntry ddl_entry;
@@ -338,6 +358,7 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   }
   RETURN_IF_ERROR(transaction.attach_staged_tables());
   transaction.commit_changes();
+  if (request.has_sql_objects()) sql_objects_ = request.sql_objects();
   for (const uint64_t table_id : request.abandoned_table_ids()) {
     if (staged_table_ids_.contains({table_id})) store_table({table_id}, nullptr);
   }

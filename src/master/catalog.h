@@ -52,6 +52,7 @@ class Catalog {
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
   const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
+  const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
   /// The entry at position P has index P - 1.
@@ -102,6 +103,7 @@ class Catalog {
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
   std::map<uint64_t, int64_t> sequence_values_;
+  pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;
   pb::GatewayRecords gateways_;
 

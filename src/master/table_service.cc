@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxWait = 60s;
 constexpr size_t kMaxDdlResponseBytes = 4 << 20;
 constexpr size_t kMaxChangeRequestBytes = 8 << 20;
-/// A restore carries the DDL log of its backup.
+/// A restore carries the schemas of all tables, with their defaults, and the DDL log of its backup.
 constexpr size_t kMaxRestoreRequestBytes = 128 << 20;
 
 Duration get_wait_duration(uint32_t wait_ms) {
@@ -52,7 +52,7 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
     return reply_to_change(request, std::move(reply));
   }
   const size_t max_request_bytes =
-      request.restored_entries().empty() ? kMaxChangeRequestBytes : kMaxRestoreRequestBytes;
+      request.sql_payload().empty() ? kMaxRestoreRequestBytes : kMaxChangeRequestBytes;
   if (request.ByteSizeLong() > max_request_bytes) {
     return reply(make_error(ErrorCode::kLimitExceeded,
                             "the catalog change has {} bytes; the limit is {}",
@@ -200,7 +200,10 @@ void TableService::get_table(const pb::GetTableRequest& request,
 
 void TableService::list_tables(const pb::ListTablesRequest& request,
                                Reply<pb::ListTablesResponse> reply) {
-  reply(describe_tables(replica_.get_catalog(), coordinator_.get_view()));
+  const Catalog& catalog = replica_.get_catalog();
+  pb::ListTablesResponse response = describe_tables(catalog, coordinator_.get_view());
+  if (request.includes_sql_objects()) *response.mutable_sql_objects() = catalog.get_sql_objects();
+  reply(response);
 }
 
 void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,

@@ -115,6 +115,21 @@ def test_ddl_on_one_gateway_meets_sessions_on_another(create_cluster):
         assert fetch_rows(second, "SELECT id::text FROM t UNION ALL TABLE u") == [("2",)]
 
 
+def test_a_large_commit_follows_a_truncation_on_another_gateway(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2)
+    with cluster.open_connection("gateway-0") as writer:
+        writer.execute("CREATE TABLE t (id int PRIMARY KEY, note text) WITH (tablets = 2)")
+        for _ in range(3):
+            with writer.transaction():
+                writer.execute(
+                    "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n"
+                )
+                with cluster.open_connection("gateway-1") as other:
+                    other.execute("TRUNCATE t")
+            assert fetch_value(writer, "SELECT count(*) FROM t") == 40000
+            writer.execute("TRUNCATE t")
+
+
 def test_new_sessions_work_while_every_master_is_down(create_cluster):
     cluster = create_cluster()
     with cluster.open_connection() as connection:
@@ -183,7 +198,8 @@ def test_gateway_accepts_500_connections(session, open_session):
 
 def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, monkeypatch):
     monkeypatch.syspath_prepend(BUILD_DIRECTORY / "python")
-    client = importlib.import_module("nyala").connect(cluster.directory)
+    nyala = importlib.import_module("nyala")
+    client = nyala.connect(cluster.directory)
     rows = pa.table({"Odd name": ["a", "b"], "id": [1, 2]})
     table = client.create_table(f"{schema_name}.native", rows.schema, "id")
     table.upsert(rows)
@@ -196,10 +212,24 @@ def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, m
     client.drop_table(f"{schema_name}.moved")
     assert observe_statement(session, "TABLE dependent") == "42P01"
 
+    def try_create_table(name):
+        try:
+            return client.create_table(f"{schema_name}.{name}", rows.schema, "id")
+        except nyala.Error as error:
+            assert "belongs to a SQL view or sequence" in str(error)
+            return None
+
+    wait_until(lambda: try_create_table("dependent"))
+    session.execute("CREATE VIEW a_view AS SELECT 1; CREATE SEQUENCE a_sequence")
+    assert not try_create_table("a_view") and not try_create_table("a_sequence")
+    session.execute("ALTER VIEW a_view RENAME TO renamed; CREATE TABLE a_view (id int PRIMARY KEY)")
+    session.execute("DROP SEQUENCE a_sequence")
+    assert not try_create_table("renamed") and try_create_table("a_sequence")
+
     # A table that PostgreSQL cannot represent does not block the DDL that follows it.
-    session.execute("CREATE VIEW hidden AS SELECT 1")
+    session.execute("CREATE TABLE keyed (id int CONSTRAINT hidden PRIMARY KEY)")
     client.create_table(f"{schema_name}.hidden", pa.schema({"id": pa.int64()}), "id")
-    session.execute("CREATE TABLE later (id int PRIMARY KEY); DROP VIEW hidden")
+    session.execute("CREATE TABLE later (id int PRIMARY KEY); DROP TABLE keyed")
     assert observe_statement(session, "TABLE hidden") == "42P01"
     client.drop_table(f"{schema_name}.hidden")
 

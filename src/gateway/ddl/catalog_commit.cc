@@ -7,6 +7,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/sql_objects.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -65,6 +66,7 @@ CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string
                              uint64_t expected_position) {
   pb::ChangeCatalogRequest& request = state_->request = make_request(generate_request_id());
   request.set_expected_position(expected_position);
+  if (!sql_payload.empty()) *request.mutable_sql_objects() = read_sql_object_names();
   request.set_sql_payload(std::move(sql_payload));
   for (const PendingChange& pending : changes) {
     relation_ids_.push_back(pending.relation_id);

@@ -13,8 +13,10 @@
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/log_follower.h"
+#include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/read/snapshot_statements.h"
+#include "gateway/relation_size.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/shared_state.h"
 #include "gateway/sql_execution.h"
@@ -78,6 +80,7 @@ void bootstrap_database() {
   execute_sql(fmt::format(kBootstrapSql, quote_sql_literal(get_library_path()),
                           kGatewayDatabaseName, quote_sql_literal(password.str())));
   execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
+  execute_sql(make_relation_size_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
   is_bootstrap_running = false;
 }
@@ -166,12 +169,18 @@ void leave_cluster(int, Datum) {
   pg_call([] { before_shmem_exit(leave_cluster, 0); });
   TableCacheRefresher refresher;
   bool are_sql_rules_reconciled = false;
+  bool are_sql_objects_reconciled = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const Result<LogProgress> progress = follower.follow_log(is_ready ? kPollInterval : 0s);
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
+    if (progress && (progress->has_restored_entries || progress->has_native_drop))
+      are_sql_objects_reconciled = false;
     if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
     if (progress && progress->is_current) {
+      if (!are_sql_objects_reconciled) {
+        are_sql_objects_reconciled = reconcile_sql_objects(kMasterTimeout).has_value();
+      }
       if (!are_sql_rules_reconciled) {
         are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
       }

@@ -77,6 +77,9 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       progress.has_restored_entries |= !entry.restored_entries().empty();
       for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
         progress.changed_tables.insert({applied.table().table_id()});
+        progress.has_native_drop |=
+            entry.sql_payload().empty() &&
+            (applied.change().has_drop_table() || applied.change().has_drop_column());
       }
     }
     shared_state.applied_position = entry.position();

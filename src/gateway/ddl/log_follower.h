@@ -18,6 +18,8 @@ struct LogProgress {
   /// No more entries exist.
   bool is_current = false;
   bool has_restored_entries = false;
+  /// A native client has dropped a table or column, and with it any dependent view and sequence.
+  bool has_native_drop = false;
   /// Those whose definitions the applied entries have changed, dropped ones included.
   std::set<TableId> changed_tables;
 };

@@ -25,9 +25,8 @@ pb::SqlRules read_relation_rules(Relation relation);
 /// Returns one action of ALTER TABLE for each of `rules`.
 std::vector<std::string> make_rule_actions(const pb::SqlRules& rules, const Schema& schema);
 
-/// Corrects the masters' copy for every table: version 0.1.0 kept none, and a cascaded drop or a
-/// restore can leave it outdated. Fails if concurrent DDL interferes. For the catalog worker,
-/// outside a transaction.
+/// Corrects the masters' copy for every table: version 0.1.0 kept none, and a restore can leave
+/// it outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
 Result<void> reconcile_sql_rules(Duration timeout);
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/dependent_rules.h"
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
@@ -141,8 +142,17 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
       IsA(statement, TruncateStmt) &&
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
   const CommandId first_command_id = advance_command_id();
-  run_without_temporary_objects(statement,
-                                [&] { run_cluster_statement(statement, run_statement); });
+  const auto run_checked_statement = [&] {
+    run_without_temporary_objects(statement,
+                                  [&] { run_cluster_statement(statement, run_statement); });
+  };
+  if (IsA(statement, AlterSeqStmt) || IsA(statement, RenameStmt) ||
+      IsA(statement, AlterObjectSchemaStmt) || IsA(statement, DropStmt) ||
+      IsA(statement, DropOwnedStmt)) {
+    record_dependent_rules(run_checked_statement);
+  } else {
+    run_checked_statement();
+  }
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
   // changes no definition either, so other gateways need no lock for it.
   if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {
@@ -191,6 +201,7 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
   if (previous_object_access_hook != nullptr) {
     previous_object_access_hook(access, class_id, object_id, column_number, argument);
   }
+  report_object_change(access, class_id, object_id);
   const char* refusal = nullptr;
   if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
     refusal = "large objects are not supported by Nyala";

@@ -1,0 +1,101 @@
+#include "client/master_call.h"
+
+#include "gateway/ddl/sql_objects.h"
+
+#include <algorithm>
+
+#include "gateway/backend_client.h"
+#include "gateway/ddl/ddl_replay.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/error_bridge.h"
+#include "gateway/shared_state.h"
+
+extern "C" {
+#include <access/genam.h>
+#include <access/table.h>
+#include <access/transam.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_proc.h>
+#include <utils/fmgroids.h>
+}
+
+namespace nyala {
+namespace {
+
+// These require PostgreSQL mode. The names are String nodes.
+
+List* append_name(List* names, Oid namespace_id, const NameData& name) {
+  if (isAnyTempNamespace(namespace_id)) return names;
+  const char* schema_name = get_namespace_name(namespace_id);
+  if (schema_name == std::string_view("nyala")) return names;
+  return lappend(names, makeString(schema_name == std::string_view("public")
+                                       ? pstrdup(NameStr(name))
+                                       : psprintf("%s.%s", schema_name, NameStr(name))));
+}
+
+/// Calls `visit` for the rows of a catalog that initdb did not create. Their OID is attribute 1.
+template <class Row>
+void visit_user_objects(Oid catalog_id, Oid index_id, const auto& visit) {
+  ScanKeyData key;
+  ScanKeyInit(&key, 1, BTGreaterEqualStrategyNumber, F_OIDGE,
+              ObjectIdGetDatum(FirstNormalObjectId));
+  const Relation catalog = table_open(catalog_id, AccessShareLock);
+  const SysScanDesc scan = systable_beginscan(catalog, index_id, true, nullptr, 1, &key);
+  while (const HeapTuple tuple = systable_getnext(scan))
+    visit(*static_cast<const Row*>(GETSTRUCT(tuple)));
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+}
+
+List* list_relation_names() {
+  List* names = NIL;
+  visit_user_objects<FormData_pg_class>(RelationRelationId, ClassOidIndexId, [&](const auto& row) {
+    if (row.relkind == RELKIND_VIEW || row.relkind == RELKIND_SEQUENCE)
+      names = append_name(names, row.relnamespace, row.relname);
+  });
+  return names;
+}
+
+List* list_function_names() {
+  List* names = NIL;
+  visit_user_objects<FormData_pg_proc>(
+      ProcedureRelationId, ProcedureOidIndexId,
+      [&](const auto& row) { names = append_name(names, row.pronamespace, row.proname); });
+  return names;
+}
+
+}  // namespace
+
+pb::SqlObjectNames read_sql_object_names() {
+  const auto copy_sorted = [](const List* source, auto& names) {
+    foreach_node(String, name, source) names.Add(name->sval);
+    std::ranges::sort(names);
+  };
+  pb::SqlObjectNames objects;
+  copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
+  copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
+  return objects;
+}
+
+Result<void> reconcile_sql_objects(Duration timeout) {
+  pb::ListTablesRequest listing;
+  listing.set_includes_sql_objects(true);
+  ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
+                   call_master(get_backend_client(), kListTablesMethod, listing, timeout));
+  pb::ChangeCatalogRequest request;
+  bool is_current = true;
+  run_transaction([&] {
+    is_current = read_applied_position() == response.catalog_version();
+    *request.mutable_sql_objects() = read_sql_object_names();
+  });
+  if (!is_current) return make_error(ErrorCode::kConflict, "the catalog is being changed");
+  if (request.sql_objects().SerializeAsString() == response.sql_objects().SerializeAsString())
+    return {};
+  request.set_request_id(generate_request_id());
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_expected_position(response.catalog_version());
+  return call_master(get_backend_client(), kChangeCatalogMethod, request, timeout)
+      .transform([](const auto&) {});
+}
+
+}  // namespace nyala

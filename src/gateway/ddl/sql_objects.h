@@ -1,0 +1,21 @@
+// Keeps the masters' list of views, sequences and functions (pb::SqlObjectNames), by which they
+// refuse a native table's name, and a restore refuses a table's rules. Requires C++ mode.
+#pragma once
+
+#include "common/result.h"
+#include "io/event_loop.h"
+
+namespace nyala {
+
+namespace pb {
+class SqlObjectNames;
+}
+
+/// Reads the local catalog. Requires a transaction.
+pb::SqlObjectNames read_sql_object_names();
+
+/// Corrects the masters' list: version 0.2.0 kept none, and a restore or a native drop leaves it
+/// outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
+Result<void> reconcile_sql_objects(Duration timeout);
+
+}  // namespace nyala

@@ -1,0 +1,18 @@
+// The SQL objects that the rules of a table need, if it is restored without the DDL log.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "common/result.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+/// Fails with kNotFound if a CHECK constraint or default of `table` uses a function that `objects`
+/// lacks, or a relation that is in neither `objects`, `table_names` nor the table's own sequences.
+Result<void> check_rule_dependencies(const pb::TableDefinition& table,
+                                     const pb::SqlObjectNames& objects,
+                                     const std::set<std::string>& table_names);
+
+}  // namespace nyala
