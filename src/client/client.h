@@ -24,6 +24,8 @@
 
 namespace nyala {
 
+class AvoidanceTable;
+
 struct ClientOptions {
   /// At least one.
   std::vector<Address> master_addresses;
@@ -53,6 +55,9 @@ struct ClientOptions {
   bool trusts_sql_values = false;
   /// For a SQL gateway: returns the RpcFence::generation of each call to a tablet server.
   std::function<uint64_t()> get_gateway_generation;
+  /// If set, the clients of one machine that share this table learn of a slow or failed server from
+  /// each other. It must outlive the client.
+  AvoidanceTable* avoidance_table = nullptr;
 };
 
 /// Totals since the client was created.

@@ -78,7 +78,7 @@ struct Context {
         scheduler(environment.get_loop()),
         clock(environment.get_loop()),
         master(environment, options.master_addresses),
-        servers(environment, scheduler, clock),
+        servers(environment, scheduler, clock, options.avoidance_table),
         router(scheduler, servers, master),
         writes(*this),
         start_lease([this](LeaseDescription lease) {

@@ -12,8 +12,10 @@ using namespace std::chrono_literals;
 
 /// Confirmations and leases take a round trip, so a leader that needs longer has lost its majority.
 constexpr Duration kLeaderCallTimeout = 2s;
-/// A call is slow once it has taken this multiple of the median latency.
-constexpr int kSlowCallFactor = 4;
+/// A call is slow once it has taken this multiple of the median latency, and this much more than
+/// it. See journal/early-hedging.md.
+constexpr int kSlowCallFactor = 3;
+constexpr Duration kMinSlowCallExcess = 15ms;
 /// The same for FanOutOptions::has_small_calls, until there is a median.
 constexpr Duration kSlowSmallCallLatency = 250ms;
 /// One reissued call becomes a call to each of the server's peers, and an aggregate's response is
@@ -33,7 +35,8 @@ FanOut::FanOut(Context& context, TabletSet tablets, FanOutOptions options)
       options_(options),
       progress_(tablets_.tablets.size()),
       unserved_count_(progress_.size()),
-      retry_timer_(context.scheduler) {}
+      retry_timer_(context.scheduler),
+      hedge_timer_(context.scheduler) {}
 
 void FanOut::start_calls(Callback<void> on_done) {
   on_done_ = std::move(on_done);
@@ -73,7 +76,8 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
   return *tablet.replicas[first_index % replica_count];
 }
 
-void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded) {
+void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded,
+                        uint32_t original_call_id) {
   const MonotonicTime now = context_.scheduler.get_time();
   const uint32_t first_call_id = last_call_id_ + 1;
   absl::InlinedVector<std::pair<uint32_t, Call*>, 64> calls_by_server(
@@ -85,7 +89,12 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
     auto& [call_id, call] = calls_by_server[server.index];
     if (call == nullptr) {
       call_id = ++last_call_id_;
-      call = &calls_.emplace_hint(calls_.end(), call_id, Call{&server, now})->second;
+      call =
+          &calls_
+               .emplace_hint(
+                   calls_.end(), call_id,
+                   Call{.server = &server, .start_time = now, .original_call_id = original_call_id})
+               ->second;
       call->positions.reserve(std::min<size_t>(positions.size(), 64));
     }
     call->positions.push_back(position);
@@ -101,13 +110,40 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
     call.rpc_id = context_.servers.send_call(
         *call.server, options_.method, encode_request(call.positions, timeout),
         lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
-          finish_call(call_id, bytes);
+          receive_response(call_id, bytes);
         }));
   }
 }
 
-void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
+void FanOut::receive_response(uint32_t call_id, const Result<SharedBytes>& response) {
   if (!on_done_) return;
+  Call& call = calls_.at(call_id);
+  const uint32_t original_call_id = call.original_call_id;
+  if (original_call_id == 0) {
+    if (finish_call(call_id, response) && reissue_count_ != 0) release_hedges(call_id);
+    return;
+  }
+  call.held_response = response;
+  const bool awaits_other_hedge = std::ranges::any_of(calls_, [&](const auto& entry) {
+    return entry.second.original_call_id == original_call_id && !entry.second.held_response;
+  });
+  if (awaits_other_hedge) return;
+  context_.servers.record_slowness(*calls_.at(original_call_id).server);
+  release_hedges(original_call_id);
+}
+
+bool FanOut::release_hedges(uint32_t original_call_id) {
+  std::vector<std::pair<uint32_t, Result<SharedBytes>>> responses;
+  for (auto& [call_id, call] : calls_) {
+    if (call.original_call_id != original_call_id) continue;
+    call.original_call_id = 0;
+    if (call.held_response) responses.emplace_back(call_id, *std::move(call.held_response));
+  }
+  return std::ranges::all_of(
+      responses, [&](const auto& entry) { return finish_call(entry.first, entry.second); });
+}
+
+bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
   const Call call = std::move(calls_.extract(call_id).mapped());
   if (response && response->get_size() >= kLargeResponseBytes) has_large_response_ = true;
   current_call_ = &call;
@@ -122,17 +158,23 @@ void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
     failures = make_error(ErrorCode::kReplicaLagging, "{}", response.error().message);
   }
   if (!failures && unserved_count_ != previous_unserved_count) {
-    return finish_fan_out(std::unexpected(failures.error()));
+    finish_fan_out(std::unexpected(failures.error()));
+    return false;
   }
   if (unserved_count_ != previous_unserved_count &&
       (options_.method == kLatestSnapshotMethod || options_.routing == Routing::kLeaderOnce)) {
     context_.servers.record_confirmed_call(call.rpc_id);
   }
   Result<void> result = account_for_tablets(call_id, call, failures);
-  if (!result || unserved_count_ == 0) return finish_fan_out(std::move(result));
+  if (!result || unserved_count_ == 0) {
+    finish_fan_out(std::move(result));
+    return false;
+  }
   if (!median_latency_ && unserved_count_ * 2 <= progress_.size()) {
     median_latency_ = context_.scheduler.get_time() - start_time_;
+    hedge_timer_.start_timer(get_slow_latency() - *median_latency_, [this] { check_calls(); });
   }
+  return true;
 }
 
 Result<void> FanOut::account_for_tablets(uint32_t call_id, const Call& call,
@@ -215,28 +257,44 @@ void FanOut::schedule_retry(uint32_t position, Duration delay) {
 
 void FanOut::check_calls() {
   const MonotonicTime now = context_.scheduler.get_time();
+  const Duration min_latency = median_latency_
+                                   ? std::min(get_slow_latency(), ServerPool::kCheckDelay)
+                                   : ServerPool::kCheckDelay;
+  uint32_t stalled_race_id = 0;
   for (const auto& [call_id, call] : calls_) {  // Calls added meanwhile are too young to matter.
-    if (now - call.start_time < ServerPool::kCheckDelay) break;
+    if (now - call.start_time < min_latency) break;
+    if (call.held_response) continue;
     if (Result<void> result = check_call(call_id, call, now); !result) {
       return finish_fan_out(std::move(result));
     }
+    if (call.original_call_id != 0 &&
+        (context_.servers.is_unresponsive(*call.server) ||
+         context_.servers.is_unresponsive(*calls_.at(call.original_call_id).server))) {
+      stalled_race_id = call.original_call_id;
+    }
   }
+  if (stalled_race_id != 0) release_hedges(stalled_race_id);
+}
+
+Duration FanOut::get_slow_latency() const {
+  return std::max(*median_latency_ * kSlowCallFactor, *median_latency_ + kMinSlowCallExcess);
 }
 
 bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
   if (options_.routing == Routing::kLeader) return false;
   const Duration latency = now - call.start_time;
-  return median_latency_ ? latency > *median_latency_ * kSlowCallFactor
+  return median_latency_ ? latency >= get_slow_latency()
                          : options_.has_small_calls && latency > kSlowSmallCallLatency;
 }
 
 Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
   RemoteServer& server = *call.server;
-  context_.servers.check_server(server);
+  if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
   const bool is_silent = context_.servers.is_unresponsive(server);
   if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
   if (options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_hedge(server);
+    context_.servers.record_slowness(server);
     context_.statistics.hedged_tablet_count += call.positions.size();
     return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
   }
@@ -270,7 +328,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   context_.servers.record_hedge(server);
   ++reissue_count_;
   context_.statistics.hedged_tablet_count += reissued_positions.size();
-  send_calls(reissued_positions, &server);
+  send_calls(reissued_positions, &server, is_silent ? 0 : call_id);
   return {};
 }
 
@@ -328,6 +386,7 @@ void FanOut::finish_fan_out(Result<void> result) {
   cancel_calls();
   ticker_.reset();
   retry_timer_.cancel_timer();
+  hedge_timer_.cancel_timer();
   std::exchange(on_done_, nullptr)(std::move(result));
 }
 

@@ -94,16 +94,28 @@ class FanOut {
     MonotonicTime start_time;
     std::vector<uint32_t> positions;
     RpcCallId rpc_id;
+    /// If not zero, this call races that one, which is slow, together with its other hedges.
+    uint32_t original_call_id = 0;
+    /// A partial result counts whole or not at all, so one hedge's response would void the original
+    /// call's. It waits here until the race is decided.
+    std::optional<Result<SharedBytes>> held_response;
   };
 
   RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded);
-  void send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded = nullptr);
-  void finish_call(uint32_t call_id, const Result<SharedBytes>& response);
+  void send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded = nullptr,
+                  uint32_t original_call_id = 0);
+  void receive_response(uint32_t call_id, const Result<SharedBytes>& response);
+  /// Ends the race with `original_call_id`, and handles the held responses. This and finish_call
+  /// return false if the fan-out has finished, and may have been destroyed.
+  bool release_hedges(uint32_t original_call_id);
+  bool finish_call(uint32_t call_id, const Result<SharedBytes>& response);
   Result<void> account_for_tablets(uint32_t call_id, const Call& call,
                                    const Result<std::vector<TabletError>>& failures);
   Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
   void schedule_retry(uint32_t position, Duration delay);
   void check_calls();
+  /// Requires median_latency_.
+  Duration get_slow_latency() const;
   bool is_call_slow(const Call& call, MonotonicTime now) const;
   Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
   std::optional<uint32_t> find_position(TabletId id);
@@ -132,6 +144,7 @@ class FanOut {
   bool has_large_response_ = false;
   std::vector<uint32_t> retry_positions_;
   Timer retry_timer_;
+  Timer hedge_timer_;
   std::optional<Ticker> ticker_;
   Callback<void> on_done_;
   Lifetime lifetime_;

@@ -12,12 +12,15 @@ using namespace std::chrono_literals;
 constexpr Duration kUnresponsiveSilence = 150ms;
 /// Long enough for the largest request to pass a slow link ahead of the ping.
 constexpr Duration kMaxSilence = 10s;
-constexpr Duration kAvoidanceDuration = 2s;
 
 }  // namespace
 
-ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock)
-    : scheduler_(scheduler), clock_(clock), rpc_client_(environment) {
+ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
+                       AvoidanceTable* avoidance_table)
+    : scheduler_(scheduler),
+      clock_(clock),
+      avoidance_table_(avoidance_table),
+      rpc_client_(environment) {
   rpc_client_.enable_relays([this](const Address& target) {
     std::vector<Address> addresses;
     for (const RemoteServer* peer : get_server(target).peers) addresses.push_back(peer->address);
@@ -27,7 +30,11 @@ ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterCl
 
 RemoteServer& ServerPool::get_server(const Address& address) {
   RemoteServer*& server = servers_by_address_[address];
-  if (server == nullptr) server = &servers_.emplace_back(address, servers_.size(), scheduler_);
+  if (server != nullptr) return *server;
+  server = &servers_.emplace_back(address, servers_.size(), scheduler_);
+  if (auto* shared = avoidance_table_ ? avoidance_table_->find_or_add_server(address) : nullptr) {
+    server->avoidance = shared;
+  }
   return *server;
 }
 
@@ -48,7 +55,7 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
         if (response) {
           server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
-          avoid_server(server);
+          server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
                    get_generation_() != fence.generation) {
           response.error().code = ErrorCode::kUnavailable;  // The next attempt has a later one.
@@ -87,18 +94,24 @@ bool ServerPool::is_unresponsive(const RemoteServer& server) const {
 }
 
 void ServerPool::record_hedge(RemoteServer& server) {
-  if (!is_unresponsive(server)) hedge_debt_ += kFanOutsPerHedge;
-  avoid_server(server);
+  if (is_unresponsive(server)) {
+    server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
+  } else {
+    hedge_debt_ += kFanOutsPerHedge;
+  }
+}
+
+void ServerPool::record_slowness(RemoteServer& server) {
+  server.avoidance->record_slowness(scheduler_.get_loop().get_monotonic_time());
 }
 
 bool ServerPool::is_avoided(const RemoteServer& server) const {
-  return (server.avoidance_end_time &&
-          scheduler_.get_loop().get_monotonic_time() < *server.avoidance_end_time) ||
-         is_unresponsive(server);
-}
-
-void ServerPool::avoid_server(RemoteServer& server) {
-  server.avoidance_end_time = scheduler_.get_loop().get_monotonic_time() + kAvoidanceDuration;
+  if (server.avoidance->may_be_avoided()) {
+    const MonotonicTime now = scheduler_.get_loop().get_monotonic_time();
+    if (server.avoidance->is_avoided(now)) return true;
+    server.avoidance->expire_avoidance(now);
+  }
+  return is_unresponsive(server);
 }
 
 bool is_transient(ErrorCode code) {

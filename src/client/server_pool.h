@@ -9,6 +9,7 @@
 
 #include "client/cluster_clock.h"
 #include "client/scheduler.h"
+#include "client/server_avoidance.h"
 #include "io/rpc.h"
 #include "protocol/tserver_protocol.h"
 
@@ -28,7 +29,9 @@ struct RemoteServer {
   std::optional<MonotonicTime> ping_time;
   Timer ping_timer;
   /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
-  std::optional<MonotonicTime> avoidance_end_time;
+  ServerAvoidance private_avoidance;
+  /// Points into the AvoidanceTable instead, if there is one.
+  ServerAvoidance* avoidance = &private_avoidance;
 };
 
 /// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
@@ -39,7 +42,8 @@ class ServerPool {
   static constexpr Duration kCheckDelay = std::chrono::milliseconds(100);
   static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
 
-  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock);
+  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
+             AvoidanceTable* avoidance_table = nullptr);
 
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
@@ -86,8 +90,10 @@ class ServerPool {
 
   void extend_hedge_budget() { hedge_debt_ = std::max(hedge_debt_ - 1, 0); }
   bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
-  /// Avoids `server`. A hedge around a server that is unresponsive is free.
+  /// A hedge around a server that is unresponsive is free, and makes other replicas preferable.
   void record_hedge(RemoteServer& server);
+  /// Makes other replicas preferable, because they have overtaken `server`.
+  void record_slowness(RemoteServer& server);
   bool is_avoided(const RemoteServer& server) const;
 
  private:
@@ -95,12 +101,11 @@ class ServerPool {
   static constexpr int kMaxHedgeBurst = 8;
 
   RpcFence make_fence(RpcMethod method) const;
-  /// Makes other replicas preferable for a while.
-  void avoid_server(RemoteServer& server);
   void enforce_silence_limit(RemoteServer& server);
 
   Scheduler& scheduler_;
   ClusterClock& clock_;
+  AvoidanceTable* const avoidance_table_;
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;

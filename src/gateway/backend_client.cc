@@ -7,6 +7,7 @@
 #include "common/machine_resources.h"
 #include "gateway/catalog_check.h"
 #include "gateway/data_directory.h"
+#include "gateway/shared_state.h"
 
 extern "C" {
 #include <storage/ipc.h>
@@ -32,8 +33,10 @@ ConnectOptions make_connect_options() {
 
 BlockingClient* create_backend_client() {
   retain_freed_memory();
+  ConnectOptions options = make_connect_options();
+  options.client.avoidance_table = &get_shared_state().avoidance_table;
   BlockingClient* client =
-      get_or_throw(BlockingClient::create_client(make_connect_options())).release();
+      get_or_throw(BlockingClient::create_client(std::move(options))).release();
   // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
   const auto destroy_client = [](int, Datum pointer) {
     delete reinterpret_cast<BlockingClient*>(DatumGetPointer(pointer));

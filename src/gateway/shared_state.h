@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "client/server_avoidance.h"
 #include "common/ids.h"
 #include "gateway/postgres.h"
 
@@ -61,6 +62,7 @@ struct SharedState {
   std::atomic<int> catalog_worker_pid;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
+  AvoidanceTable avoidance_table;
   std::array<TableSlot, 16384> table_slots;
 };
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/client_fixture.h"
+#include "client/server_avoidance.h"
 
 namespace nyala {
 namespace {
@@ -134,6 +135,34 @@ TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
     EXPECT_LT(measure_scan(plan), 400ms);
     EXPECT_LT(measure_scan(plan), 100ms);
   }
+}
+
+TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_table) {
+  const auto avoidance_table = std::make_unique<AvoidanceTable>();
+  client_options_.avoidance_table = avoidance_table.get();
+  find_leader(0).get_machine().set_executor_delay(3s);
+  for (const bool is_first : {true, false}) {
+    restart_client();
+    EXPECT_LT(measure_scan(count_plan_), is_first ? 30ms : 15ms);
+    EXPECT_EQ(client_->get_statistics().hedged_tablet_count != 0, is_first);
+  }
+  client_options_.avoidance_table = nullptr;
+  restart_client();
+}
+
+TEST_F(FailoverTest, a_slow_hedge_does_not_void_the_original_response) {
+  const TableHandle routes = client_->get_current_routes(table_);
+  const std::vector<Address>& replicas = routes->tablets[0].replicas;
+  find_node(replicas[0]).get_machine().set_executor_delay(100ms);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (node.get_address() == replicas[0]) continue;
+    // The node becomes slow after its own part of the scan, and before the hedge.
+    get_simulation().schedule_task(10ms, [&] { node.get_machine().set_executor_delay(3s); });
+    EXPECT_LT(measure_scan(count_plan_), 1s);
+    node.get_machine().set_executor_delay(0s);
+    get_simulation().run_for(10s);
+  }
+  EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);
 }
 
 TEST_F(FailoverTest, a_tablet_is_not_reissued_to_a_replica_that_is_still_reading_it) {

@@ -1,0 +1,47 @@
+// The servers that reads avoid, in a form that several processes of one machine can share.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace nyala {
+
+/// Lock-free. A race costs only the accuracy of an avoidance, on which no promise depends.
+class ServerAvoidance {
+ public:
+  bool is_avoided(MonotonicTime now) const { return now < end_time_.load(); }
+  /// False if is_avoided is false at any time. It spares the caller a clock reading.
+  bool may_be_avoided() const { return end_time_.load() != MonotonicTime::min(); }
+  /// Resets may_be_avoided once an avoidance can no longer lengthen the next one.
+  void expire_avoidance(MonotonicTime now);
+  /// For a server that has failed a call or is silent.
+  void record_failure(MonotonicTime now);
+  /// For a server that other replicas have overtaken. Most delays are brief, so the avoidance is
+  /// short at first, and doubles while the server is slow again soon after its end.
+  void record_slowness(MonotonicTime now);
+
+ private:
+  std::atomic<MonotonicTime> end_time_ = MonotonicTime::min();
+  std::atomic<Duration> slowness_duration_{};
+};
+
+/// Has no pointers, so it can be constructed in shared memory.
+class AvoidanceTable {
+ public:
+  /// Returns null if the table is full.
+  ServerAvoidance* find_or_add_server(std::string_view address);
+
+ private:
+  struct Slot {
+    /// Zero if the slot is free.
+    std::atomic<size_t> address_hash = 0;
+    ServerAvoidance avoidance;
+  };
+
+  std::array<Slot, 4096> slots_;
+};
+
+}  // namespace nyala
