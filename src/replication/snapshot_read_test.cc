@@ -94,27 +94,6 @@ TEST_F(SnapshotRead, a_promise_survives_power_loss_and_clocks_that_jump_back) {
   EXPECT_GT(get_acknowledged_timestamp(), closed);
 }
 
-TEST_F(SnapshotRead, a_promise_ends_at_the_durable_ceiling_of_the_voters) {
-  follower_.machine->set_disk_hung(true);
-  cluster_.get_host(2).machine->set_disk_hung(true);
-  Timestamp closed;
-  for (size_t round = 0; round < 100; ++round, cluster_.get_simulation().run_for(10ms)) {
-    leader_.host->report_voter_states({&kTabletId, 1});
-    cluster_.start_read(leader_, kSafe, {kTabletId}, add_duration(leader_.host->read_clock(), 1ms),
-                        [&](const Result<ReadGrant>& grant) {
-                          if (grant->refusals.empty()) closed = std::max(closed, grant->timestamp);
-                        });
-  }
-  for (SimulatedHost& host : cluster_.get_hosts()) {
-    host.machine->cut_power();
-    host.machine->set_disk_hung(false);
-    host.machine->set_wall_clock_offset(-1h);
-    if (&host != &leader_) check_ok(cluster_.start_host(host));
-  }
-  ASSERT_TRUE(cluster_.write_value(kTabletId));
-  EXPECT_GT(get_acknowledged_timestamp(), closed);
-}
-
 TEST_F(SnapshotRead, a_series_of_elections_does_not_accumulate_promises) {
   for (size_t round = 0; round < 50; ++round) {
     SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
@@ -137,6 +116,22 @@ TEST_F(SnapshotRead, a_voter_abstains_while_its_last_configuration_is_not_commit
   EXPECT_EQ(get_voter_count(), 0);
   cluster_.get_simulation().run_for(100ms);
   EXPECT_EQ(get_voter_count(), 2);
+}
+
+TEST_F(SnapshotRead, a_voter_abstains_below_its_vote_floor) {
+  follower_.machine->kill_process();
+  ASSERT_TRUE(cluster_.write_value(kTabletId));
+  check_ok(cluster_.start_host(follower_));
+  follower_.host->begin_verification([] {});
+  // The leader sends no entries to a full server.
+  follower_.host->set_storage_full(true);
+  const auto get_voter_count = [&] {
+    return follower_.host->report_voter_states({&kTabletId, 1}).states.at(0).voter_count;
+  };
+  EXPECT_FALSE(cluster_.wait_until([&] { return get_voter_count() != 0; }, 3s));
+  EXPECT_EQ(follower_.host->get_replica_status(kTabletId)->leader_id, leader_.server_id);
+  follower_.host->set_storage_full(false);
+  EXPECT_TRUE(cluster_.wait_until([&] { return get_voter_count() == 3; }));
 }
 
 TEST_F(SnapshotRead, a_read_of_the_latest_snapshot_does_not_wait_for_uncommitted_entries) {
