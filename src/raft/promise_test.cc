@@ -32,14 +32,18 @@ class PromiseTest : public testing::Test, public RaftDriver {
   void handle_leadership_loss() override {}
 
   void receive_round(Timestamp promise) {
-    group_.handle_message(kPeer, {.kind = kHeartbeat, .term = {1}, .round = 1, .timestamp = promise});
+    group_.handle_message(kPeer,
+                          {.kind = kHeartbeat, .term = {1}, .round = 1, .timestamp = promise});
   }
 
   Timestamp clock_;
   Timestamp sent_clock_;
   Timestamp acknowledged_promise_;
-  RaftGroup group_{*this, kSelf, {},
-                   RaftLog({}, {.members = {{kSelf, "a:1"}, {kPeer, "b:1"}, {{3}, "c:1"}}}), true};
+  RaftGroup group_{*this,
+                   kSelf,
+                   {},
+                   RaftLog({}, {.members = {{kSelf, "a:1"}, {kPeer, "b:1"}, {{3}, "c:1"}}}),
+                   true};
 };
 
 TEST_F(PromiseTest, a_promise_ends_at_the_ceiling_and_does_not_move_the_clock) {
@@ -66,7 +70,8 @@ TEST_F(PromiseTest, a_leader_counts_a_majority_after_it_has_committed_in_its_ter
   group_.handle_message(kPeer, {.kind = kVoteGrant, .term = {1}});
   group_.request_promise({200});
   group_.flush_messages();
-  group_.handle_message(kPeer, {.kind = kHeartbeatAck, .term = {1}, .round = 1, .timestamp = {150}});
+  group_.handle_message(kPeer,
+                        {.kind = kHeartbeatAck, .term = {1}, .round = 1, .timestamp = {150}});
   EXPECT_EQ(group_.get_promised_time(), Timestamp{});
   group_.set_durable_index({1});
   group_.handle_message(kPeer, {.kind = kAppendAck, .term = {1}, .index = {1}});

@@ -53,7 +53,8 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
     : host_(host),
       registry_(registry),
       resources_{environment, metrics, memory},
-      admission_(environment, metrics) {
+      admission_(environment, metrics),
+      warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };
@@ -107,6 +108,7 @@ void ReadService::handle_voter_state(const SharedBytes& encoded, RpcResponder re
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
   Result<ScanRequest> request = decode_message<ScanRequest>(encoded);
   if (!request) return responder.send_error(request.error());
+  warmer_.observe_scan(*request);
   auto create_job = [this, plan = request->plan](ReadInput input) {
     return create_scan_job(resources_, std::move(input), plan);
   };

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "tserver/decision_wait.h"
+#include "tserver/follower_warmer.h"
 #include "tserver/query_admission.h"
 #include "tserver/read_job.h"
 #include "tserver/tablet_registry.h"
@@ -74,6 +75,7 @@ class ReadService {
   TabletRegistry& registry_;
   ReadResources resources_;
   QueryAdmission admission_;
+  FollowerWarmer warmer_;
   std::list<RunningRead> running_reads_;
   uint64_t started_count_ = 0;
 };

@@ -39,9 +39,9 @@ struct Morsel {
 
 class ScanJob final : public ReadJob {
  public:
-  ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan)
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
-        encoded_plan_(std::move(encoded_plan)) {}
+  ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan,
+          TaskPriority priority)
+      : ReadJob(resources, std::move(input), priority), encoded_plan_(std::move(encoded_plan)) {}
 
  private:
   class Worker;
@@ -241,8 +241,8 @@ Result<std::string> ScanJob::encode_response() {
 }  // namespace
 
 std::shared_ptr<ReadJob> create_scan_job(ReadResources& resources, ReadInput input,
-                                         SharedBytes encoded_plan) {
-  return std::make_shared<ScanJob>(resources, std::move(input), std::move(encoded_plan));
+                                         SharedBytes encoded_plan, TaskPriority priority) {
+  return std::make_shared<ScanJob>(resources, std::move(input), std::move(encoded_plan), priority);
 }
 
 }  // namespace nyala

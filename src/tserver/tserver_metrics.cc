@@ -22,6 +22,8 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                 "Blocks that scans skipped by their statistics")),
       scan_cpu_seconds(get_counter(registry, "nyala_scan_cpu_seconds_total",
                                    "CPU time of scans, row stream chunks and checksums")),
+      warming_scans(get_counter(registry, "nyala_warming_scans_total",
+                                "Scans repeated on followers to keep their pages cached")),
       cancelled_scans(
           get_counter(registry, "nyala_cancelled_scans_total",
                       "Reads abandoned after a timeout, cancellation or disconnection")),

@@ -20,6 +20,7 @@ struct TabletServerMetrics {
   prometheus::Counter& scanned_rows;
   prometheus::Counter& pruned_blocks;
   prometheus::Counter& scan_cpu_seconds;
+  prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;
   prometheus::Counter& rejected_scans;
   prometheus::Counter& delayed_queries;

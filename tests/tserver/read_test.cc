@@ -288,6 +288,25 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   EXPECT_FALSE(is_overloaded());
 }
 
+TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {
+  start_cluster(6);
+  write_keys(0, 600);
+  SimulatedNode& node = find_leader();
+  const auto latest =
+      check_ok(run_call<ScanResponse>(node, kScanMethod, make_scan(make_totals_plan())));
+  ScanRequest request = make_scan(make_totals_plan(), latest.snapshot);
+  request.tablets = latest.covered_tablets;
+  const double initial_row_count = node.get_metric("nyala_scanned_rows_total");
+  constexpr int kScanCount = 300;
+  for (int count = 0; count < kScanCount; ++count, run_for(10ms)) {
+    check_ok(run_call<ScanResponse>(node, kScanMethod, request));
+  }
+  const double warming_count = node.get_metric("nyala_warming_scans_total");
+  EXPECT_GE(warming_count, 1);
+  EXPECT_LE(warming_count, 4);
+  EXPECT_GT(node.get_metric("nyala_scanned_rows_total"), (kScanCount + 1) * initial_row_count);
+}
+
 TEST_F(ReadTest, abandons_a_scan_whose_client_has_disconnected) {
   options_.simulation.max_executor_delay = 50ms;
   start_cluster();
