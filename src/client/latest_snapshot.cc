@@ -107,6 +107,15 @@ void LatestSnapshotOperation::start_choice() {
       context_, *std::move(tablets), context_.options.default_timeout,
       [this](const Result<void>& result) {
         if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_choice();
+        // A dropped table fails its own scans, and must not fail those of the others.
+        const auto is_dropped = [this](const Target& target) {
+          const auto& tablets = context_.router.resolve_table(target.table)->tablets;
+          return !tablets.empty() && tablets.front()->table->is_dropped;
+        };
+        if (!result && result.error().code == ErrorCode::kNotFound &&
+            !std::ranges::all_of(targets_, is_dropped) && std::erase_if(targets_, is_dropped) > 0) {
+          return start_choice();
+        }
         std::exchange(on_result_,
                       nullptr)(result.transform([this] { return choice_->make_snapshot(); }));
       });
