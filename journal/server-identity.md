@@ -146,3 +146,10 @@ A frame understates its sender's clock by its delay. Ignoring lower values after
 estimate of a peer that then went silent stayed wrong for good. Frames now echo the receiver's monotonic time, which turns each one into
 an interval. The estimate starts at the local clock and is only ever clamped to those intervals, so a delay widens an interval and moves
 nothing.
+
+## A master that keeps its identity after a restore
+
+`each_master_is_replaced_after_an_empty_or_old_disk` imaged a master, created a table, restored the image at once, and expected a
+new identity. With seeds 1 to 400, 96 runs kept the identity. The test was wrong: the other two masters had committed the change.
+In 84 of those runs the master had written nothing since the image, and in 12 one block, presumably not yet acknowledged. The test now
+disconnects one other follower, so that the change needs the master's acknowledgement. All 400 seeds then replace it.

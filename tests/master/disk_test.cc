@@ -492,7 +492,14 @@ TEST_F(DiskTest, each_master_is_replaced_after_an_empty_or_old_disk) {
     for (SimulatedNode& master : cluster_->get_masters()) {
       const uint64_t old_id = get_master_id(master);
       const auto image = is_empty ? nullptr : master.get_machine().save_disk();
+      // Without one follower, the change needs `master`, so its image is certainly outdated.
+      const SimulatedNode& leader = find_leading_master();
+      const SimulatedNode& follower = *std::ranges::find_if(
+          cluster_->get_masters(),
+          [&](const SimulatedNode& node) { return &node != &master && &node != &leader; });
+      set_disconnected(follower, cluster_->get_masters(), true);
       ASSERT_TRUE(change_table(make_create_table(fmt::format("table{}", last_request_id_), 1)));
+      set_disconnected(follower, cluster_->get_masters(), false);
       restart_with_disk(master, image);
       ASSERT_TRUE(cluster_->wait_until_ready());
       EXPECT_NE(get_master_id(master), old_id);
