@@ -6,9 +6,11 @@
 import sys
 import tarfile
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster_control import Cluster
+from cluster_control import Cluster, wait_until
 
 CLUSTER_OPTIONS = {"masters": 1, "tservers": 1, "memory_limit": "256MiB"}
 NODE_NAMES = ["master-0", "tserver-0"]
@@ -51,6 +53,33 @@ GENERATED_ROWS = """INSERT INTO generated (number, document, code, departure, ad
            inet '10.0.0.0' + n
     FROM generate_series(1, 2000) n"""
 
+# Since version 0.3.0. The masters decide a transaction that has DDL.
+CREATE_LEDGER_TABLE = "CREATE TABLE draft (id int PRIMARY KEY, amount int) WITH (tablets = 2)"
+LEDGER_ROWS = "INSERT INTO draft SELECT n, n FROM generate_series(1, 100) n"
+PREPARED_CHANGES = [
+    "UPDATE draft SET amount = amount + 1000 WHERE id IN (1, 2, 3, 4)",
+    "INSERT INTO draft SELECT n, -n FROM generate_series(101, 200) n",
+    "ALTER TABLE draft RENAME TO ledger",
+]
+
+
+def kill_with_prepared_transaction(cluster, connection):
+    """Kills the nodes when the master has committed a transaction that the tablets only prepared."""
+    for statement in [CREATE_LEDGER_TABLE, LEDGER_ROWS, "BEGIN", *PREPARED_CHANGES]:
+        connection.execute(statement)
+    cluster.pause_nodes("master-0")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(connection.execute, "COMMIT")
+        try:
+            # If this is too short for the votes, the wait below fails.
+            time.sleep(2)
+            cluster.pause_nodes("tserver-0")
+            cluster.resume_nodes("master-0")
+            wait_until(lambda: "ledger" in cluster.run_command("tables").stdout, timeout=30)
+        finally:
+            cluster.kill_nodes(*NODE_NAMES)
+            cluster.stop_cluster()
+
 
 def write_fixture(version):
     with tempfile.TemporaryDirectory() as directory:
@@ -66,7 +95,7 @@ def write_fixture(version):
                 connection.execute("CREATE VIEW stored_view AS SELECT * FROM stored")
                 connection.execute(f"CREATE {CREATE_GENERATED_TABLE} WITH (tablets = 2)")
                 connection.execute(GENERATED_ROWS)
-            cluster.kill_nodes(*NODE_NAMES)
+                kill_with_prepared_transaction(cluster, connection)
         finally:
             cluster.stop_cluster()
         with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz", "w:xz") as archive:

@@ -1,6 +1,7 @@
 """Data directories that earlier releases wrote must open, whole."""
 
 import shutil
+import struct
 import tarfile
 
 import pytest
@@ -27,7 +28,7 @@ def start_from_fixture(create_cluster, version):
     return cluster
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
     cluster = start_from_fixture(create_cluster, version)
     (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
@@ -42,7 +43,7 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version
         assert actual_rows == connection.execute("SELECT * FROM stored ORDER BY id").fetchall()
 
 
-@pytest.mark.parametrize("version", ["0.2.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
     query = "SELECT * FROM generated WHERE number IS NOT NULL ORDER BY id"
     with start_from_fixture(create_cluster, version).open_connection() as connection:
@@ -54,3 +55,21 @@ def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
         connection.execute(GENERATED_ROWS)
         assert new_id > len(actual_rows) == 2000
         assert actual_rows == connection.execute(query).fetchall()
+
+
+@pytest.mark.parametrize("version", ["0.3.0"])
+def test_a_prepared_transaction_that_the_master_committed_applies_once(create_cluster, version):
+    expected_rows = [(key, key + 1000 * (key <= 4)) for key in range(1, 101)]
+    expected_rows += [(key, -key) for key in range(101, 201)]
+    with start_from_fixture(create_cluster, version).open_connection() as connection:
+        assert connection.execute("SELECT * FROM ledger ORDER BY id").fetchall() == expected_rows
+        assert connection.execute("DELETE FROM ledger WHERE id IN (1, 101)").rowcount == 2
+
+
+def test_the_first_start_upgrades_the_catalog_and_the_ceiling_files(create_cluster, tmp_path):
+    cluster = start_from_fixture(create_cluster, "0.2.0")
+    paths = list(cluster.directory.glob("*/replicas-*/ceiling"))
+    assert [struct.unpack_from("<Q", path.read_bytes()) for path in paths] == [(2,), (2,)]
+    (tmp_path / "rows.csv").write_text("id\n1\n")
+    command = ["import", "--create", "--key=id", "stored_view", tmp_path / "rows.csv"]
+    assert_refused(cluster, command, "belongs to a SQL view or sequence")
