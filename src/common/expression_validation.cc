@@ -105,12 +105,22 @@ bool is_valid_text_function(const Expression& expression) {
   if (expression.kind == kLength) {
     return values.empty() && is_text(operand) && can_hold_int32(expression.type);
   }
+  if (expression.kind == kHashBytes) {
+    return values.empty() && get_physical_type(operand) == PhysicalType::kBytes &&
+           can_hold_int32(expression.type);
+  }
   if (!is_unlimited_text(expression.type)) return false;
+  if (expression.kind == kTrimSpaces || expression.kind == kUnquoteJson) {
+    return values.empty() && is_text(operand);
+  }
   if (expression.kind == kFormatInteger) return values.empty() && is_integer(operand);
   const Type value_type{expression.kind == kSubstring ? TypeKind::kInt64 : TypeKind::kText};
   const auto is_parameter = [&](const Value& value) {
     return !is_null(value) && is_valid_value(value, value_type);
   };
+  if (expression.kind == kJsonMember) {
+    return is_text(operand) && values.size() == 1 && is_parameter(values[0]);
+  }
   return is_text(operand) && values.size() == 2 && std::ranges::all_of(values, is_parameter) &&
          (expression.kind == kSubstring || count_characters(std::get<std::string>(values[0])) ==
                                                count_characters(std::get<std::string>(values[1])));
@@ -157,6 +167,10 @@ bool is_valid_unary_operation(const Expression& expression) {
     case kSubstring:
     case kReplaceCharacters:
     case kFormatInteger:
+    case kTrimSpaces:
+    case kJsonMember:
+    case kUnquoteJson:
+    case kHashBytes:
       return is_valid_text_function(expression);
     case kLookup:
     case kRangeLookup:

@@ -65,10 +65,10 @@ bool collect_facts(const Expression& expression, DecodedProgram& program) {
       program.stored_columns.push_back(get_stored_column(expression));
   }
   program.possible_failures.append_range(find_node_failures(expression));
-  return expression.kind != kCopyIndex &&
-         std::ranges::all_of(expression.arguments, [&](const Expression& argument) {
-           return collect_facts(argument, program);
-         });
+  return expression.kind < kCopyIndex &&
+         std::ranges::all_of(
+             expression.arguments,
+             [&](const Expression& argument) { return collect_facts(argument, program); });
 }
 
 template <class T>

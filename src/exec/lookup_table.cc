@@ -39,7 +39,7 @@ LookupTable::LookupTable(const Expression& expression, uint64_t dictionary_id)
       add_key(key, 1);
       sorted_keys_.push_back(view_value(key));
     }
-    std::ranges::sort(sorted_keys_, is_less);
+    if (!std::ranges::is_sorted(sorted_keys_, is_less)) std::ranges::sort(sorted_keys_, is_less);
   } else {
     StringCodes result_codes;
     const size_t key_count = values.size() / 2;

@@ -167,6 +167,7 @@ TEST(RowProgramFormatTest, invalid_programs_are_refused) {
   for (const RowProgram& program :
        {assign_value(1, make_integer(1)), assign_value(2, make_value_reference(0, kInteger)),
         assign_value(2, make_operation(kCopyIndex, kInteger, {})),
+        assign_value(2, make_operation(kHashBytes, kInteger, {make_text("a")})),
         RowProgram{.conditions = {make_integer(1)}}}) {
     EXPECT_EQ(ErrorCode::kInvalidArgument, validate_program(program));
   }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/utf8.h"
+#include "exec/json_members.h"
 #include "exec/kernels.h"
 
 namespace nyala::exec {
@@ -48,6 +49,14 @@ Operand compute_lengths(const Operand& strings, const RowSet& rows, ScratchArena
         [&](size_t row) { lengths[row] = count_characters(strings.get_string(row)); });
   }
   return make_array_operand(lengths);
+}
+
+Operand compute_hashes(const Operand& strings, const RowSet& rows, ScratchArena& arena) {
+  auto* hashes = arena.allocate_array<uint32_t>(rows.get_batch_size());
+  rows.for_each_row([&](size_t row) {
+    hashes[row] = std::hash<std::string_view>()(strings.get_string(row)) & INT32_MAX;
+  });
+  return make_array_operand(hashes);
 }
 
 Operand format_integers(const Operand& integers, const RowSet& rows, ScratchArena& arena) {
@@ -102,6 +111,11 @@ std::string_view TextFunction::replace_characters(std::string_view text,
 std::string_view TextFunction::compute_text(std::string_view left, std::string_view right,
                                             ScratchArena& arena) const {
   if (expression_.kind == kReplaceCharacters) return replace_characters(left, arena);
+  if (expression_.kind == kTrimSpaces) return left.substr(0, left.find_last_not_of(' ') + 1);
+  if (expression_.kind == kUnquoteJson) return unquote_json(left, arena);
+  if (expression_.kind == kJsonMember) {
+    return find_json_member(left, std::get<std::string>(expression_.values[0]));
+  }
   if (expression_.kind == kSubstring) {
     const size_t begin = find_offset(left, std::get<int64_t>(expression_.values[0]));
     const size_t end = find_offset(left, std::get<int64_t>(expression_.values[1]));
@@ -151,6 +165,7 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
 Result<Operand> TextFunction::compute_rows(const Operand& left, const Operand& right,
                                            Batch batch) const {
   if (expression_.kind == kLength) return compute_lengths(left, batch.rows, batch.arena);
+  if (expression_.kind == kHashBytes) return compute_hashes(left, batch.rows, batch.arena);
   if (expression_.kind == kFormatInteger) return format_integers(left, batch.rows, batch.arena);
   return compute_texts(left, right, batch);
 }

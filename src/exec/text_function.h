@@ -14,7 +14,8 @@
 namespace nyala::exec {
 
 constexpr bool is_text_function(ExpressionKind kind) {
-  return kind >= ExpressionKind::kLength && kind <= ExpressionKind::kFormatInteger;
+  using enum ExpressionKind;
+  return kind >= kLength && kind <= kHashBytes && kind != kCopyIndex;
 }
 
 /// Names the dictionaries that one node derives from those of its argument.
