@@ -21,7 +21,7 @@ std::optional<Type> find_type(Oid type_oid, int32 type_modifier);
 PostgresType get_postgres_type(Type type);
 
 /// True for a type that only PostgreSQL understands, such as jsonb. A column stores its text form,
-/// which no setting affects. find_type does not know it, so no expression on it is pushed down.
+/// which no setting affects. find_type does not know it.
 bool is_stored_as_text(Oid type_oid);
 /// Returns the type of the column that stores an attribute, if there is one. Raises no error.
 std::optional<Type> find_column_type(const FormData_pg_attribute& attribute);

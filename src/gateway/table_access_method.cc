@@ -1,5 +1,7 @@
 #include "gateway/table_access_method.h"
 
+#include "gateway/read/table_sample.h"
+
 namespace nyala {
 namespace {
 
@@ -29,9 +31,10 @@ struct EmptyCallback {
   }
 };
 
-TableScanDesc begin_empty_scan(Relation relation, SnapshotData* snapshot, int, ScanKeyData*,
-                               ParallelTableScanDesc, uint32 flags) {
-  if (empty_scan_scope_count == 0 && (flags & SO_TYPE_ANALYZE) == 0) raise_unsupported_access();
+TableScanDesc begin_scan(Relation relation, SnapshotData* snapshot, int, ScanKeyData*,
+                         ParallelTableScanDesc, uint32 flags) {
+  if ((flags & SO_TYPE_ANALYZE) != 0) return begin_sample_scan(relation);
+  if (empty_scan_scope_count == 0) raise_unsupported_access();
   auto* scan = palloc0_object(TableScanDescData);
   scan->rs_rd = relation;
   scan->rs_snapshot = snapshot;
@@ -62,7 +65,7 @@ constexpr EmptyCallback kEmpty;
 const TableAmRoutine kRoutine = {
     .type = T_TableAmRoutine,
     .slot_callbacks = [](Relation) { return &TTSOpsVirtual; },
-    .scan_begin = begin_empty_scan,
+    .scan_begin = begin_scan,
     .scan_end = kEmpty,
     .scan_rescan = kEmpty,
     .scan_getnextslot = kEmpty,
@@ -90,11 +93,11 @@ const TableAmRoutine kRoutine = {
     .relation_copy_data = kUnsupported,
     .relation_copy_for_cluster = kUnsupported,
     .relation_vacuum = kEmpty,
-    .scan_analyze_next_block = kEmpty,
-    .scan_analyze_next_tuple = kEmpty,
+    .scan_analyze_next_block = select_sample_block,
+    .scan_analyze_next_tuple = fetch_sample_row,
     .index_build_range_scan = kEmpty,
     .index_validate_scan = kUnsupported,
-    .relation_size = kEmpty,
+    .relation_size = [](Relation, ForkNumber) -> uint64 { return BLCKSZ; },
     .relation_needs_toast_table = kEmpty,
     .relation_estimate_size = estimate_size,
     .scan_sample_next_block = kUnsupported,

@@ -264,7 +264,133 @@ VOLATILE_QUERIES = [
         "SELECT id, count_call() FROM samples s WHERE <boolean> ORDER BY id LIMIT 5 OFFSET 2",
     ]
 ]
+# Each outer row repeats a scan of `samples`, which a cache of batched keys serves.
+OUTER_ROWS = "(SELECT id k, medium m, label l, price p, day y FROM samples WHERE id % 5 = 0) o"
+LOOKUP_CONDITIONS = [
+    "id = k",
+    "id = m + 1",
+    "medium = m",
+    "medium = p",
+    "price = m / 4",
+    "code = l AND small = m % 3",
+    "day = y AND medium < m",
+    "s.depot_id = k % 30 AND medium > m + 900",
+    "id BETWEEN k AND k + 1",
+    "id = k AND s.depot_id IN (SELECT depot_id FROM depots)",
+    "medium = m AND small < (SELECT max(fee) FROM depots)",
+]
+LOOKUP_QUERIES = [
+    template.format(outer=OUTER_ROWS, condition=f"{condition} AND <boolean>")
+    for condition in LOOKUP_CONDITIONS
+    for template in [
+        "SELECT k, t.* FROM {outer},"
+        " LATERAL (SELECT id, <text> FROM samples s WHERE {condition} OFFSET 0) t",
+        "SELECT k, t.* FROM {outer} LEFT JOIN"
+        " LATERAL (SELECT id FROM samples s WHERE {condition} ORDER BY id LIMIT 2) t ON true",
+        "SELECT k, t.* FROM {outer},"
+        " LATERAL (SELECT <aggregate> FROM samples s WHERE {condition}) t",
+        "SELECT k, t.* FROM {outer}, LATERAL (SELECT flag, <aggregate> FROM <source>"
+        " WHERE {condition} GROUP BY 1 HAVING count(*) < 3) t",
+        "SELECT k, (SELECT <aggregate> FROM samples s WHERE {condition}) FROM {outer}",
+        "SELECT k, (SELECT sum(small + o.m) FROM samples s WHERE {condition}) FROM {outer}",
+        "SELECT k, ARRAY(SELECT id FROM samples s WHERE {condition} ORDER BY 1) FROM {outer}",
+        "SELECT k FROM {outer} WHERE NOT EXISTS (SELECT FROM samples s WHERE {condition})",
+        "SELECT k, id FROM {outer} LEFT JOIN samples s ON {condition}",
+        "SELECT n, (SELECT count(id) FROM {outer} LEFT JOIN samples s ON {condition} AND small <> n"
+        " WHERE k % 2 = n % 2) FROM generate_series(1, 3) n",
+    ]
+]
+LIMITED_JOIN_QUERIES = [
+    f"SELECT id, d.country FROM samples s LEFT JOIN {joined} WHERE {condition}"
+    f" ORDER BY small + <integer> {order}, id LIMIT 9 OFFSET 1"
+    for joined in (
+        "depots d ON d.depot_id = s.depot_id AND d.fee > small",
+        "depots d ON d.depot_id = s.depot_id AND <boolean>"
+        " LEFT JOIN (SELECT id k FROM samples) x ON k = fee + medium",
+        "(SELECT id k, label country FROM samples) d ON k = medium",
+    )
+    for condition in ("<boolean>", "d.country IS NULL", "coalesce(d.country, 'a') < label")
+    for order in ("", "DESC")
+]
+SORT_KEYS = [f"<{kind}>" for kind in VALUE_KINDS]
+GROUP_LIMIT_QUERIES = [
+    query
+    for keys in ("s.depot_id", "flag, code", "<boolean>", "small / 2, day IS NULL")
+    for sort_key in SORT_KEYS
+    for order in ("", "DESC", "NULLS FIRST", "DESC NULLS LAST")
+    for query in [
+        f"SELECT id FROM (SELECT DISTINCT ON (1) ({keys.split(',')[0]}), id, {sort_key}"
+        f" FROM samples s WHERE <boolean> ORDER BY 1, 3 {order}, 2) t",
+        *(
+            f"SELECT id, n FROM (SELECT id, {function}() OVER (PARTITION BY {keys}"
+            f" ORDER BY {sort_key} {order} {tie_breaker}) n FROM samples s WHERE <boolean>) t"
+            f" WHERE {condition}"
+            for function, tie_breaker, condition in [
+                ("row_number", ", id", "n <= 3"),
+                ("row_number", ", id", "n = 2"),
+                ("rank", "", "4 > n"),
+                ("dense_rank", "", "n < 3"),
+            ]
+        ),
+    ]
+]
+PERCENTILE_QUERIES = [
+    f"SELECT {keys} {call.format(fraction=fraction, order=order)} {condition}, <aggregate>"
+    f" FROM <source> WHERE <boolean> {grouping}"
+    for keys, grouping in [
+        ("", ""),
+        ("flag, <text>,", "GROUP BY 1, 2"),
+        ("small,", "GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 LIMIT 5"),
+    ]
+    for call in [
+        *(
+            f"percentile_disc({{fraction}}) WITHIN GROUP (ORDER BY {value} {{order}})"
+            for value in ("<integer>", "round(<decimal>, 2)", "<float>", "<date>", "<instant>")
+        ),
+        *(
+            f"percentile_cont({{fraction}}) WITHIN GROUP (ORDER BY {value} {{order}})"
+            for value in ("<integer>", "price", "<float>", "finished - started")
+        ),
+    ]
+    for fraction in (0, 0.1, 0.5, 0.937, 1)
+    for order in ("", "DESC")
+    for condition in ("", "FILTER (WHERE <boolean>)")
+]
+UNION_QUERIES = [
+    f"{definition} SELECT {keys} <aggregate>, <aggregate> FROM ({branches}) s"
+    f" WHERE <boolean> {grouping}"
+    for definition, branches in [
+        ("", "SELECT * FROM samples WHERE id < 900 UNION ALL SELECT * FROM samples WHERE flag"),
+        ("", "TABLE samples UNION ALL (TABLE samples ORDER BY id LIMIT 9) UNION ALL TABLE samples"),
+        ("", "TABLE samples UNION SELECT * FROM samples WHERE small > 0"),
+        (
+            "WITH part AS (SELECT * FROM samples WHERE small <> 0)",
+            "TABLE part UNION ALL SELECT * FROM part WHERE medium > 0",
+        ),
+    ]
+    for keys, grouping in [
+        ("", ""),
+        ("<text>, <boolean>,", "GROUP BY 1, 2 HAVING count(*) > 1"),
+        ("small, flag, GROUPING(small),", "GROUP BY CUBE (1, 2)"),
+        ("small + 1, rank() OVER (ORDER BY sum(price), small),", "GROUP BY small"),
+    ]
+]
+SHARED_CTE_QUERIES = [
+    f"WITH part AS (SELECT * FROM samples s WHERE {condition}) {query}"
+    for condition in ("small <> 0", "small IN (1, 2, 3, 4, 5, -1)", "small <> 0 AND <boolean>")
+    for query in [
+        "SELECT flag, <aggregate>, (SELECT count(*) FROM part) FROM part s GROUP BY 1",
+        "SELECT count(*), (SELECT max(id) FROM part) FROM part WHERE 10 / small > 2",
+        "SELECT a.id, b.id FROM part a JOIN part b ON a.medium = b.id WHERE a.flag",
+    ]
+]
 COMPOSITE_QUERIES = {
+    "lookup": LOOKUP_QUERIES,
+    "limited_join": LIMITED_JOIN_QUERIES,
+    "group_limit": GROUP_LIMIT_QUERIES,
+    "percentile": PERCENTILE_QUERIES,
+    "union": UNION_QUERIES,
+    "shared_cte": SHARED_CTE_QUERIES,
     "recursive": RECURSIVE_QUERIES,
     "outer_reference": OUTER_REFERENCE_QUERIES,
     "aggregate_subquery": AGGREGATE_SUBQUERY_QUERIES,
@@ -302,7 +428,7 @@ class QueryGenerator:
     def generate_composite_query(self, kind):
         template = self.random.choice(COMPOSITE_QUERIES[kind])
         template = template.replace("<source>", self.random.choice(SOURCES))
-        template = template.replace("<aggregate>", self.random.choice(AGGREGATES))
+        template = re.sub("<aggregate>", lambda _: self.random.choice(AGGREGATES), template)
         return self.expand_template(template, 2)
 
     def generate_policy(self):

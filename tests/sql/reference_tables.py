@@ -159,6 +159,9 @@ class ReferenceTables:
             result = self.connection.execute(query, prepare=False).pgresult
         except psycopg.DataError as error:
             return error.sqlstate
+        except psycopg.Error as error:
+            error.add_note(query)
+            raise
         types = [result.ftype(column) for column in range(result.nfields)]
 
         def get_cell(row, column):

@@ -172,7 +172,7 @@ def test_aggregates_in_two_levels(sample_tables, query):
     "query",
     [
         "SELECT stddev(medium), count(*) FROM samples GROUP BY reverse(label)",
-        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY price) FROM samples",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY label) FROM samples",
         "SELECT to_char(started, 'YYYY SS'), count(*) FROM samples GROUP BY 1",
         "SELECT small + 1, count(DISTINCT small + 1) FROM samples GROUP BY ROLLUP (small)",
         "SELECT count(*) FROM samples WHERE random() < 2",
@@ -229,7 +229,7 @@ def test_pushes_join_to_small_input(sample_tables, query):
     [
         f"(VALUES {'(1), ' * 33} (2)) AS keys (value)",
         # The planner cannot estimate this function's rows.
-        "generate_series(1, (SELECT 200001)) AS keys (value)",
+        "generate_series(1, (SELECT 1000001)) AS keys (value)",
     ],
 )
 def test_join_falls_back_for_many_duplicates_or_many_keys(sample_tables, joined_input):

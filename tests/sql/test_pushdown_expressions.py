@@ -201,7 +201,7 @@ EXTREME_ROWS = [
 ]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def extreme_tables(reference_tables):
     reference_tables.create_table("extremes", EXTREME_COLUMNS, EXTREME_ROWS)
     return reference_tables

@@ -6,6 +6,8 @@
 #include "gateway/error_bridge.h"
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/joined_input.h"
+#include "gateway/read/lookup_cache.h"
+#include "gateway/read/percentiles.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/scan_node.h"
 
@@ -17,7 +19,7 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// The planner has no column statistics, so a first level may turn out to have a group per row.
+/// Whatever the statistics say, a first level may turn out to have a group per row.
 constexpr uint64_t kMaxFirstLevelGroupCount = 1'000'000;
 
 /// The result of the tablet servers.
@@ -25,6 +27,10 @@ struct Groups {
   std::vector<OutputColumn> outputs;
   std::vector<ColumnBatch> batches;
 };
+
+bool is_percentile(const OutputColumn& output) {
+  return output.function == AggregateFunction::kPercentile;
+}
 
 struct GroupCursor {
   size_t batch_index = 0;
@@ -53,7 +59,11 @@ class AggregateScan {
   AggregateScan(CustomScanState& node, Relation relation)
       : node_(node),
         description_(unpack_description(*castNode(CustomScan, node.ss.ps.plan))),
-        remote_(node, relation, castNode(CustomScan, node.ss.ps.plan)->custom_exprs) {}
+        remote_(node, relation, castNode(CustomScan, node.ss.ps.plan)->custom_exprs),
+        lookups_(node, description_, remote_, /*is_aggregation=*/true,
+                 [this](LookupCache::Request& request) { complete_lookup_request(request); }) {}
+
+  void record_changed_parameters() { lookups_.record_changed_parameters(); }
 
   /// Runs the scan to its end. Returns false if the fallback must compute the result.
   bool load_groups();
@@ -65,18 +75,29 @@ class AggregateScan {
  private:
   /// Returns false after an evaluation error, which precedes every group.
   bool try_read_groups(ScanPlan plan);
+  bool try_read_percentiles(const ScanPlan& plan);
+  void complete_lookup_request(LookupCache::Request& request);
+  void copy_cached_groups(RowRange rows);
   std::optional<ScanPlan> make_plan();
   void add_outputs(ExpressionTranslator& translator, ScanPlan& plan);
 
   CustomScanState& node_;
   const ScanDescription description_;
   RemoteScan remote_;
+  LookupCache lookups_;
+  /// Describe the last request of lookups_. The values are those of an aggregation of no rows.
+  std::vector<OutputColumn> lookup_outputs_;
+  std::vector<ValueView> empty_input_values_;
   Groups groups_;
   uint64_t fallback_count_ = 0;
 };
 
 bool AggregateScan::load_groups() {
   groups_ = {};
+  if (const std::optional<RowRange> rows = lookups_.find_rows()) {
+    copy_cached_groups(*rows);
+    return true;
+  }
   std::optional<ScanPlan> plan = make_plan();
   if (plan && plan->group_filter) {
     if (try_read_groups(*plan)) return true;
@@ -90,7 +111,54 @@ bool AggregateScan::load_groups() {
   return false;
 }
 
+/// Groups by the keys as well, which decorrelates a subquery.
+void AggregateScan::complete_lookup_request(LookupCache::Request& request) {
+  require_support(request.has_all_filters && !request.keys.empty() &&
+                  description_.join_types == NIL && !lookups_.is_varying(description_.group_keys) &&
+                  !lookups_.is_varying(description_.aggregates) &&
+                  !remote_.get_runtime_values().has_pending_subquery());
+  ScanPlan& plan = request.plan;
+  plan.is_aggregation = true;
+  for (const Expression& key : request.keys) add_distinct_element(plan.projections, key);
+  lookup_outputs_ = add_groups(plan, request.translator, description_);
+  require_support(std::ranges::none_of(lookup_outputs_, is_percentile));
+  if (description_.is_regrouped) plan.max_group_count = kMaxFirstLevelGroupCount;
+  empty_input_values_.assign(plan.projections.size(), {});
+  for (const Aggregate& aggregate : plan.aggregates) {
+    const bool is_count =
+        aggregate.kind == AggregateKind::kCount || aggregate.kind == AggregateKind::kCountDistinct;
+    empty_input_values_.push_back(is_count ? ValueView(int64_t{0}) : ValueView());
+  }
+}
+
+void AggregateScan::copy_cached_groups(RowRange rows) {
+  const bool is_empty = rows.begin == rows.end;
+  if (is_empty && description_.is_grouped) return;
+  groups_.outputs = lookup_outputs_;
+  ColumnBatch& batch = groups_.batches.emplace_back(is_empty ? 1 : rows.end - rows.begin);
+  for (const Column& source : rows.batch->columns) {
+    Column& column = batch.columns.emplace_back(source.get_type());
+    if (is_empty) column.append_value(empty_input_values_[batch.columns.size() - 1]);
+    for (size_t row = rows.begin; row < rows.end; ++row) column.append_value(source.get_value(row));
+  }
+}
+
+bool AggregateScan::try_read_percentiles(const ScanPlan& plan) try {
+  ColumnBatch rows = remote_.read_all_rows(plan);
+  if (rows.row_count == 0) return true;
+  std::vector<OutputColumn> outputs = groups_.outputs;
+  for (OutputColumn& output : outputs) {
+    if (is_percentile(output)) find_percentile(remote_, plan, output, rows);
+  }
+  groups_.outputs = std::move(outputs);
+  groups_.batches.push_back(std::move(rows));
+  return true;
+} catch (const UnsupportedExpression&) {
+  return false;
+}
+
 bool AggregateScan::try_read_groups(ScanPlan plan) {
+  if (std::ranges::any_of(groups_.outputs, is_percentile)) return try_read_percentiles(plan);
   remote_.start_scan(std::move(plan));
   for (;;) {
     Result<std::optional<ColumnBatch>> result = remote_.read_batch();
@@ -254,6 +322,7 @@ void restart_aggregate_scan(CustomScanState* node) {
   AggregateScanState& state = get_state(node);
   Bitmapset* changed_parameters = node->ss.ps.chgParam;
   if (changed_parameters != nullptr) state.source = RowSource::kUndecided;
+  cpp_call([&] { state.scan->record_changed_parameters(); });
   state.cursor = {};
   // The second level does not know that its input depends on the parameters.
   for (PlanState* child = state.second_level; child != nullptr; child = outerPlanState(child)) {

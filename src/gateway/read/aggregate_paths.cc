@@ -99,6 +99,7 @@ std::optional<List*> describe_source(PlannerInfo* root, const ScanSource& source
                         list_concat_copy(source.table->baserestrictinfo, source.conditions));
   if (divided.has_local_security_condition) return std::nullopt;
   scan.description.relation_index = source.scope.relation_index;
+  scan.description.security_filter_count = divided.pushed_security_count;
   scan.description.filters = get_clauses(divided.pushed);
   add_joined_inputs(source, scan);
   return get_clauses(divided.local);

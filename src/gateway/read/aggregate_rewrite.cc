@@ -43,6 +43,17 @@ Oid get_sum_function(const Node* argument) {
       ->function;
 }
 
+/// `total` is a sum of counts, and NULL if there are none.
+Node* convert_to_count(Node* total) {
+  CoalesceExpr* count = makeNode(CoalesceExpr);
+  count->coalescetype = INT8OID;
+  count->args =
+      lappend(lappend(NIL, make_cast(total, INT8OID)),
+              makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
+  count->location = -1;
+  return reinterpret_cast<Node*>(count);
+}
+
 /// The executor indexes the calls of an Agg node by these numbers.
 Node* number_call(Node* node, AggregateRewrite& rewrite) {
   Aggref* call = castNode(Aggref, node);
@@ -72,15 +83,7 @@ class CallRewrite {
     }
   }
 
-  Node* make_count() {
-    CoalesceExpr* count = makeNode(CoalesceExpr);
-    count->coalescetype = INT8OID;
-    count->args =
-        lappend(lappend(NIL, make_cast(count_values(), INT8OID)),
-                makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
-    count->location = -1;
-    return reinterpret_cast<Node*>(count);
-  }
+  Node* make_count() { return convert_to_count(count_values()); }
 
   /// The result's type may be wider than that of the original call.
   Node* make_sum() {
@@ -171,8 +174,10 @@ Node* rewrite_call(const Aggref& call, AggregateRewrite& rewrite) {
   using enum AggregateFunction;
   if (call.aggdistinct != NIL) return keep_call(call, rewrite);
   const AggregateFunction function = classify_aggregate(call);
-  rewrite.has_failed |= function == kVariance;
-  if (function == kVariance) return keep_call(call, rewrite);
+  if (function == kVariance || function == kPercentile) {
+    rewrite.has_failed = true;
+    return keep_call(call, rewrite);
+  }
   Aggref unfiltered_call = call;
   unfiltered_call.aggfilter = nullptr;
   const bool is_pushed = rewrite.scope->can_push_aggregate(&unfiltered_call);
@@ -210,6 +215,35 @@ Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
   call->aggsplit = AGGSPLIT_SIMPLE;
   call->location = -1;
   return reinterpret_cast<Node*>(call);
+}
+
+Node* combine_partial_aggregates(const Aggref& call,
+                                 absl::FunctionRef<Node*(Node*)> add_partial_call) {
+  using enum AggregateFunction;
+  if (call.aggdistinct != NIL || call.aggorder != NIL || call.agglevelsup > 0) return nullptr;
+  const auto add_partial_results = [&](Node* partial_call) {
+    return make_aggregate_call(get_sum_function(partial_call), add_partial_call(partial_call));
+  };
+  auto* const same_call = static_cast<Node*>(copyObjectImpl(&call));
+  const AggregateFunction function = classify_aggregate(call);
+  if (function == kCount) return convert_to_count(add_partial_results(same_call));
+  if (function == kMin || function == kMax) {
+    Aggref* extremum = castNode(Aggref, copyObjectImpl(&call));
+    linitial_node(TargetEntry, extremum->args)->expr =
+        reinterpret_cast<Expr*>(add_partial_call(same_call));
+    extremum->aggargtypes = lappend_oid(NIL, call.aggtype);
+    extremum->aggfilter = nullptr;
+    return reinterpret_cast<Node*>(extremum);
+  }
+  if (!std::ranges::contains(kSumFunctions, call.aggtype, &SumFunction::argument_type)) {
+    return nullptr;
+  }
+  if (function == kSum) return make_cast(add_partial_results(same_call), call.aggtype);
+  if (function != kAverage || call.aggtype != NUMERICOID) return nullptr;
+  auto* argument = reinterpret_cast<Node*>(linitial_node(TargetEntry, call.args)->expr);
+  Node* sum = make_aggregate_call(get_sum_function(argument), argument, call.aggfilter);
+  Node* count = make_aggregate_call(F_COUNT_ANY, argument, call.aggfilter);
+  return make_call(F_NUMERIC_DIV, add_partial_results(sum), add_partial_results(count));
 }
 
 Node* rewrite_aggregates(Node* expression, AggregateRewrite* rewrite) {

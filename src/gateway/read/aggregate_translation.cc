@@ -6,6 +6,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/numeric_functions.h"
+#include "gateway/read/percentiles.h"
 
 extern "C" {
 #include <access/transam.h>
@@ -15,10 +16,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate) {
-  return plan.projections.size() + add_distinct_element(plan.aggregates, std::move(aggregate));
-}
 
 void add_sum(ScanPlan& plan, Operand argument, const std::optional<Expression>& filter,
              OutputColumn& output) {
@@ -69,7 +66,10 @@ std::optional<Operand> translate_output(const OutputColumn& output, std::span<co
         .kind = ExpressionKind::kColumn, .type = types[index], .column = ColumnId{index + 1}};
   };
   Operand value{refer_to_output(output.value_index)};
-  if (output.function == AggregateFunction::kVariance || output.day_count_index) return {};
+  if (output.function == AggregateFunction::kVariance ||
+      output.function == AggregateFunction::kPercentile || output.day_count_index) {
+    return {};
+  }
   if (output.display_scale_index)
     value.display_scale = refer_to_output(*output.display_scale_index);
   if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
@@ -164,6 +164,10 @@ NullableDatum make_variance_datum(const OutputColumn& output, const ColumnBatch&
 
 }  // namespace
 
+uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate) {
+  return plan.projections.size() + add_distinct_element(plan.aggregates, std::move(aggregate));
+}
+
 AggregateFunction classify_aggregate(const Aggref& call) {
   if (call.aggfnoid >= FirstGenbkiObjectId) return AggregateFunction::kOther;
   const std::string_view name = get_func_name(call.aggfnoid);
@@ -172,11 +176,12 @@ AggregateFunction classify_aggregate(const Aggref& call) {
   if (name == "avg") return AggregateFunction::kAverage;
   if (name == "min" || name == "bool_and" || name == "every") return AggregateFunction::kMin;
   if (name == "max" || name == "bool_or") return AggregateFunction::kMax;
+  if (name == "percentile_disc" || name == "percentile_cont") return AggregateFunction::kPercentile;
   return find_variance_kind(name) ? AggregateFunction::kVariance : AggregateFunction::kOther;
 }
 
 OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key) {
-  Operand operand = translator.translate_expression(key);
+  Operand operand = translator.translate_group_key(key);
   require_support(!operand.display_scale);
   require_bytewise_equality(pg_call([&] { return exprCollation(key); }));
   return {.value_index = add_distinct_element(plan.projections, std::move(operand.value))};
@@ -185,7 +190,9 @@ OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, con
 OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call) {
   OutputColumn output{.function = pg_call([&] { return classify_aggregate(call); }),
                       .type = call.aggtype};
-  require_support(output.function != AggregateFunction::kOther && call.aggorder == NIL);
+  const bool is_percentile = output.function == AggregateFunction::kPercentile;
+  require_support(output.function != AggregateFunction::kOther &&
+                  (call.aggorder == NIL || is_percentile));
   std::optional<Expression> filter;
   if (call.aggfilter != nullptr) filter = translator.translate_expression(call.aggfilter).value;
   if (call.aggstar) {
@@ -194,6 +201,10 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
   }
   const ExpressionTranslator::GuardScope guards(translator);
   if (filter) translator.add_guard(ExpressionTranslator::GuardKind::kTrue, *filter);
+  if (is_percentile) {
+    add_percentile(plan, translator, call, filter, output);
+    return output;
+  }
   Operand argument = translator.translate_expression(linitial_node(TargetEntry, call.args)->expr);
   const bool is_distinct = call.aggdistinct != NIL;
   AggregateKind kind = AggregateKind::kCount;
@@ -264,6 +275,11 @@ NullableDatum make_output_datum(const OutputColumn& output, const ColumnBatch& b
   if (values.is_null(row)) return {.value = 0, .isnull = true};
   if (output.function == AggregateFunction::kVariance) {
     return make_variance_datum(output, batch, row);
+  }
+  if (output.function == AggregateFunction::kPercentile) {
+    return {interpolate_percentile(
+        output, batch.columns[*output.count_index].get_int64(row), make_value_datum(values, row),
+        make_value_datum(batch.columns[output.percentile.second_index], row))};
   }
   if (output.function == AggregateFunction::kSum) return {make_sum_datum(output, batch, row)};
   if (output.function != AggregateFunction::kAverage) return {make_value_datum(values, row)};

@@ -10,10 +10,28 @@
 
 namespace nyala {
 
-enum class AggregateFunction : uint8_t { kCount, kSum, kAverage, kMin, kMax, kVariance, kOther };
+enum class AggregateFunction : uint8_t {
+  kCount,
+  kSum,
+  kAverage,
+  kMin,
+  kMax,
+  kVariance,
+  kPercentile,
+  kOther
+};
 
 /// bool_and is kMin, bool_or is kMax, and stddev is kVariance. Requires PostgreSQL mode.
 AggregateFunction classify_aggregate(const Aggref& call);
+
+struct Percentile {
+  double fraction = 0;
+  bool is_continuous = false;
+  bool is_descending = false;
+  /// OutputColumn::value_index and this are the minimum and the maximum before find_percentile, and
+  /// then the two values to interpolate.
+  uint32_t second_index = 0;
+};
 
 /// How one SQL value is computed from the columns of a scan's result.
 struct OutputColumn {
@@ -31,7 +49,11 @@ struct OutputColumn {
   /// For an exact variance.
   std::optional<uint32_t> sum_of_squares_index;
   VarianceKind variance_kind;
+  Percentile percentile;
 };
+
+/// Returns the output index of `aggregate`, which is added unless the plan has it.
+uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate);
 
 /// These add the needed outputs to `plan`, unless it has them. They require C++ mode, and that all
 /// keys are added before the first aggregate.

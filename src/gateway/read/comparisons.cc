@@ -1,5 +1,6 @@
 #include "gateway/read/comparisons.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "exec/comparison_kinds.h"
@@ -128,6 +129,46 @@ std::optional<Value> find_equal_value(Type type, const Expression& constant) {
   const IntegerRange range = get_integer_range(type);
   if (rounded.has_remainder || rounded.value < range.min || rounded.value > range.max) return {};
   return make_integer_value(type, rounded.value);
+}
+
+std::optional<Value> find_equal_value(Type type, const TypedDatum& constant) {
+  if (constant.datum.isnull) return std::nullopt;
+  const Datum datum = constant.datum.value;
+  if (type.kind == TypeKind::kInt64 && constant.type == INT8OID) return DatumGetInt64(datum);
+  if (type.kind == TypeKind::kInt32 && constant.type == INT4OID) {
+    return int64_t{DatumGetInt32(datum)};
+  }
+  return find_equal_value(type, translate_constant(constant));
+}
+
+Expression make_key_filter(Expression key, std::vector<Value> values) {
+  using enum ExpressionKind;
+  constexpr size_t kMinRangeKeyCount = 200;
+  // A seek costs about as much as filtering this many rows.
+  constexpr Int128 kMaxMeanKeyDistance = 500;
+  if (values.empty()) return make_boolean(false);
+  if (values.size() < kMinRangeKeyCount || !std::holds_alternative<int64_t>(values[0])) {
+    return make_predicate(kIn, make_arguments(std::move(key)), std::move(values));
+  }
+  std::vector<int64_t> integers;
+  integers.reserve(values.size());
+  for (const Value& value : values) integers.push_back(std::get<int64_t>(value));
+  std::ranges::sort(integers);
+  integers.erase(std::ranges::unique(integers).begin(), integers.end());
+  const Int128 span = Int128{integers.back()} - integers.front() + 1;
+  const auto make_list_test = [&] {
+    values.assign(integers.begin(), integers.end());
+    return make_predicate(kIn, make_arguments(key), std::move(values));
+  };
+  if (span > kMaxMeanKeyDistance * std::ssize(integers) || key.kind != kColumn) {
+    return make_list_test();
+  }
+  std::vector<Expression> tests = make_arguments(
+      make_node(kGreaterOrEqual, kBooleanType, key, make_constant(key.type, integers.front())),
+      make_node(kLessOrEqual, kBooleanType, key, make_constant(key.type, integers.back())));
+  // The COALESCE keeps the list from becoming one key range per value.
+  if (span > std::ssize(integers)) tests.push_back(replace_null_predicate(make_list_test(), false));
+  return combine_predicates(kAnd, std::move(tests));
 }
 
 Expression make_membership_test(Expression operand, std::span<const Expression> constants) {

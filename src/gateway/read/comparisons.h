@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "gateway/read/constants.h"
 #include "gateway/read/expression_algebra.h"
 
 namespace nyala {
@@ -20,6 +21,12 @@ Expression remove_lossless_casts(Expression operand);
 
 /// Returns the value of `type` that equals the non-NULL `constant`, or nothing if there is none.
 std::optional<Value> find_equal_value(Type type, const Expression& constant);
+/// The same for a Datum. NULL equals nothing.
+std::optional<Value> find_equal_value(Type type, const TypedDatum& constant);
+
+/// Returns a condition that is TRUE exactly where `key` is one of `values`, which are not NULL. For
+/// many integers that lie close together, the servers scan their range instead of seeking each.
+Expression make_key_filter(Expression key, std::vector<Value> values);
 
 /// Returns operand IN (constants). Requires at least one constant.
 Expression make_membership_test(Expression operand, std::span<const Expression> constants);

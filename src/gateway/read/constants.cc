@@ -59,6 +59,7 @@ NullableDatum make_sample_datum(Oid type) {
       return {UUIDPGetDatum(&nil_uuid)};
     case TEXTOID:
     case VARCHAROID:
+    case BPCHAROID:
     case BYTEAOID:
       return {CStringGetTextDatum("hour")};
     default:
@@ -97,6 +98,13 @@ Expression translate_constant(const TypedDatum& constant) {
 }
 
 Expression translate_compared_constant(const TypedDatum& constant) {
+  if (constant.type == BPCHAROID) {
+    Expression text = translate_constant({TEXTOID, constant.datum});
+    if (auto* characters = std::get_if<std::string>(text.values.data())) {
+      characters->erase(characters->find_last_not_of(' ') + 1);
+    }
+    return text;
+  }
   if (constant.type != INTERVALOID || constant.datum.isnull) return translate_constant(constant);
   return translate_duration(*DatumGetIntervalP(constant.datum.value));
 }

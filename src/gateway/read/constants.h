@@ -22,7 +22,8 @@ Type get_pushed_type(Oid type);
 /// form that datetime_functions.h describes.
 Expression translate_constant(const TypedDatum& constant);
 
-/// The same, but any finite interval becomes the duration by which PostgreSQL compares it.
+/// The same, but any finite interval becomes the duration by which PostgreSQL compares it, and a
+/// char(n) loses its trailing spaces.
 Expression translate_compared_constant(const TypedDatum& constant);
 
 /// Requires an array that is not NULL.

@@ -63,6 +63,10 @@ std::string_view get_builtin_operator_name(Oid operator_id) {
   return pg_call([&] { return get_opname(operator_id); });
 }
 
+std::optional<Type> find_joined_column_type(const Var& column) {
+  return column.vartype == BPCHAROID ? kTextType : find_type(column.vartype, column.vartypmod);
+}
+
 const TimeZoneRules& get_zone_for_types(Type first, Type second) {
   const bool has_zone =
       first.kind == TypeKind::kTimestampTz || second.kind == TypeKind::kTimestampTz;
@@ -112,6 +116,15 @@ Operand ExpressionTranslator::translate_expression(const void* expression) {
   require_support(measure_depth(operand.value) <= kMaxDepth &&
                   validate_expression(operand.value).has_value());
   return operand;
+}
+
+Operand ExpressionTranslator::translate_group_key(const void* expression) {
+  // The values of such a column have one length, so equal values have equal texts.
+  const auto* column = static_cast<const Var*>(expression);
+  if (IsA(expression, Var) && column->vartype == BPCHAROID && column->vartypmod > 0) {
+    return {translate_column(*column)};
+  }
+  return translate_expression(expression);
 }
 
 std::optional<TypedDatum> ExpressionTranslator::find_constant(const void* expression) const {
@@ -167,6 +180,7 @@ std::vector<Operand> ExpressionTranslator::translate_operands(const List* expres
 Operand ExpressionTranslator::dispatch_node(const Node* node) {
   switch (nodeTag(node)) {
     case T_Var:
+      require_support(!is_stored_as_text(get_node<Var>(node).vartype));
       return {translate_column(get_node<Var>(node))};
     case T_RelabelType: {
       Operand operand = translate_operand(get_node<RelabelType>(node).arg);
@@ -193,7 +207,10 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
       return {translate_row_comparison(get_node<RowCompareExpr>(node))};
     case T_NullTest: {
       const auto& test = get_node<NullTest>(node);
-      Expression is_null = make_null_test(translate_value(test.arg));
+      Expression is_null =
+          make_null_test(IsA(test.arg, Var) && is_stored_as_text(castNode(Var, test.arg)->vartype)
+                             ? translate_stored_text(test.arg)
+                             : translate_value(test.arg));
       return {test.nulltesttype == IS_NULL ? is_null : negate_predicate(std::move(is_null))};
     }
     case T_CaseExpr:
@@ -220,7 +237,8 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
 Expression ExpressionTranslator::translate_column(const Var& column) const {
   require_support(group_outputs_.empty());
   if (column.varno == relation_index_) {
-    const std::optional<Type> type = find_type(column.vartype, column.vartypmod);
+    const std::optional<Type> type =
+        is_stored_as_text(column.vartype) ? kTextType : find_type(column.vartype, column.vartypmod);
     require_support(column.varattno > 0 && type.has_value());
     return {
         .kind = ExpressionKind::kColumn, .type = *type, .column = get_column_id(column.varattno)};

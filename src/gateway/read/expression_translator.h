@@ -24,8 +24,8 @@ void require_bytewise_order(Oid collation);
 std::string_view get_builtin_function_name(Oid function);
 
 /// Allocates temporary data in the current memory context. The methods are defined in
-/// expression_translator.cc, predicate_translation.cc, function_translation.cc and
-/// text_functions.cc.
+/// expression_translator.cc, predicate_translation.cc, function_translation.cc, text_functions.cc
+/// and stored_text_functions.cc.
 class ExpressionTranslator {
  public:
   /// Returns the runtime value with the given index.
@@ -74,6 +74,9 @@ class ExpressionTranslator {
   /// Returns a valid expression, or throws UnsupportedExpression.
   Operand translate_expression(const void* expression);
 
+  /// The same for a group key, which may also be a column of type char(n).
+  Operand translate_group_key(const void* expression);
+
   /// Returns the value of a Const or a placeholder.
   std::optional<TypedDatum> find_constant(const void* expression) const;
 
@@ -102,7 +105,8 @@ class ExpressionTranslator {
   /// Translates a comparison or a LIKE operator.
   Expression translate_predicate(std::string_view name, Oid collation, const void* left,
                                  const void* right);
-  Expression translate_compared_value(const void* expression);
+  /// `name` is the operator, which decides whether trailing spaces of a char(n) count.
+  Expression translate_compared_value(const void* expression, std::string_view name = "=");
 
   Operand translate_operator(const OpExpr& operation);
   Expression translate_datetime_arithmetic(ExpressionKind kind, const OpExpr& operation);
@@ -114,6 +118,17 @@ class ExpressionTranslator {
   std::optional<Expression> translate_text_function(const FuncExpr& call);
   Expression translate_text_cast(const CoerceViaIO& cast);
   Expression translate_concatenation(const List* arguments, bool skips_nulls);
+
+  /// Returns the text that a column of a type that is_stored_as_text holds.
+  Expression translate_stored_text(const void* expression);
+  /// Converts a char(n) to text.
+  Expression translate_trimmed_text(const void* expression);
+  /// These return the text form of a jsonb, in which "" also stands for NULL.
+  Expression translate_json(const void* expression);
+  Expression translate_json_member(const OpExpr& operation);
+  /// Returns nothing for an operator that is not ->>, #>> or @> of jsonb.
+  std::optional<Expression> translate_json_operator(const OpExpr& operation);
+
   /// True for a constant that does not depend on sample values.
   bool is_known(const Expression& expression) const {
     return read_runtime_value_ && is_constant(expression);
@@ -135,6 +150,9 @@ class ExpressionTranslator {
   const Operand* case_value_ = nullptr;
   size_t depth_ = 0;
 };
+
+/// Returns the type of the pushed values of a column of a joined input, if it has one.
+std::optional<Type> find_joined_column_type(const Var& column);
 
 /// Returns the name of an operator that is part of PostgreSQL. Throws for any other.
 std::string_view get_builtin_operator_name(Oid operator_id);

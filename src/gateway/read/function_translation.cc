@@ -50,6 +50,9 @@ Interval get_interval(const TypedDatum& constant) {
 }  // namespace
 
 Operand ExpressionTranslator::translate_operator(const OpExpr& operation) {
+  if (std::optional<Expression> value = translate_json_operator(operation)) {
+    return {*std::move(value)};
+  }
   const std::string_view name = get_builtin_operator_name(operation.opno);
   const Type type = get_pushed_type(operation.opresulttype);
   if (list_length(operation.args) == 1) {

@@ -2,11 +2,15 @@
 
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/aggregate_paths.h"
+#include "gateway/read/group_limit.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/limit_pushdown.h"
+#include "gateway/read/query_rewrites.h"
+#include "gateway/read/read_ahead.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/snapshot_statements.h"
+#include "gateway/read/statistics_worker.h"
 #include "gateway/read/table_paths.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/snapshot.h"
@@ -23,10 +27,31 @@ namespace {
 
 bool is_pushdown_enabled = true;
 
+/// Describes the statement that is being planned. It only affects costs.
+bool is_read_ahead_planned = false;
+
+planner_hook_type next_planner = nullptr;
 get_relation_info_hook_type previous_relation_info_hook = nullptr;
 set_rel_pathlist_hook_type previous_table_paths_hook = nullptr;
 set_join_pathlist_hook_type previous_join_paths_hook = nullptr;
 create_upper_paths_hook_type previous_upper_paths_hook = nullptr;
+
+PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_options,
+                        ParamListInfo parameters) {
+  const bool has_joins = list_length(query->rtable) > 1 || query->hasSubLinks ||
+                         (query->rtable != NIL &&
+                          linitial_node(RangeTblEntry, query->rtable)->rtekind != RTE_RELATION);
+  if (!is_pushdown_enabled || !has_joins) {
+    return next_planner(query, query_string, cursor_options, parameters);
+  }
+  rewrite_for_pushdown(query);
+  const bool reads_ahead = can_read_ahead(query);
+  const bool previous_value = std::exchange(is_read_ahead_planned, reads_ahead);
+  PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
+  is_read_ahead_planned = previous_value;
+  if (reads_ahead) add_read_ahead_nodes(planned);
+  return planned;
+}
 
 void handle_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, RelOptInfo* table) {
   if (previous_relation_info_hook != nullptr) {
@@ -37,7 +62,9 @@ void handle_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, Re
 
 void handle_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
   if (previous_table_paths_hook != nullptr) previous_table_paths_hook(root, table, index, entry);
-  if (is_nyala_table(root, table)) replace_table_paths(root, table, is_pushdown_enabled);
+  if (is_nyala_table(root, table)) {
+    replace_table_paths(root, table, {is_pushdown_enabled, is_read_ahead_planned});
+  }
 }
 
 void handle_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
@@ -55,6 +82,8 @@ void handle_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* 
   }
   if (!is_pushdown_enabled) return;
   if (stage == UPPERREL_GROUP_AGG) push_grouping(root, input, output);
+  if (stage == UPPERREL_WINDOW) push_rank_limit(root, input, output);
+  if (stage == UPPERREL_DISTINCT && root->parse->hasDistinctOn) push_distinct_on(root, input);
   if (stage == UPPERREL_DISTINCT) push_distinct(root, input, output);
   if (stage == UPPERREL_FINAL) push_limit(root, output);
 }
@@ -75,9 +104,13 @@ void install_read_hooks() {
   define_scan_settings();
   install_snapshot_hooks();
   install_snapshot_statements();
+  register_statistics_worker();
   RegisterCustomScanMethods(&kRowScanMethods);
   RegisterCustomScanMethods(&kAggregateScanMethods);
   RegisterCustomScanMethods(&kGroupScanMethods);
+  RegisterCustomScanMethods(&kReadAheadMethods);
+  next_planner = std::exchange(planner_hook, plan_query);
+  if (next_planner == nullptr) next_planner = standard_planner;
   previous_relation_info_hook = std::exchange(get_relation_info_hook, handle_relation_info);
   previous_table_paths_hook = std::exchange(set_rel_pathlist_hook, handle_table_paths);
   previous_join_paths_hook = std::exchange(set_join_pathlist_hook, handle_join_paths);

@@ -1,8 +1,9 @@
 #include "gateway/read/join_analysis.h"
 
+#include <algorithm>
 #include <tuple>
 
-#include "gateway/datum_conversion.h"
+#include "gateway/read/expression_translator.h"
 #include "gateway/read/table_paths.h"
 
 extern "C" {
@@ -14,6 +15,9 @@ extern "C" {
 
 namespace nyala {
 namespace {
+
+/// A larger input is sent to the servers only if the scan has more rows than it.
+constexpr double kSmallInputRowCount = 200'000;
 
 /// A subplan may call a volatile function, which contain_volatile_functions does not see.
 bool is_repeatable(void* expression) {
@@ -47,16 +51,6 @@ bool can_read_twice(PlannerInfo* root, const RelOptInfo* input) {
   return true;
 }
 
-/// Keys are matched by their representation, which rules out floating point and time zones.
-bool has_comparable_keys(Oid left, Oid right) {
-  const auto get_family = [](Oid type) -> Oid {
-    if (type == INT2OID || type == INT4OID || type == INT8OID) return NUMERICOID;
-    return type == VARCHAROID ? TEXTOID : type;
-  };
-  return get_family(left) == get_family(right) && left != FLOAT4OID && left != FLOAT8OID &&
-         left != INTERVALOID;
-}
-
 /// Adds a key to `input` if `condition` equates one of its columns with a pushable expression.
 bool match_join_key(const RestrictInfo* condition, const ScanSource& source, JoinedInput& input) {
   if (!is_opclause(condition->clause) || !condition->can_join) return false;
@@ -82,7 +76,7 @@ bool match_join_key(const RestrictInfo* condition, const ScanSource& source, Joi
 List* find_lookup_columns(const RelOptInfo* input) {
   List* columns = NIL;
   foreach_ptr(Node, output, input->reltarget->exprs) {
-    if (IsA(output, Var) && find_type(exprType(output), exprTypmod(output))) {
+    if (IsA(output, Var) && find_joined_column_type(*castNode(Var, output))) {
       columns = lappend(columns, output);
     }
   }
@@ -96,6 +90,15 @@ bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
 
 }  // namespace
 
+bool has_comparable_keys(Oid left, Oid right) {
+  const auto get_family = [](Oid type) -> Oid {
+    if (type == INT2OID || type == INT4OID || type == INT8OID) return NUMERICOID;
+    return type == VARCHAROID ? TEXTOID : type;
+  };
+  return get_family(left) == get_family(right) && left != FLOAT4OID && left != FLOAT8OID &&
+         left != INTERVALOID;
+}
+
 void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
                   JoinType type, const JoinPathExtraData& details) {
   const Query* query = root->parse;
@@ -104,7 +107,8 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
   const bool has_columns = type == JOIN_INNER || type == JOIN_LEFT;
   if (!can_benefit || join->reloptkind != RELOPT_JOINREL ||
       !(has_columns || type == JOIN_SEMI || type == JOIN_ANTI) ||
-      inner->lateral_relids != nullptr || inner->rows > kMaxJoinedRowCount ||
+      inner->lateral_relids != nullptr ||
+      inner->rows > std::clamp<double>(outer->rows, kSmallInputRowCount, kMaxJoinedRowCount) ||
       !can_read_twice(root, inner)) {
     return;
   }

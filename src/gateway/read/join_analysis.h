@@ -12,7 +12,7 @@ extern "C" {
 namespace nyala {
 
 /// The most rows of a joined input that are sent to the tablet servers.
-inline constexpr size_t kMaxJoinedRowCount = 200'000;
+inline constexpr size_t kMaxJoinedRowCount = 1'000'000;
 
 struct JoinedInput {
   /// JOIN_INNER, JOIN_LEFT, JOIN_SEMI or JOIN_ANTI, with this input on the right.
@@ -35,6 +35,9 @@ struct ScanSource {
   /// Every input is known to match a row at most once.
   bool has_unique_keys;
 };
+
+/// Keys are matched by their representation, which rules out floating point and time zones.
+bool has_comparable_keys(Oid left, Oid right);
 
 /// Records a ScanSource for `join` if this pair of inputs gives the best one so far.
 void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,

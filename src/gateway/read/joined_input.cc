@@ -1,12 +1,16 @@
 #include "gateway/read/joined_input.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <iterator>
+#include <algorithm>
+#include <array>
 
+#include "common/key_encoding.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/comparisons.h"
+#include "gateway/read/group_numbering.h"
 #include "gateway/read/join_analysis.h"
 
 namespace nyala {
@@ -14,8 +18,10 @@ namespace {
 
 using enum ExpressionKind;
 
-/// Bounds the text and bytea values that one joined input adds to each scan request.
-constexpr size_t kMaxJoinedBytes = 16 << 20;
+/// Bounds the values that one joined input adds to each scan request.
+constexpr size_t kMaxJoinedBytes = 64 << 20;
+/// What a value and the key beside it take in a request, without the bytes of a text.
+constexpr size_t kValueOverheadBytes = 16;
 
 /// A column of the joined input, with one value per row.
 struct InputColumn {
@@ -30,13 +36,6 @@ struct JoinKey {
   Expression expression;
   std::vector<Value> values;
 };
-
-Expression make_lookup(Expression key, Type type, std::vector<Value> keys,
-                       std::vector<Value> results) {
-  if (keys.empty()) return make_constant(type, {});
-  std::ranges::move(results, std::back_inserter(keys));
-  return make_operation(kLookup, type, make_arguments(std::move(key)), std::move(keys));
-}
 
 /// Replaces `key` by the number of its value among the distinct ones, and returns their count.
 int64_t number_values(JoinKey& key) {
@@ -70,9 +69,27 @@ JoinKey combine_keys(JoinKey first, JoinKey second) {
   return first;
 }
 
+bool contains_column(Node* node, const Var* column) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Var)) {
+    return expression_tree_walker(node, contains_column, const_cast<Var*>(column));
+  }
+  return castNode(Var, node)->varno == column->varno &&
+         castNode(Var, node)->varattno == column->varattno;
+}
+
+bool is_column_used(const ScanDescription& description, const Var* column) {
+  return pg_call([&] {
+    return std::ranges::any_of(
+        std::array{description.filters, description.group_keys, description.aggregates,
+                   description.join_keys, description.join_filters, description.sort_keys},
+        [&](List* nodes) { return contains_column(reinterpret_cast<Node*>(nodes), column); });
+  });
+}
+
 class JoinedRows {
  public:
-  JoinedRows(const List* outputs, const List* joined_keys, std::vector<JoinKey> keys,
+  JoinedRows(const ScanDescription& description, int join_index, std::vector<JoinKey> keys,
              bool has_columns);
 
   void add_row(const TupleTableSlot& slot);
@@ -83,7 +100,7 @@ class JoinedRows {
   Expression add_lookups(const Expression& occurrence, ExpressionTranslator& translator);
 
  private:
-  std::optional<std::vector<Value>> read_key(const TupleTableSlot& slot) const;
+  bool read_key(const TupleTableSlot& slot);
   void append_value(std::vector<Value>& values, Value value);
 
   std::vector<JoinKey> keys_;
@@ -91,58 +108,64 @@ class JoinedRows {
   std::vector<std::optional<int>> key_slot_indexes_;
   bool has_columns_;
   std::vector<InputColumn> columns_;
-  absl::btree_map<std::vector<Value>, uint32_t> row_counts_by_key_;
+  /// The key of the current row, and its encoding.
+  std::vector<Value> key_values_;
+  std::string encoded_key_;
+  absl::flat_hash_map<std::string, uint32_t> row_counts_by_key_;
   /// By row: the number of earlier rows with the same key.
   std::vector<Value> occurrences_;
   uint32_t multiplicity_ = 1;
   size_t size_bytes_ = 0;
 };
 
-JoinedRows::JoinedRows(const List* outputs, const List* joined_keys, std::vector<JoinKey> keys,
-                       bool has_columns)
+JoinedRows::JoinedRows(const ScanDescription& description, int join_index,
+                       std::vector<JoinKey> keys, bool has_columns)
     : keys_(std::move(keys)), key_slot_indexes_(keys_.size()), has_columns_(has_columns) {
-  foreach_ptr(Node, output, outputs) {
+  foreach_ptr(Node, output, list_nth_node(List, description.joined_outputs, join_index)) {
     if (!IsA(output, Var)) continue;
     const Var* variable = castNode(Var, output);
     const int slot_index = foreach_current_index(output);
-    foreach_ptr(Node, key, joined_keys) {
+    foreach_ptr(Node, key, list_nth_node(List, description.joined_keys, join_index)) {
       if (IsA(key, Var) && variable->varno == castNode(Var, key)->varno &&
           variable->varattno == castNode(Var, key)->varattno) {
         key_slot_indexes_[foreach_current_index(key)] = slot_index;
       }
     }
-    const std::optional<Type> type = find_type(variable->vartype, variable->vartypmod);
-    if (has_columns && type) columns_.push_back({variable, slot_index, *type});
+    const std::optional<Type> type = find_joined_column_type(*variable);
+    if (has_columns && type && is_column_used(description, variable)) {
+      columns_.push_back({variable, slot_index, *type});
+    }
   }
 }
 
-/// Returns nothing if no scanned row can match.
-std::optional<std::vector<Value>> JoinedRows::read_key(const TupleTableSlot& slot) const {
-  std::vector<Value> values;
+/// Returns false if no scanned row can match.
+bool JoinedRows::read_key(const TupleTableSlot& slot) {
+  key_values_.clear();
+  encoded_key_.clear();
   for (size_t index = 0; index < keys_.size(); ++index) {
-    std::optional<Value> value = make_boolean(true).values[0];
+    std::optional<Value> value = int64_t{true};
     if (const std::optional<int> slot_index = key_slot_indexes_[index]) {
-      if (slot.tts_isnull[*slot_index]) return std::nullopt;
       const Oid type = TupleDescAttr(slot.tts_tupleDescriptor, *slot_index)->atttypid;
-      value = find_equal_value(keys_[index].expression.type,
-                               translate_constant({type, {slot.tts_values[*slot_index]}}));
+      value = find_equal_value(
+          keys_[index].expression.type,
+          TypedDatum{type, {slot.tts_values[*slot_index], slot.tts_isnull[*slot_index]}});
     }
-    if (!value) return std::nullopt;
-    values.push_back(*std::move(value));
+    if (!value) return false;
+    append_key_column(encoded_key_, view_value(*value));
+    key_values_.push_back(*std::move(value));
   }
-  return values;
+  return true;
 }
 
 void JoinedRows::add_row(const TupleTableSlot& slot) {
-  std::optional<std::vector<Value>> key = read_key(slot);
-  if (!key) return;
-  const uint32_t occurrence = row_counts_by_key_[*key]++;
+  if (!read_key(slot)) return;
+  const uint32_t occurrence = row_counts_by_key_[encoded_key_]++;
   if (occurrence > 0 && !has_columns_) return;
   multiplicity_ = std::max(multiplicity_, occurrence + 1);
   require_support(occurrences_.size() < kMaxJoinedRowCount && multiplicity_ <= kMaxCopyCount);
   occurrences_.emplace_back(int64_t{occurrence});
   for (size_t index = 0; index < keys_.size(); ++index) {
-    append_value(keys_[index].values, std::move((*key)[index]));
+    append_value(keys_[index].values, std::move(key_values_[index]));
   }
   for (InputColumn& column : columns_) {
     const std::optional<ValueView> value = pg_call([&]() -> std::optional<ValueView> {
@@ -156,6 +179,7 @@ void JoinedRows::add_row(const TupleTableSlot& slot) {
 
 void JoinedRows::append_value(std::vector<Value>& values, Value value) {
   if (const auto* bytes = std::get_if<std::string>(&value)) size_bytes_ += bytes->size();
+  size_bytes_ += kValueOverheadBytes;
   require_support(size_bytes_ <= kMaxJoinedBytes);
   values.push_back(std::move(value));
 }
@@ -171,8 +195,7 @@ Expression JoinedRows::add_lookups(const Expression& occurrence, ExpressionTrans
         *column.variable,
         make_lookup(key.expression, column.type, key.values, std::move(column.values)));
   }
-  if (key.values.empty()) return make_boolean(false);
-  return make_predicate(kIn, make_arguments(std::move(key.expression)), std::move(key.values));
+  return make_key_filter(std::move(key.expression), std::move(key.values));
 }
 
 void read_joined_rows(PlanState& input, JoinedRows& rows) {
@@ -194,8 +217,7 @@ void add_join(const ScanDescription& description, int join_index, PlanState& inp
   foreach_ptr(Node, key, list_nth_node(List, description.join_keys, join_index)) {
     keys.push_back({remove_lossless_casts(translator.translate_expression(key).value)});
   }
-  JoinedRows rows(list_nth_node(List, description.joined_outputs, join_index),
-                  list_nth_node(List, description.joined_keys, join_index), std::move(keys),
+  JoinedRows rows(description, join_index, std::move(keys),
                   type == JOIN_INNER || type == JOIN_LEFT);
   read_joined_rows(input, rows);
 

@@ -1,19 +1,22 @@
 #include "gateway/read/limit_pushdown.h"
 
+#include <cstring>
+
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/scan_path.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
+#include <optimizer/pathnode.h>
 #include <parser/parsetree.h>
 }
 
 namespace nyala {
 namespace {
 
-Path* skip_projections(Path* path) {
-  while (IsA(path, ProjectionPath)) path = castNode(ProjectionPath, path)->subpath;
+Path** skip_projections(Path** path) {
+  while (IsA(*path, ProjectionPath)) path = &castNode(ProjectionPath, *path)->subpath;
   return path;
 }
 
@@ -35,8 +38,9 @@ int find_sortable_output(const ScanPath& scan, const Node* key) {
     const AggregateFunction function = IsA(key, Aggref)
                                            ? classify_aggregate(*castNode(Aggref, output))
                                            : AggregateFunction::kOther;
-    const bool is_computed =
-        function == AggregateFunction::kAverage || function == AggregateFunction::kVariance;
+    const bool is_computed = function == AggregateFunction::kAverage ||
+                             function == AggregateFunction::kVariance ||
+                             function == AggregateFunction::kPercentile;
     return is_computed ? -1 : foreach_current_index(output);
   }
   return -1;
@@ -96,6 +100,79 @@ bool add_join(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
   return true;
 }
 
+/// Returns the input of which every row gives at least one row of the join `path`, if there is one.
+Path* find_preserved_input(Path* path) {
+  if (!IsA(path, HashPath) && !IsA(path, NestPath)) return nullptr;
+  const auto* join = reinterpret_cast<JoinPath*>(path);
+  if (join->jointype != JOIN_LEFT && join->jointype != JOIN_RIGHT) return nullptr;
+  foreach_node(RestrictInfo, condition, join->joinrestrictinfo) {
+    if (RINFO_IS_PUSHED_DOWN(condition, path->parent->relids)) return nullptr;
+  }
+  return join->jointype == JOIN_LEFT ? join->outerjoinpath : join->innerjoinpath;
+}
+
+/// Returns a left join that looks up the keys of `outer` instead of reading all of its other input.
+Path* make_lookup_join(const JoinPath& join, Path* outer, Path* inner) {
+  auto* loop = makeNode(NestPath);
+  loop->jpath = join;
+  loop->jpath.path.type = T_NestPath;
+  loop->jpath.path.pathtype = T_NestLoop;
+  loop->jpath.jointype = JOIN_LEFT;
+  loop->jpath.inner_unique = false;
+  loop->jpath.outerjoinpath = outer;
+  loop->jpath.innerjoinpath = inner;
+  loop->jpath.joinrestrictinfo = NIL;
+  foreach_node(RestrictInfo, condition, join.joinrestrictinfo) {
+    if (bms_is_member(condition->rinfo_serial, inner->param_info->ppi_serials)) continue;
+    loop->jpath.joinrestrictinfo = lappend(loop->jpath.joinrestrictinfo, condition);
+  }
+  return &loop->jpath.path;
+}
+
+/// Returns a copy of the left joins `path` that starts from `scan`, which has `row_count` rows.
+Path* replace_preserved_scan(Path* path, Path* scan, double row_count) {
+  Path* preserved = find_preserved_input(path);
+  if (preserved == nullptr) return scan;
+  const auto& join = *reinterpret_cast<JoinPath*>(path);
+  const bool is_left = join.jointype == JOIN_LEFT;
+  Path* other = is_left ? join.innerjoinpath : join.outerjoinpath;
+  preserved = replace_preserved_scan(preserved, scan, row_count);
+  foreach_ptr(Path, lookup, IsA(path, HashPath) ? other->parent->pathlist : NIL) {
+    if (IsA(lookup, CustomPath) && bms_equal(PATH_REQ_OUTER(lookup), scan->parent->relids) &&
+        lookup->total_cost * row_count < other->total_cost) {
+      return make_lookup_join(join, preserved, lookup);
+    }
+  }
+  const size_t size_bytes = IsA(path, HashPath) ? sizeof(HashPath) : sizeof(NestPath);
+  auto* copy = static_cast<JoinPath*>(std::memcpy(palloc(size_bytes), path, size_bytes));
+  (is_left ? copy->outerjoinpath : copy->innerjoinpath) = preserved;
+  return &copy->path;
+}
+
+/// The first rows of left joins come from the first rows of their table, if only it is sorted.
+/// Returns nullptr if `input` has another form.
+Path* limit_before_joins(PlannerInfo* root, Path* input, List* limits) {
+  Path* leaf = input;
+  while (Path* preserved = find_preserved_input(leaf)) leaf = preserved;
+  const ScanPath* scan = leaf != input ? find_limitable_scan(leaf) : nullptr;
+  if (scan == nullptr || scan->base.methods != &kRowPathMethods || leaf->param_info != nullptr ||
+      scan->description.limits != NIL) {
+    return nullptr;
+  }
+  auto* sort_keys = reinterpret_cast<Node*>(
+      get_sortgrouplist_exprs(root->parse->sortClause, root->processed_tlist));
+  auto* limited_scan = &(*palloc_object(ScanPath) = *scan);
+  limited_scan->description.limits = limits;
+  const PushdownScope scope{.relation_index = scan->description.relation_index,
+                            .relations = scan->scanned_relations};
+  if (!bms_is_subset(pull_varnos(root, sort_keys), scope.relations) ||
+      !add_sort_keys(root, scope, *limited_scan)) {
+    return nullptr;
+  }
+  const double row_count = root->limit_tuples > 0 ? root->limit_tuples : leaf->rows;
+  return replace_preserved_scan(input, &limited_scan->base.path, row_count);
+}
+
 void limit_input(PlannerInfo* root, Path* input, List* limits) {
   const ScanSource* join =
       IS_JOIN_REL(input->parent) ? find_scan_source(root, input->parent) : nullptr;
@@ -124,9 +201,13 @@ void push_limit(PlannerInfo* root, RelOptInfo* final_relation) {
 
   foreach_ptr(Path, path, final_relation->pathlist) {
     if (!IsA(path, LimitPath)) continue;
-    Path* input = skip_projections(castNode(LimitPath, path)->subpath);
-    if (IsA(input, SortPath)) input = skip_projections(castNode(SortPath, input)->subpath);
-    limit_input(root, input, limits);
+    Path** input = skip_projections(&castNode(LimitPath, path)->subpath);
+    if (IsA(*input, SortPath)) input = skip_projections(&castNode(SortPath, *input)->subpath);
+    if (Path* limited_input = limit_before_joins(root, *input, limits)) {
+      *input = limited_input;
+    } else {
+      limit_input(root, *input, limits);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // The boolean expressions of ExpressionTranslator.
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "gateway/error_bridge.h"
 #include "gateway/read/comparisons.h"
@@ -71,8 +72,16 @@ Expression apply_predicate(std::string_view name, Oid collation, Expression left
 
 }  // namespace
 
-Expression ExpressionTranslator::translate_compared_value(const void* expression) {
+Expression ExpressionTranslator::translate_compared_value(const void* expression,
+                                                          std::string_view name) {
   const std::optional<TypedDatum> constant = find_constant(expression);
+  if (pg_call([&] { return exprType(static_cast<const Node*>(expression)); }) == BPCHAROID) {
+    // Comparisons ignore trailing spaces, and patterns do not.
+    if (!std::ranges::contains(kComparisons | std::views::keys, name)) {
+      return translate_stored_text(expression);
+    }
+    if (!constant) return translate_trimmed_text(expression);
+  }
   return constant ? translate_compared_constant(*constant) : translate_value(expression);
 }
 
@@ -81,7 +90,7 @@ Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid 
   const auto [conversion, operand] = is_matching_operator(name) && find_constant(right)
                                          ? find_case_conversion(left, collation)
                                          : ConvertedText{.text = left};
-  return apply_predicate(name, collation, translate_compared_value(operand),
+  return apply_predicate(name, collation, translate_compared_value(operand, name),
                          translate_compared_value(right), conversion);
 }
 
@@ -129,7 +138,7 @@ Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& tes
 
 Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpExpr& predicate) {
   const std::string_view name = get_builtin_operator_name(predicate.opno);
-  Expression operand = translate_compared_value(linitial(predicate.args));
+  Expression operand = translate_compared_value(linitial(predicate.args), name);
   const auto* array_node = static_cast<const Node*>(lsecond(predicate.args));
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {

@@ -1,6 +1,5 @@
 #include "gateway/read/pushdown_scope.h"
 
-#include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/scan_description.h"
@@ -35,7 +34,7 @@ bool can_translate(const PushdownScope& scope, void* expression, Function&& tran
     foreach_node(Var, column, scope.joined_columns) {
       // Any expression of the right type that is not a constant can stand in for the lookup.
       translator.add_joined_column(*column, {.kind = ExpressionKind::kColumn,
-                                             .type = *find_type(column->vartype, column->vartypmod),
+                                             .type = *find_joined_column_type(*column),
                                              .column = ColumnId{1}});
     }
     translate(translator, extracted);
@@ -82,7 +81,7 @@ bool has_native_order(const SortGroupClause& clause, const Node* expression, boo
       lookup_type_cache(exprType(expression), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
   is_descending = clause.sortop == type->gt_opr;
   const Oid collation = exprCollation(expression);
-  return (is_descending || clause.sortop == type->lt_opr) &&
+  return (is_descending || clause.sortop == type->lt_opr) && exprType(expression) != BPCHAROID &&
          is_supported([&] { require_bytewise_order(collation); });
 }
 

@@ -59,6 +59,8 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
   if (table_) register_scan(state.state, table_, state.plan->allParam != nullptr);
 }
 
+double RemoteScan::estimate_row_count() const { return get_row_count_estimate(relation_); }
+
 ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
   runtime_values_.clear_values();
   unmatched_conditions_.reset();
@@ -96,6 +98,7 @@ bool RemoteScan::probe_for_row(std::vector<Expression> conditions) {
 
 void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
+  ++request_count_;
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
@@ -138,6 +141,33 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
     scanner_.reset();
   }
   return batch;
+}
+
+ColumnBatch RemoteScan::read_all_rows(ScanPlan plan) {
+  require_support(validate_scan_plan(plan).has_value());
+  ColumnBatch rows;
+  for (const Type type : get_output_types(plan)) rows.columns.emplace_back(type);
+  start_scan(std::move(plan));
+  for (;;) {
+    Result<std::optional<ColumnBatch>> result = read_batch();
+    require_support(result || !is_evaluation_error(result.error()));
+    std::optional<ColumnBatch> batch = get_or_throw(std::move(result));
+    if (!batch) return rows;
+    append_rows(rows, *std::move(batch));
+  }
+}
+
+void append_rows(ColumnBatch& rows, ColumnBatch batch) {
+  if (rows.row_count == 0) {
+    rows = std::move(batch);
+    return;
+  }
+  rows.row_count += batch.row_count;
+  for (size_t index = 0; index < rows.columns.size(); ++index) {
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      rows.columns[index].append_value(batch.columns[index].get_value(row));
+    }
+  }
 }
 
 void define_scan_settings() {
@@ -188,6 +218,9 @@ SortKey make_sort_key(uint32_t output_index, int options) {
 
 void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainState* output) {
   ExplainPropertyUInteger("Rows Received", nullptr, scan.get_received_row_count(), output);
+  if (scan.get_request_count() > 1) {
+    ExplainPropertyUInteger("Requests", nullptr, scan.get_request_count(), output);
+  }
   if (fallback_count != 0) ExplainPropertyUInteger("Fallbacks", nullptr, fallback_count, output);
 }
 

@@ -20,6 +20,10 @@ class RemoteScan {
   RemoteScan(CustomScanState& node, Relation relation, List* runtime_values);
 
   const Schema& get_schema() const { return local_table_->schema; }
+  RuntimeValues& get_runtime_values() { return runtime_values_; }
+  /// Returns the masters' estimate of the table's rows.
+  double estimate_row_count() const;
+  uint64_t get_request_count() const { return request_count_; }
   uint64_t get_received_row_count() const { return received_row_count_; }
 
   /// True if the consumer of the last scan fetches some rows at a time, as a cursor does.
@@ -37,6 +41,8 @@ class RemoteScan {
   /// Returns nothing at the end of the scan, and when none was started.
   Result<std::optional<ColumnBatch>> read_batch();
   void stop_scan();
+  /// Runs a scan to its end. Throws UnsupportedExpression if the plan is invalid or fails on a row.
+  ColumnBatch read_all_rows(ScanPlan plan);
 
  private:
   /// Ends the previous scan. Throws UnsupportedExpression if the conditions fail on a row.
@@ -57,8 +63,12 @@ class RemoteScan {
   std::unique_ptr<PendingScan> pending_scan_;
   bool is_choosing_snapshot_ = false;
   bool is_incremental_ = false;
+  uint64_t request_count_ = 0;
   uint64_t received_row_count_ = 0;
 };
+
+/// `rows` has the column types of `batch`, or no rows.
+void append_rows(ColumnBatch& rows, ColumnBatch batch);
 
 /// Defines nyala.prefer_followers. Requires PostgreSQL mode.
 void define_scan_settings();

@@ -5,7 +5,10 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
+#include "gateway/read/buffered_row_source.h"
+#include "gateway/read/group_limit.h"
 #include "gateway/read/joined_input.h"
+#include "gateway/read/lookup_cache.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_buffer.h"
 #include "gateway/read/scan_node.h"
@@ -42,12 +45,17 @@ class RowScan {
         description_(unpack_description(plan_)),
         remote_(node, node.ss.ss_currentRelation, linitial_node(List, plan_.custom_exprs)),
         unpushed_conditions_(node.ss.ps.qual),
-        rows_(row_memory) {}
+        lookups_(node, description_, remote_, /*is_aggregation=*/false,
+                 [this](LookupCache::Request& request) { complete_lookup_request(request); }),
+        rows_(row_memory) {
+    if (node.ss.ps.subPlan != NIL && !description_.has_security_order) announce_buffered_rows();
+  }
 
   bool is_started() const { return is_started_; }
   /// Also chooses the conditions that the node checks.
   void start_scan();
   void stop_scan();
+  void record_changed_parameters() { lookups_.record_changed_parameters(); }
 
   bool has_buffered_row() const { return rows_.has_row(); }
   /// Returns false at the end of the scan.
@@ -59,10 +67,14 @@ class RowScan {
   }
 
  private:
+  /// Lets the correlated subqueries of the node request the keys of its next rows.
+  void announce_buffered_rows();
   RowRequest make_request(ExpressionTranslator& translator, bool allows_speculation);
   void add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
                  RowRequest& request) const;
   void select_columns(List* local_conditions, ScanPlan& plan);
+  void complete_lookup_request(LookupCache::Request& request);
+  void set_local_conditions(bool has_all_filters);
   void send_request(RowRequest request);
   /// Returns false if the scan must be repeated without its speculative parts.
   bool send_speculative_request(RowRequest request);
@@ -81,11 +93,46 @@ class RowScan {
   /// The index in the scan slot of each leading column of a batch.
   std::vector<int> slot_indexes_;
   std::vector<ColumnBatch> speculative_batches_;
+  LookupCache lookups_;
+  /// Describes the last request of lookups_.
+  bool has_filtered_lookups_ = false;
+  std::vector<int> lookup_slot_indexes_;
   RowBuffer rows_;
+  std::optional<BufferedRowSource> row_source_;
 };
+
+void RowScan::announce_buffered_rows() {
+  const List* parameters = pg_call([&] {
+    return list_subquery_parameters(plan_.scan.plan, static_cast<int>(plan_.scan.scanrelid));
+  });
+  const auto count_rows = [this] {
+    const RowRange rows = rows_.get_remaining_rows();
+    return rows.end - rows.begin;
+  };
+  const auto read_value = [this](size_t offset, AttrNumber attribute) -> NullableDatum {
+    const RowRange rows = rows_.get_remaining_rows();
+    const size_t index = std::ranges::find(slot_indexes_, attribute - 1) - slot_indexes_.begin();
+    const TupleDesc descriptor = node_.ss.ss_ScanTupleSlot->tts_tupleDescriptor;
+    if (index == slot_indexes_.size() || rows.batch->columns[index].is_null(rows.begin + offset) ||
+        is_stored_as_text(TupleDescAttr(descriptor, attribute - 1)->atttypid)) {
+      return {.value = 0, .isnull = true};
+    }
+    return {pg_call([&] { return make_datum(rows.batch->columns[index], rows.begin + offset); })};
+  };
+  row_source_.emplace(node_.ss.ps.state, parameters, count_rows, read_value);
+}
 
 void RowScan::start_scan() {
   is_started_ = true;
+  if (const std::optional<RowRange> rows = lookups_.find_rows()) {
+    if (slot_indexes_ != lookup_slot_indexes_) {
+      slot_indexes_ = lookup_slot_indexes_;
+      TupleTableSlot* slot = node_.ss.ss_ScanTupleSlot;
+      std::fill_n(slot->tts_isnull, slot->tts_tupleDescriptor->natts, true);
+    }
+    set_local_conditions(has_filtered_lookups_);
+    return rows_.set_rows(*rows);
+  }
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   RowRequest request = make_request(translator, true);
@@ -127,6 +174,9 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
   select_columns(needs_all_conditions ? get_all_conditions() : plan_.scan.plan.qual, request.plan);
   if (!needs_all_conditions) add_limit(translator, conjuncts, request);
   set_filter(request.plan, std::move(conjuncts), remote_.get_schema());
+  if (!needs_all_conditions && description_.group_limit != 0) {
+    add_group_thresholds(remote_, translator, description_, request.plan);
+  }
   return request;
 }
 
@@ -194,17 +244,28 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
   }
 }
 
-void RowScan::send_request(RowRequest request) {
+void RowScan::complete_lookup_request(LookupCache::Request& request) {
+  has_filtered_lookups_ = request.has_all_filters;
+  select_columns(has_filtered_lookups_ ? plan_.scan.plan.qual : get_all_conditions(), request.plan);
+  lookup_slot_indexes_ = slot_indexes_;
+  for (const Expression& key : request.keys) add_distinct_element(request.plan.projections, key);
+}
+
+void RowScan::set_local_conditions(bool has_all_filters) {
   PlanState& state = node_.ss.ps;
-  if (!request.has_all_filters) {
-    ++fallback_count_;
+  if (!has_all_filters) {
     pg_call([&] {
       const MemoryContext caller_context = MemoryContextSwitchTo(state.state->es_query_cxt);
       if (all_conditions_ == nullptr) all_conditions_ = ExecInitQual(get_all_conditions(), &state);
       MemoryContextSwitchTo(caller_context);
     });
   }
-  state.qual = request.has_all_filters ? unpushed_conditions_ : all_conditions_;
+  state.qual = has_all_filters ? unpushed_conditions_ : all_conditions_;
+}
+
+void RowScan::send_request(RowRequest request) {
+  if (!request.has_all_filters) ++fallback_count_;
+  set_local_conditions(request.has_all_filters);
   remote_.start_scan(std::move(request.plan));
 }
 
@@ -295,6 +356,7 @@ void stop_row_scan(CustomScanState* node) {
 
 void restart_row_scan(CustomScanState* node) {
   stop_row_scan(node);
+  cpp_call([&] { get_row_scan(node)->record_changed_parameters(); });
   restart_children(*node);
   ExecScanReScan(&node->ss);
 }

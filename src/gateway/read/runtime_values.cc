@@ -37,6 +37,17 @@ void RuntimeValues::clear_values() {
   for (Entry& entry : entries_) entry.value.reset();
 }
 
+void RuntimeValues::clear_failures() {
+  for (Entry& entry : entries_) {
+    if (!std::exchange(entry.has_failed, false)) continue;
+    pg_call([&] {
+      const MemoryContext caller_context = MemoryContextSwitchTo(node_.state->es_query_cxt);
+      entry.state = ExecInitExpr(entry.state->expr, &node_);
+      MemoryContextSwitchTo(caller_context);
+    });
+  }
+}
+
 NullableDatum RuntimeValues::read_value(int index) {
   Entry& entry = entries_[index];
   if (entry.value) return *entry.value;

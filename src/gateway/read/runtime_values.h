@@ -20,12 +20,15 @@ class RuntimeValues {
 
   /// Makes the next reads evaluate anew.
   void clear_values();
+  /// Lets the expressions that have failed be evaluated again, for other parameters.
+  void clear_failures();
   /// The result is in the node's per-tuple memory. Throws UnsupportedExpression if the evaluation
   /// fails without having run a subquery.
   NullableDatum read_value(int index);
   /// True if read_value would run a subquery.
   bool has_pending_subquery(int index) const;
   bool has_pending_subquery() const;
+  Expr* get_expression(int index) const { return entries_[index].state->expr; }
 
  private:
   struct Entry {

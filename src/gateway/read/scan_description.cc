@@ -18,7 +18,8 @@ constexpr ParamKind kPlaceholderKind = PARAM_SUBLINK;
 constexpr std::array kIntegerFields = {
     &ScanDescription::relation_index,       &ScanDescription::first_relation_index,
     &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
-    &ScanDescription::is_regrouped,         &ScanDescription::has_security_order};
+    &ScanDescription::is_regrouped,         &ScanDescription::has_security_order,
+    &ScanDescription::group_limit,          &ScanDescription::security_filter_count};
 constexpr std::array kExpressionFields = {
     &ScanDescription::filters,      &ScanDescription::group_keys,   &ScanDescription::aggregates,
     &ScanDescription::join_keys,    &ScanDescription::limits,       &ScanDescription::sort_keys,
@@ -253,6 +254,9 @@ void explain_description(CustomScan& plan, List* runtime_values, List* ancestors
                         output);
   }
   explain_list("Pushed Sort Key", format_sort_keys(description, printer), output);
+  if (description.group_limit != 0) {
+    ExplainPropertyInteger("Pushed Limit per Group", nullptr, description.group_limit, output);
+  }
   foreach_ptr(Node, limit, description.limits) {
     ExplainPropertyText(foreach_current_index(limit) == 0 ? "Pushed Limit" : "Pushed Offset",
                         printer.format_expression(limit), output);

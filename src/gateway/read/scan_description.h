@@ -27,6 +27,8 @@ struct ScanDescription {
   int ordered_filter_count = 0;
   /// Nonzero if some filters may be security conditions, so that all or none must be applied.
   int has_security_order = 0;
+  /// No filter after this many is one.
+  int security_filter_count = 0;
 
   /// A row scan's attribute numbers.
   List* columns = NIL;
@@ -57,6 +59,9 @@ struct ScanDescription {
   List* limits = NIL;
   List* sort_keys = NIL;
   List* sort_options = NIL;
+  /// If nonzero, a row scan may omit a row if its group, by group_keys, has this many distinct
+  /// values of the one sort key that precede the row's.
+  int group_limit = 0;
   /// For an aggregation, the output index of each sort key.
   List* sort_outputs = NIL;
 };

@@ -52,19 +52,20 @@ DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
                                     const PushdownScope& scope, List* conditions) {
   // The planner moves leakproof conditions into a barrier view, among the view's own.
   const bool is_in_barrier_view = may_be_in_barrier_view(root);
+  const auto may_be_security_condition = [&](const RestrictInfo* condition) {
+    return is_in_barrier_view || condition->security_level < root->qual_security_level;
+  };
   DividedConditions divided;
   List* pushable = NIL;
   Index min_local_level = std::numeric_limits<Index>::max();
   foreach_node(RestrictInfo, condition, conditions) {
-    const bool may_be_security_condition =
-        is_in_barrier_view || condition->security_level < root->qual_security_level;
-    divided.has_security_order |= may_be_security_condition;
+    divided.has_security_order |= may_be_security_condition(condition);
     if (scope.can_push_expression(condition->clause)) {
       pushable = lappend(pushable, condition);
       continue;
     }
     divided.local = insert_by_rank(divided.local, condition);
-    divided.has_local_security_condition |= may_be_security_condition;
+    divided.has_local_security_condition |= may_be_security_condition(condition);
     min_local_level = std::min(min_local_level, condition->security_level);
   }
   foreach_node(RestrictInfo, condition, pushable) {
@@ -76,6 +77,10 @@ DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
              : condition->security_level > min_local_level);
     List*& destination = must_wait ? divided.local : divided.pushed;
     destination = insert_by_rank(destination, condition);
+  }
+  foreach_node(RestrictInfo, condition, divided.pushed) {
+    if (!may_be_security_condition(condition)) continue;
+    divided.pushed_security_count = foreach_current_index(condition) + 1;
   }
   return divided;
 }

@@ -20,6 +20,8 @@ struct DividedConditions {
   List* local = NIL;
   /// Some of the conditions may be security conditions.
   bool has_security_order = false;
+  /// No element of `pushed` after this many is one.
+  int pushed_security_count = 0;
   /// Some of `local` may be, so the servers return hidden rows.
   bool has_local_security_condition = false;
 };

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "gateway/error_bridge.h"
+#include "gateway/read/join_analysis.h"
 #include "gateway/read/pushdown_scope.h"
+#include "gateway/read/read_ahead.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/scan_path.h"
 #include "gateway/read/table_conditions.h"
@@ -96,8 +98,36 @@ PushdownScope make_table_scope(const RelOptInfo* table) {
   return {.relation_index = static_cast<int>(table->relid), .relations = table->relids};
 }
 
+bool is_table_column(void* expression, const RelOptInfo* table) {
+  auto* node = static_cast<Node*>(expression);
+  if (IsA(node, RelabelType)) return is_table_column(castNode(RelabelType, node)->arg, table);
+  return IsA(node, Var) && castNode(Var, node)->varno == static_cast<int>(table->relid);
+}
+
+/// Returns the number of outer rows that share a request, because a LookupCache can use one of
+/// `conditions` as its key.
+double estimate_batch_size(PlannerInfo* root, const RelOptInfo* table, List* conditions) {
+  double row_count = 1;
+  foreach_node(RestrictInfo, condition, conditions) {
+    if (!condition->can_join || condition->hashjoinoperator == InvalidOid) continue;
+    const List* operands = castNode(OpExpr, condition->clause)->args;
+    const bool is_table_left = is_table_column(linitial(operands), table);
+    if (!(is_table_left || is_table_column(lsecond(operands), table)) ||
+        !has_comparable_keys(exprType(static_cast<Node*>(linitial(operands))),
+                             exprType(static_cast<Node*>(lsecond(operands))))) {
+      continue;
+    }
+    const Bitmapset* sources = is_table_left ? condition->right_relids : condition->left_relids;
+    for (int index = -1; (index = bms_next_member(sources, index)) >= 0;) {
+      const RelOptInfo* source = find_base_rel_ignore_join(root, index);
+      if (source != nullptr) row_count = std::max(row_count, source->rows);
+    }
+  }
+  return std::min<double>(row_count, kMaxReadAheadRowCount);
+}
+
 void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids required_outer,
-                  bool is_pushdown_enabled) {
+                  ScanPlanningOptions options) {
   ScanPath* scan = make_scan_path(kRowPathMethods, table, table->reltarget);
   scan->base.flags = CUSTOMPATH_SUPPORT_PROJECTION;
   scan->description.relation_index = static_cast<int>(table->relid);
@@ -113,52 +143,61 @@ void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids re
     if (!condition->pseudoconstant) conditions = lappend(conditions, condition);
   }
   const DividedConditions divided =
-      is_pushdown_enabled ? divide_conditions(root, table, make_table_scope(table), conditions)
-                          : DividedConditions{.local = conditions};
+      options.is_pushdown_enabled
+          ? divide_conditions(root, table, make_table_scope(table), conditions)
+          : DividedConditions{.local = conditions};
   List* const pushed = divided.pushed;
   scan->description.filters = extract_actual_clauses(pushed, false);
   scan->description.has_security_order = divided.has_security_order;
+  scan->description.security_filter_count = divided.pushed_security_count;
   scan->local_conditions = extract_actual_clauses(divided.local, false);
   const double received_rows =
       scan->local_conditions == NIL
           ? path.rows
           : table->tuples * clauselist_selectivity(root, pushed, static_cast<int>(table->relid),
                                                    JOIN_INNER, nullptr);
-  path.startup_cost = kRoundTripCost + table->reltarget->cost.startup;
-  path.total_cost = path.startup_cost +
-                    table->tuples * estimate_key_selectivity(root, table, pushed) * kRemoteRowCost +
+  const double batch_size = options.can_read_ahead ? estimate_batch_size(root, table, pushed) : 1;
+  const double examined_fraction =
+      std::min(estimate_key_selectivity(root, table, pushed), 1 / batch_size);
+  path.startup_cost =
+      std::max(kRoundTripCost / batch_size, kBatchedKeyCost) + table->reltarget->cost.startup;
+  path.total_cost = path.startup_cost + table->tuples * examined_fraction * kRemoteRowCost +
                     received_rows * (cpu_tuple_cost + list_length(columns) * cpu_operator_cost) +
                     path.rows * table->reltarget->cost.per_tuple;
   add_path(table, &path);
 }
 
-bool is_attribute_member(PlannerInfo* /*root*/, RelOptInfo* table, EquivalenceClass* /*set*/,
-                         EquivalenceMember* member, void* attribute) {
-  Node* expression = strip_implicit_coercions(reinterpret_cast<Node*>(member->em_expr));
-  if (!IsA(expression, Var)) return false;
-  const Var* column = castNode(Var, expression);
-  return column->varno == static_cast<int>(table->relid) &&
-         column->varattno == *static_cast<int*>(attribute);
+bool is_column_member(PlannerInfo* /*root*/, RelOptInfo* table, EquivalenceClass* set,
+                      EquivalenceMember* member, void* selected_set) {
+  return set == selected_set && is_table_column(member->em_expr, table);
 }
 
-/// Returns the sets of outer relations that supply values for key columns.
+/// True if a limit may be pushed into the scan of `table`, which a scan with parameters prevents.
+bool may_receive_limit(const PlannerInfo* root, const RelOptInfo* table) {
+  if (root->limit_tuples < 0) return false;
+  return std::all_of(
+      root->simple_rel_array, root->simple_rel_array + root->simple_rel_array_size,
+      [&](const RelOptInfo* other) { return other == nullptr || other->tuples <= table->tuples; });
+}
+
+/// Returns the sets of outer relations that supply values for conditions on the table.
 List* find_lookup_sources(PlannerInfo* root, RelOptInfo* table) {
-  const IndexOptInfo* key = find_primary_key(table);
   List* conditions = NIL;
   foreach_node(RestrictInfo, condition, table->joininfo) {
-    if (join_clause_is_movable_to(condition, table) && is_key_condition(condition, table)) {
+    if (join_clause_is_movable_to(condition, table) &&
+        make_table_scope(table).can_push_expression(condition->clause)) {
       conditions = lappend(conditions, condition);
     }
   }
-  for (int column = 0; key != nullptr && table->has_eclass_joins && column < key->nkeycolumns;
-       ++column) {
-    conditions = list_concat(conditions, generate_implied_equalities_for_column(
-                                             root, table, is_attribute_member,
-                                             &key->indexkeys[column], table->lateral_referencers));
+  foreach_node(EquivalenceClass, set, table->has_eclass_joins ? root->eq_classes : NIL) {
+    conditions = list_concat(
+        conditions, generate_implied_equalities_for_column(root, table, is_column_member, set,
+                                                           table->lateral_referencers));
   }
   List* sources = NIL;
   Relids all_sources = nullptr;
   foreach_node(RestrictInfo, condition, conditions) {
+    if (may_receive_limit(root, table) && !is_key_condition(condition, table)) continue;
     Relids source = bms_del_member(bms_union(condition->clause_relids, table->lateral_relids),
                                    static_cast<int>(table->relid));
     sources = list_append_unique(sources, source);
@@ -231,7 +270,7 @@ void set_table_estimates(Oid relation_id, RelOptInfo* table) {
   }
 }
 
-void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_enabled) {
+void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptions options) {
   if (planner_rt_fetch(table->relid, root)->tablesample != nullptr) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("TABLESAMPLE is not supported on a Nyala table"));
@@ -243,10 +282,10 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_
   table->rows =
       std::max(table->rows, clamp_row_est(std::min(examined_rows, kMinFilteredRowEstimate)));
   List* const columns = find_output_columns(root, table);
-  add_row_path(root, table, columns, table->lateral_relids, is_pushdown_enabled);
-  if (!is_pushdown_enabled) return;
+  add_row_path(root, table, columns, table->lateral_relids, options);
+  if (!options.is_pushdown_enabled) return;
   foreach_ptr(Bitmapset, source, find_lookup_sources(root, table)) {
-    add_row_path(root, table, columns, source, true);
+    add_row_path(root, table, columns, source, options);
   }
 }
 

@@ -16,8 +16,14 @@ bool is_nyala_table(PlannerInfo* root, RelOptInfo* relation);
 /// as a proof of uniqueness only.
 void set_table_estimates(Oid relation_id, RelOptInfo* table);
 
-/// Replaces all paths by a NyalaScan and by its variants that look up keys of outer rows.
-void replace_table_paths(PlannerInfo* root, RelOptInfo* table, bool is_pushdown_enabled);
+struct ScanPlanningOptions {
+  bool is_pushdown_enabled = true;
+  /// The statement's nested loops will get NyalaReadAhead nodes.
+  bool can_read_ahead = false;
+};
+
+/// Replaces all paths by a NyalaScan and by its variants that take values from outer rows.
+void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptions options);
 
 /// True if the columns of `table` in `condition` are some of its primary key.
 bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table);

@@ -68,6 +68,13 @@ std::optional<Expression> ExpressionTranslator::translate_text_function(const Fu
     case F_CHAR_LENGTH_TEXT:
     case F_CHARACTER_LENGTH_TEXT:
       return make_node(kLength, Type{TypeKind::kInt32}, translate_text());
+    case F_TEXT_BPCHAR:
+      return translate_trimmed_text(linitial(call.args));
+    case F_LENGTH_BPCHAR:
+    case F_CHAR_LENGTH_BPCHAR:
+    case F_CHARACTER_LENGTH_BPCHAR:
+      return make_node(kLength, Type{TypeKind::kInt32},
+                       translate_trimmed_text(linitial(call.args)));
     case F_SUBSTR_TEXT_INT4:
     case F_SUBSTRING_TEXT_INT4:
       return make_substring(translate_text(), std::max<int64_t>(get_integer(1) - 1, 0),

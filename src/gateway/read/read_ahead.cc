@@ -1,0 +1,203 @@
+#include "gateway/read/read_ahead.h"
+
+#include <algorithm>
+
+#include "gateway/error_bridge.h"
+#include "gateway/read/aggregate_node.h"
+#include "gateway/read/buffered_row_source.h"
+#include "gateway/read/row_scan_node.h"
+#include "gateway/read/scan_node.h"
+
+extern "C" {
+#include <optimizer/optimizer.h>
+#include <utils/datum.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The buffer starts small, because a limit may need few rows.
+constexpr size_t kInitialRowCount = 256;
+constexpr size_t kGrowthFactor = 16;
+constexpr size_t kMaxBufferBytes = 16 << 20;
+
+struct ReadAheadState {
+  CustomScanState base;
+  /// Holds `values` and what they point to.
+  MemoryContext buffer_memory;
+  /// The columns of the first row, then those of the second, and so on.
+  NullableDatum* values;
+  size_t row_count;
+  size_t next_row;
+  size_t max_row_count;
+  bool is_input_finished;
+
+  int get_column_count() const { return list_length(base.ss.ps.plan->targetlist); }
+};
+
+ReadAheadState& get_state(void* node) { return *static_cast<ReadAheadState*>(node); }
+
+void clear_buffer(ReadAheadState& state) {
+  state.row_count = state.next_row = 0;
+  state.max_row_count = kInitialRowCount;
+  state.is_input_finished = false;
+}
+
+void begin_read_ahead(CustomScanState* node, EState* statement, int flags) {
+  ReadAheadState& state = get_state(node);
+  outerPlanState(node) = ExecInitNode(outerPlan(node->ss.ps.plan), statement, flags);
+  state.buffer_memory =
+      AllocSetContextCreate(statement->es_query_cxt, "NyalaReadAhead", ALLOCSET_DEFAULT_SIZES);
+  clear_buffer(state);
+  cpp_call([&] {
+    create_in_context<BufferedRowSource>(
+        statement->es_query_cxt, statement, castNode(CustomScan, node->ss.ps.plan)->custom_private,
+        [&state] { return state.row_count - state.next_row; },
+        [&state](size_t row, AttrNumber attribute) {
+          return state.values[(state.next_row + row) * state.get_column_count() + attribute - 1];
+        });
+  });
+}
+
+void fill_buffer(ReadAheadState& state) {
+  const size_t column_count = state.get_column_count();
+  const size_t max_row_count =
+      std::min(state.max_row_count, kMaxBufferBytes / (column_count * sizeof(NullableDatum)));
+  state.max_row_count = std::min(state.max_row_count * kGrowthFactor, kMaxReadAheadRowCount);
+  state.row_count = state.next_row = 0;
+  MemoryContextReset(state.buffer_memory);
+  state.values = static_cast<NullableDatum*>(MemoryContextAlloc(
+      state.buffer_memory, max_row_count * column_count * sizeof(NullableDatum)));
+  while (state.row_count < max_row_count &&
+         MemoryContextMemAllocated(state.buffer_memory, false) < 2 * kMaxBufferBytes) {
+    TupleTableSlot* row = ExecProcNode(outerPlanState(&state));
+    state.is_input_finished = TupIsNull(row);
+    if (state.is_input_finished) return;
+    slot_getallattrs(row);
+    NullableDatum* values = state.values + state.row_count++ * column_count;
+    const MemoryContext caller_context = MemoryContextSwitchTo(state.buffer_memory);
+    for (size_t column = 0; column < column_count; ++column) {
+      const CompactAttribute* type =
+          TupleDescCompactAttr(row->tts_tupleDescriptor, static_cast<int>(column));
+      values[column] = {row->tts_values[column], row->tts_isnull[column]};
+      if (type->attbyval || values[column].isnull) continue;
+      values[column].value = datumCopy(values[column].value, false, type->attlen);
+    }
+    MemoryContextSwitchTo(caller_context);
+  }
+}
+
+TupleTableSlot* execute_read_ahead(CustomScanState* node) {
+  ReadAheadState& state = get_state(node);
+  TupleTableSlot* slot = ExecClearTuple(node->ss.ps.ps_ResultTupleSlot);
+  if (state.next_row == state.row_count && !state.is_input_finished) fill_buffer(state);
+  if (state.next_row == state.row_count) return slot;
+  const size_t column_count = state.get_column_count();
+  const NullableDatum* values = state.values + state.next_row++ * column_count;
+  for (size_t column = 0; column < column_count; ++column) {
+    slot->tts_values[column] = values[column].value;
+    slot->tts_isnull[column] = values[column].isnull;
+  }
+  return ExecStoreVirtualTuple(slot);
+}
+
+void restart_read_ahead(CustomScanState* node) {
+  clear_buffer(get_state(node));
+  // A child with changed parameters restarts when it is next called.
+  if (outerPlanState(node)->chgParam == nullptr) ExecReScan(outerPlanState(node));
+}
+
+const CustomExecMethods kReadAheadExecutorMethods = {
+    .CustomName = "NyalaReadAhead",
+    .BeginCustomScan = begin_read_ahead,
+    .ExecCustomScan = execute_read_ahead,
+    .EndCustomScan = [](CustomScanState* node) { ExecEndNode(outerPlanState(node)); },
+    .ReScanCustomScan = restart_read_ahead};
+
+List* list_children(Plan* plan) {
+  switch (nodeTag(plan)) {
+    case T_Append:
+      return castNode(Append, plan)->appendplans;
+    case T_MergeAppend:
+      return castNode(MergeAppend, plan)->mergeplans;
+    case T_SubqueryScan:
+      return lappend(NIL, castNode(SubqueryScan, plan)->subplan);
+    case T_CustomScan:
+      return castNode(CustomScan, plan)->custom_plans;
+    default:
+      return lappend(lappend(NIL, plan->lefttree), plan->righttree);
+  }
+}
+
+Plan* make_read_ahead_node(Plan* input, List* parameters) {
+  CustomScan* node = makeNode(CustomScan);
+  Plan& plan = node->scan.plan;
+  plan.disabled_nodes = input->disabled_nodes;
+  plan.startup_cost = input->startup_cost;
+  plan.total_cost = input->total_cost;
+  plan.plan_rows = input->plan_rows;
+  plan.plan_width = input->plan_width;
+  plan.extParam = bms_copy(input->extParam);
+  plan.allParam = bms_copy(input->allParam);
+  plan.lefttree = input;
+  foreach_node(TargetEntry, output, input->targetlist) {
+    auto* column = reinterpret_cast<Expr*>(makeVarFromTargetEntry(OUTER_VAR, output));
+    plan.targetlist =
+        lappend(plan.targetlist, makeTargetEntry(column, output->resno, nullptr, output->resjunk));
+  }
+  node->custom_private = parameters;
+  node->methods = &kReadAheadMethods;
+  return &plan;
+}
+
+/// Returns the NestLoopParams that `plan` sets from the rows of its outer input.
+List* list_outer_parameters(Plan* plan) {
+  // Other nodes may read their input backward, or tell it their limit.
+  if (!IsA(plan, NestLoop) && !IsA(plan, HashJoin) && !IsA(plan, Agg)) return NIL;
+  List* parameters = list_subquery_parameters(*plan, OUTER_VAR);
+  return IsA(plan, NestLoop) ? list_concat(parameters, castNode(NestLoop, plan)->nestParams)
+                             : parameters;
+}
+
+/// Calls `visit` for the nodes of `plan`, children first.
+void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit) {
+  if (plan == nullptr) return;
+  check_stack_depth();
+  foreach_ptr(Plan, child, list_children(plan)) visit_nodes(child, visit);
+  visit(plan);
+}
+
+}  // namespace
+
+const CustomScanMethods kReadAheadMethods = {
+    .CustomName = "NyalaReadAhead",
+    .CreateCustomScanState = create_scan_state<ReadAheadState, kReadAheadExecutorMethods>};
+
+bool can_read_ahead(const Query* query) {
+  // The outputs of the statement are computed above all of its joins.
+  Query inputs = *query;
+  inputs.targetList = NIL;
+  return query->commandType == CMD_SELECT && query->rowMarks == NIL &&
+         !contain_volatile_functions(reinterpret_cast<Node*>(&inputs));
+}
+
+void add_read_ahead_nodes(PlannedStmt* statement) {
+  if (statement->paramExecTypes == NIL || statement->rowMarks != NIL) return;
+  List* const plans = lcons(statement->planTree, list_copy(statement->subplans));
+  Bitmapset* scan_parameters = nullptr;
+  const auto collect_parameters = [&](Plan* plan) {
+    if (!IsA(plan, CustomScan)) return;
+    const CustomScanMethods* methods = castNode(CustomScan, plan)->methods;
+    if (methods != &kRowScanMethods && methods != &kAggregateScanMethods) return;
+    scan_parameters = bms_add_members(scan_parameters, plan->extParam);
+  };
+  const auto add_node = [&](Plan* plan) {
+    List* parameters = list_outer_parameters(plan);
+    if (!sets_parameter(parameters, scan_parameters)) return;
+    plan->lefttree = make_read_ahead_node(plan->lefttree, parameters);
+  };
+  foreach_ptr(Plan, plan, plans) visit_nodes(plan, collect_parameters);
+  foreach_ptr(Plan, plan, plans) visit_nodes(plan, add_node);
+}
+
+}  // namespace nyala
