@@ -6,7 +6,7 @@ BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
 PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: configure build test unit-test sql-test sanitizer-test demo lint format package clean
+.PHONY: configure build test unit-test sql-test python-package sanitizer-test demo lint format package clean
 
 configure:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
@@ -21,13 +21,22 @@ unit-test: configure
 test: build unit-test
 	$(PYTEST)
 
+# Python cannot load an instrumented package, so these tests use that of the release build.
 sql-test: configure
 	$(COMPILE) --target nyala nyala_gateway
-	$(PYTEST) tests/sql
+	$(MAKE) python-package PRESET=release
+	NYALA_PYTHON_BUILD=$(abspath build/release) $(PYTEST) tests/sql
 
-sanitizer-test:
-	$(MAKE) unit-test sql-test PRESET=asan
-	$(MAKE) unit-test PRESET=tsan
+python-package: configure
+	$(COMPILE) --target _native
+
+# The two unit test runs overlap, because each ends with a few long tests.
+sanitizer-test: configure
+	$(MAKE) --jobs=2 --output-sync=recurse unit-test-asan unit-test-tsan
+	$(MAKE) sql-test PRESET=asan
+
+unit-test-%:
+	$(MAKE) unit-test PRESET=$*
 
 demo: configure
 	$(COMPILE) --target nyala nyala_gateway

@@ -109,7 +109,7 @@ def evaluate_backpressure(report: Report) -> Iterator[Figure]:
 
 
 def evaluate_small_memory(report: Report) -> Iterator[Figure]:
-    yield from evaluate_memory(report, 1.1)
+    yield from evaluate_memory(report, 1)
     metrics, million_rows = report["timeline"][0]["metrics"], report["rows"] / 1e6
     ratio = metrics["nyala_disk_bytes"] / metrics["nyala_memory_limit_bytes"]
     yield Figure("data files, over the limit", ratio)

@@ -88,3 +88,53 @@ Keeping its page entries in their file encoding makes that about 5.5 KB, by calc
 of 68 MiB and 10 million rows, the resident size was 55 to 105 MiB and peaked at 121. Small limits also make bulk loads
 slow: 95,000 to 150,000 rows/s at 128 MiB, against 190,000 to 260,000 before this round and 550,000 at 1 GiB. Rejected requests arrive out of order, which
 makes the smaller rowsets need merges, and small flushes are copied again when their files are combined.
+
+## Third round: reads, sockets and large objects
+
+**Problem.** Twelve concurrent `count(md5(k))` over values of 1 kB took a server to twice its limit. A read was charged
+only for its result, and only between steps. The blocks that it had decoded, its intermediate values, the copies for
+encoding, and the response in the socket's queue were in no account. A step of 32 blocks could add 128 MiB before any check.
+
+Peak resident size over the limit in `tests/cluster/test_memory_limit.py`. These are single runs on a busy machine:
+
+| Workload | Limit | Before | Reservations and socket limits | ... and a shared heap for large objects | ... and a target of 80% |
+|---|---|---|---|---|---|
+| 12 row streams of 1 kB values | 1 GiB | 2.21 | 1.38 | 0.95 | 0.84 |
+| The same | 256 MiB | Timed out after 42 rejections | 0.89 | 0.94 | 0.80 |
+| 6 aggregations with large states | 1 GiB | Above 1 in the load | 1.17 | 1.03 | 0.89 |
+| The same | 256 MiB | 1.77 | 0.81 | 0.92 | 0.78 |
+| 8 scans of rows of 4 MiB | 256 MiB | 2.26 | 0.83 | 0.86 | |
+| 40 cursors that stop reading | 256 MiB | 2.35 | 0.85 | 0.79 | |
+
+The shared heap changes nothing at 256 MiB, so those two columns show the variation between runs. The last column's row streams
+ran in a version 1 cgroup with the same limit as the server, which was never reached, and killed nothing.
+
+**Reads wait instead of failing.** Rejecting a read after it has decoded a block wastes that work, and with 96 chunk requests in
+flight some tablet lost every time. A read now reserves its memory first. The estimate needs the size of the largest block's strings.
+Finding it would visit every block, so each store keeps the highest value that it has seen.
+
+**The allocator, again.** With the accounts right, 1 GiB still failed. mimalloc keeps large freed objects per thread, and evicted
+pages did not fit the buffers of the reads that displaced them.
+
+| Option at 1 GiB | Highest peak |
+|---|---|
+| Purge delay of 0 | 1.07 in the aggregations |
+| ... in units of 64 KiB, without huge pages | 1.05 |
+| Objects above 64 KiB in one glibc heap, once memory is short | 1.03 |
+| ... with a target of 80% instead of 90%, and a purge after each eviction that matters | 0.89 |
+
+Immediate purging was the wrong guess: it costs page faults on every server and was not enough. The shared heap starts only under
+shortage, and the pages of fixed-size values stay on huge pages. The lower target costs a tenth of the limit in cache up to 2 GiB,
+and nothing from 4 GiB. The state of one read may now have 1/8 of the limit instead of 1/5, because it is copied once.
+
+**Sockets.** TCP already slows a sender that the server does not read, so large requests simply wait their turn. A paused client
+would hold its turn, or its unsent responses, until the TCP timeout of 10 s, so it is disconnected when others need the memory.
+
+**Dry runs.** The set of a staged transaction's key hashes took about 10 bytes per row: 0.95 of 256 MiB at 8 million rows, and
+unbounded. It now holds a fixed number of hashes. Ascending keys need no set, and others take one pass per partition of the hashes.
+The changed cells of keys that a transaction writes again later are counted, and displace the cache, but have no bound.
+
+**Limits below 256 MiB are refused.** The simulator's tests keep 32 MiB, since they check the accounts and have no resident size.
+
+**The scheduler.** It read the state of every replica after each flush, so flushing n idle tablets took n² steps. It now ranks them
+at each poll, and examines at most 24 after an operation. A list of due flushes had the same effect only for flushes that were not urgent.

@@ -14,6 +14,7 @@ import psycopg
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("NYALA_BUILD", "build/release")
+PYTHON_DIRECTORY = Path(os.environ.get("NYALA_PYTHON_BUILD", BUILD_DIRECTORY)) / "python"
 SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|\w+\.\w+:\d+:\d+: runtime error: ")
 
 

@@ -1,13 +1,17 @@
 #include "storage/operation_evaluator.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "storage/latest_row.h"
 #include "storage/operation_batch.h"
+#include "storage/repeated_key_filter.h"
 
 namespace nyala::storage {
 namespace {
+
+/// A key takes at most 31 bytes of a RepeatedKeyFilter, so that is 6% of the block cache.
+constexpr size_t kCacheBytesPerFilterKey = 512;
+constexpr size_t kMinFilterKeyCount = 1024;
 
 /// What the evaluated operations would have done to one row.
 struct ChangedRow {
@@ -17,39 +21,16 @@ struct ChangedRow {
   std::string cells;
 };
 
-/// Finds the keys that may occur more than once, from 4 bytes of each key's hash.
-class RepeatedKeyFilter {
- public:
-  void add_key(uint64_t hash) {
-    is_active_ = true;
-    if (!seen_.insert(static_cast<uint32_t>(hash)).second) {
-      ++repeat_counts_[static_cast<uint32_t>(hash)];
-    }
-  }
-  void finish_keys() {
-    if (!seen_.empty()) seen_ = absl::flat_hash_set<uint32_t>();
-  }
-  /// Call it once for each added key. Returns true if the key may occur again, or none was added.
-  bool consume_key(uint64_t hash) {
-    const auto entry = repeat_counts_.find(static_cast<uint32_t>(hash));
-    if (entry == repeat_counts_.end()) return !is_active_;
-    if (--entry->second == 0) repeat_counts_.erase(entry);
-    return true;
-  }
-
- private:
-  bool is_active_ = false;
-  absl::flat_hash_set<uint32_t> seen_;
-  /// The number of remaining occurrences, less one.
-  absl::flat_hash_map<uint32_t, uint32_t> repeat_counts_;
-};
-
 class Evaluator final : public OperationEvaluator {
  public:
   Evaluator(std::shared_ptr<StoreState> state, Timestamp timestamp)
-      : state_(std::move(state)), last_write_(static_cast<int64_t>(timestamp.value)) {}
+      : state_(std::move(state)),
+        last_write_(static_cast<int64_t>(timestamp.value)),
+        filter_(std::max(state_->context.options.block_cache_bytes / kCacheBytesPerFilterKey,
+                         kMinFilterKeyCount)) {}
 
   void declare_operations(std::string_view operations) override;
+  bool finish_declaration() override { return filter_.finish_pass(); }
   Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                    std::vector<RowOutcome>& outcomes) override;
   const std::optional<Error>& get_first_error() const override { return first_error_; }
@@ -60,6 +41,7 @@ class Evaluator final : public OperationEvaluator {
   Result<RowOutcome> evaluate_row(StoreLock& lock, const RowOperation& operation,
                                   RowDecision& decision, LoadMode mode)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_->mutex);
+  void charge_memory();
   /// Fills changed_cells_.
   void decode_cells(const ChangedRow* changed);
   void record_change(const RowOperation& operation, RowOutcome outcome, OperationBatch& batch);
@@ -69,16 +51,25 @@ class Evaluator final : public OperationEvaluator {
   std::optional<Error> first_error_;
   RepeatedKeyFilter filter_;
   absl::flat_hash_map<std::string, ChangedRow> changed_rows_;
+  /// The size of its keys and cells.
+  size_t changed_bytes_ = 0;
+  MemoryCharge charge_{state_->context.working_memory};
   /// By index in the layout: the cells of the current row's ChangedRow. Empty if it has none.
   std::vector<std::optional<ValueView>> changed_cells_;
 };
+
+void Evaluator::charge_memory() {
+  charge_.set_bytes(filter_.get_size_bytes() + changed_bytes_ +
+                    changed_rows_.capacity() * sizeof(*changed_rows_.begin()));
+}
 
 void Evaluator::declare_operations(std::string_view operations) {
   OperationReader reader;
   reader.reset_input(operations);
   while (reader.advance_run()) {
-    while (reader.advance_row()) filter_.add_key(HashedKey(reader.get_key()).hash);
+    while (reader.advance_row()) filter_.add_key(HashedKey(reader.get_key()));
   }
+  charge_memory();
 }
 
 Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool may_block,
@@ -90,7 +81,6 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
   if (const StoreLock lock(state.mutex); state.failure != nullptr) {
     return std::unexpected(*state.failure);
   }
-  filter_.finish_keys();
   OperationBatch& batch = OperationBatch::get_thread_batch();
   batch.reset_input(operations);
   const size_t initial_size = outcomes.size();
@@ -99,6 +89,7 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
     if (!may_block && evaluated.error().code == ErrorCode::kUnavailable) return false;
     return std::unexpected(std::move(evaluated).error());
   }
+  charge_memory();
   return true;
 }
 
@@ -116,7 +107,9 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
       outcomes.push_back(outcome);
       if (program != nullptr && !first_error_) first_error_ = program->take_error();
       if (!filter_.consume_key(operation.key.hash)) {
-        changed_rows_.erase(operation.key.key);
+        if (const auto node = changed_rows_.extract(operation.key.key)) {
+          changed_bytes_ -= node.key().size() + node.mapped().cells.size();
+        }
       } else if (is_applied(outcome)) {
         record_change(operation, outcome, batch);
       }
@@ -184,8 +177,11 @@ void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
       }
     }
   }
-  ChangedRow& changed = changed_rows_[operation.key.key];
+  const auto [entry, is_new] = changed_rows_.try_emplace(operation.key.key);
+  ChangedRow& changed = entry->second;
+  changed_bytes_ -= changed.cells.size();
   changed.cells = builder.take_cells();
+  changed_bytes_ += changed.cells.size() + (is_new ? entry->first.size() : 0);
   if (outcome != RowOutcome::kUpdated) changed.origin = outcome;
 }
 

@@ -139,7 +139,9 @@ class ModelRun {
     for (const bool may_block : {false, true}) {
       const auto evaluator = store_->create_evaluator(now_);
       if (random_.draw_bool(0.5)) {
-        for (const std::string& piece : pieces) evaluator->declare_operations(piece);
+        do {
+          for (const std::string& piece : pieces) evaluator->declare_operations(piece);
+        } while (evaluator->finish_declaration());
       }
       std::vector<RowOutcome> outcomes;
       const bool is_complete = std::ranges::all_of(pieces, [&](const std::string& piece) {

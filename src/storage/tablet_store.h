@@ -182,6 +182,9 @@ class OperationEvaluator {
   /// evaluator needs about 10 bytes per row, plus the changed cells of the keys that repeat.
   /// Otherwise it keeps the key and the changed cells of every row. Does not block.
   virtual void declare_operations(std::string_view operations) = 0;
+  /// Call it after declaring the last piece. Those bytes per row are bounded by a small part of the
+  /// block cache, so for many unordered keys it returns true: then declare every piece again.
+  virtual bool finish_declaration() = 0;
   /// Appends the outcomes that TabletStore::apply_operations would give after the operations of the
   /// earlier calls, and has its requirements. Unless `may_block`, it returns false and appends
   /// nothing if it would have to wait or read a file. Discard the evaluator then, or after an

@@ -139,6 +139,14 @@ Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
     }
   }
   if (!has_checked_rows) return true;
+  while (needs_declaration && evaluator->finish_declaration()) {
+    for (const Chunk& chunk : chunks) {
+      ASSIGN_OR_RETURN(const SharedBytes groups, load_groups(context, file, chunk));
+      for (ByteReader reader(groups.get_view()); !reader.is_at_end();) {
+        evaluator->declare_operations(read_group(reader).operations);
+      }
+    }
+  }
 
   std::vector<RowOutcome> outcomes;
   for (const Chunk& chunk : chunks) {

@@ -131,6 +131,7 @@ def test_transactions_larger_than_the_limit(create_cluster):
     limited.check_peak("long rows")
     limited.run_query("CREATE TABLE narrow (id bigint PRIMARY KEY) WITH (tablets = 2)")
     limited.run_query("INSERT INTO narrow SELECT generate_series(1, 8000000)")
+    limited.run_query("INSERT INTO narrow SELECT -id FROM generate_series(1, 3000000) id")
     assert limited.run_query("SELECT count(*) FROM t") == [(400_000,)]
-    assert limited.run_query("SELECT count(*) FROM narrow") == [(8_000_000,)]
+    assert limited.run_query("SELECT count(*) FROM narrow") == [(11_000_000,)]
     limited.check_peak("many checked keys")

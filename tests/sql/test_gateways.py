@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pyarrow as pa
 import pytest
-from cluster_control import BUILD_DIRECTORY, run_nyala, wait_until
+from cluster_control import PYTHON_DIRECTORY, run_nyala, wait_until
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 SETUP_STATEMENTS = [
@@ -197,7 +197,7 @@ def test_gateway_accepts_500_connections(session, open_session):
 
 
 def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, monkeypatch):
-    monkeypatch.syspath_prepend(BUILD_DIRECTORY / "python")
+    monkeypatch.syspath_prepend(PYTHON_DIRECTORY)
     nyala = importlib.import_module("nyala")
     client = nyala.connect(cluster.directory)
     rows = pa.table({"Odd name": ["a", "b"], "id": [1, 2]})
