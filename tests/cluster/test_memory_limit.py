@@ -82,7 +82,8 @@ def test_large_aggregation_states_and_responses(create_cluster, limit_mib):
     limited.check_peak("load")
     # These states have about 3%, 8% and 20% of the limit. The last is too large for the server.
     for group_count in (row_count // 32, row_count // 12, row_count // 5):
-        query = f"SELECT count(*), sum(n) FROM (SELECT count(*) n FROM t WHERE id < {group_count} GROUP BY k) g"
+        groups = f"SELECT count(*) n FROM t WHERE id < {group_count} GROUP BY k"
+        query = f"SELECT count(*), sum(n) FROM ({groups}) g"
         assert limited.run_queries([query] * 6, 6) == [[(group_count, group_count)]] * 6
         limited.check_peak(query)
 
