@@ -190,9 +190,9 @@ Result<void> AggregationState::add_input(size_t aggregate_index, AggregateInput&
   return aggregate.accumulator->add_rows(groups, input.values, input.rows, arena);
 }
 
-void AggregationState::take_state(ByteWriter& writer) {
+void AggregationState::take_groups(ByteWriter& writer, size_t key_count) {
   const size_t group_count = grouping_.get_group_count();
-  grouping_.take_keys(writer);
+  grouping_.take_keys(writer, key_count);
   if (pruning_record_) pruning_record_->take_record(writer, group_count);
   for (const AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {

@@ -11,6 +11,7 @@
 #include "exec/group_filter.h"
 #include "exec/group_pruning.h"
 #include "exec/grouping.h"
+#include "exec/partial_slice.h"
 #include "exec/result_state.h"
 
 namespace nyala::exec {
@@ -53,6 +54,11 @@ class AggregationState final : public ResultState {
   /// `candidate_keys` receives the keys of a few groups that include the result's, if it can.
   bool is_result_exact(std::optional<ColumnBatch>& candidate_keys) const;
 
+  /// See ScanExecutor. `plan` is the constructor's.
+  Result<std::vector<PartialSlice>> take_slices(const ScanPlan& plan, size_t slice_key_count,
+                                                size_t max_slice_count);
+  Result<void> merge_slice(const PartialSlice& slice);
+
   Result<ColumnBatch> take_result() override;
   bool is_limit_reached() const override { return limit_ == 0; }
   size_t get_size_bytes() const override;
@@ -90,7 +96,9 @@ class AggregationState final : public ResultState {
   Result<void> reduce_partitions(AggregateState& aggregate, const AggregateInput& input,
                                  ScratchArena& arena);
 
-  void take_state(ByteWriter& writer) override;
+  void take_state(ByteWriter& writer) override { take_groups(writer, grouping_.get_key_count()); }
+  /// Requires that the first key_count keys identify a group. It omits the others.
+  void take_groups(ByteWriter& writer, size_t key_count);
   Result<void> merge_state(ByteReader& reader) override;
 
   Result<void> append_output(size_t output_index, std::span<const uint32_t> groups,

@@ -63,13 +63,15 @@ BlockStatistics get_constant_statistics(const ValueView& value) {
   return {value, value, is_null(value), !is_null(value)};
 }
 
-BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node, BlockCursor& cursor) {
+BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node,
+                                  StatisticsReader read_statistics) {
   const Expression& expression = *plan.nodes[node].expression;
-  if (expression.kind == kColumn) return cursor.get_statistics(expression.column);
+  if (expression.kind == kColumn) return read_statistics(expression.column);
   if (expression.kind == kConstant)
     return get_constant_statistics(view_value(expression.values[0]));
   if (!is_monotonic(expression)) return {};
-  BlockStatistics statistics = derive_statistics(plan, plan.nodes[node].arguments[0], cursor);
+  BlockStatistics statistics =
+      derive_statistics(plan, plan.nodes[node].arguments[0], read_statistics);
   statistics.min = map_bound(expression, statistics.min);
   statistics.max = map_bound(expression, statistics.max);
   // An end that raises an error must not be pruned away.
@@ -92,11 +94,12 @@ Outcomes compare_statistics(Comparison comparison, const BlockStatistics& left,
           left.may_have_nulls || right.may_have_nulls};
 }
 
-Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCursor& cursor) {
+Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate,
+                         StatisticsReader read_statistics) {
   const Node& node = plan.nodes[predicate];
   const ExpressionKind kind = node.expression->kind;
   const auto derive_argument = [&](size_t index) {
-    return derive_statistics(plan, node.arguments[index], cursor);
+    return derive_statistics(plan, node.arguments[index], read_statistics);
   };
   if (is_comparison(kind)) {
     return compare_statistics(Comparison::make_from_kind(kind), derive_argument(0),
@@ -108,7 +111,7 @@ Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCur
       // kOr is the negation of the kAnd of the negated arguments.
       Outcomes conjunction{true, false, false};
       for (const NodeIndex argument : node.arguments) {
-        Outcomes next = derive_outcomes(plan, argument, cursor);
+        Outcomes next = derive_outcomes(plan, argument, read_statistics);
         if (kind == kOr) next = negate_outcomes(next);
         if (!next.can_be_true && !next.can_be_null) {
           conjunction = next;
@@ -121,7 +124,7 @@ Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCur
       return kind == kOr ? negate_outcomes(conjunction) : conjunction;
     }
     case kNot:
-      return negate_outcomes(derive_outcomes(plan, node.arguments[0], cursor));
+      return negate_outcomes(derive_outcomes(plan, node.arguments[0], read_statistics));
     case kIsNull: {
       const BlockStatistics operand = derive_argument(0);
       return {operand.may_have_nulls, operand.may_have_values, false};
@@ -132,7 +135,7 @@ Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCur
       return derive_pattern_match(*node.like_pattern, derive_argument(0));
     default:
       return compare_statistics(Comparison::make_from_kind(kEqual),
-                                derive_statistics(plan, predicate, cursor),
+                                derive_statistics(plan, predicate, read_statistics),
                                 get_constant_statistics(int64_t{1}));
   }
 }

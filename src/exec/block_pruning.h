@@ -1,6 +1,8 @@
 // Decides from block statistics what a predicate can return, without reading a column.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "exec/block_cursor.h"
 #include "exec/comparison_kinds.h"
 #include "exec/compiled_plan.h"
@@ -14,9 +16,13 @@ struct Outcomes {
   bool can_be_null = true;
 };
 
-/// These concern the current block of `cursor`.
-BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node, BlockCursor& cursor);
-Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate, BlockCursor& cursor);
+/// Returns the statistics of a column in some blocks, which the functions below then concern.
+using StatisticsReader = absl::FunctionRef<BlockStatistics(ColumnId)>;
+
+BlockStatistics derive_statistics(const CompiledPlan& plan, NodeIndex node,
+                                  StatisticsReader read_statistics);
+Outcomes derive_outcomes(const CompiledPlan& plan, NodeIndex predicate,
+                         StatisticsReader read_statistics);
 
 BlockStatistics get_constant_statistics(const ValueView& value);
 Outcomes compare_statistics(Comparison comparison, const BlockStatistics& left,

@@ -177,20 +177,34 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   const bool is_error_certain = !plan.limit && !plan.group_filter &&
                                 (expected.has_output_error ||
                                  (expected.has_filter_error && needs_every_operand(*plan.filter)));
-  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::SetSupportedTargetsForTest(target);
-    const auto actual = run_scan(plan, table, {random(), !has_error && random.draw_bool(0.7)});
-    hwy::SetSupportedTargetsForTest(0);
+  const auto check_result = [&](const Result<std::vector<Row>>& actual, bool may_prune_error) {
     if (!actual) {
       EXPECT_TRUE(has_error || expected.is_order_dependent) << format_as(actual.error());
       EXPECT_TRUE(actual.error().code >= ErrorCode::kNumericOverflow &&
                   actual.error().code <= ErrorCode::kDatetimeOverflow);
     } else if (has_error) {
-      EXPECT_FALSE(is_error_certain);
+      EXPECT_FALSE(is_error_certain && !may_prune_error);
     } else if (!expected.is_order_dependent) {
       expect_same_rows(plan, *actual, expected.rows);
     }
+  };
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    const auto actual = run_scan(plan, table, {random(), !has_error && random.draw_bool(0.7)});
+    hwy::SetSupportedTargetsForTest(0);
+    check_result(actual, /*may_prune_error=*/false);
+  }
+  // The rounds of an aggregation record the plan, build entries, combine them and use the result.
+  Random cache_random(table.rows.size() + format_plan(plan).size());
+  ScanCache cache({.limit_bytes = size_t{1} << (16 + cache_random.draw_below(12)),
+                   .min_block_age = {},
+                   .entry_row_count = 1 + cache_random.draw_below(table.rows.size() + 1)});
+  const BlockLayout layout{.block_row_count = 1 + table.rows.size() / 20, .tablet_count = 2};
+  for (int round = 0; round < (plan.is_aggregation ? 4 : 1); ++round) {
+    SCOPED_TRACE(fmt::format("cache_round={}", round));
+    check_result(run_scan(plan, table, {.seed = cache_random(), .block_scan = {{&layout, &cache}}}),
+                 /*may_prune_error=*/!expected.has_output_error);
   }
   return !has_error;
 }

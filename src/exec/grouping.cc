@@ -87,10 +87,10 @@ void Grouping::keep_groups(std::span<const uint32_t> groups) {
   add_keys(source_keys, groups.size(), unused_reader);
 }
 
-void Grouping::take_keys(ByteWriter& writer) {
+void Grouping::take_keys(ByteWriter& writer, size_t key_count) {
   if (!index_) return;
-  writer.write_varint(get_group_count());
-  for (size_t index = 0; index < keys_.size(); ++index) {
+  if (key_count != 0) writer.write_varint(get_group_count());
+  for (size_t index = 0; index < key_count; ++index) {
     const GroupIndex::KeyColumn& column = index_->get_key_column(index);
     std::exchange(keys_[index].encoder, KeyEncoder(keys_[index].type)).write_interned(writer);
     write_integers(writer, std::span(column.null_flags).subspan(1));

@@ -33,8 +33,8 @@ class Grouping {
 
   /// Removes all but the ascending `groups`, which become groups 1 and up. Requires keys.
   void keep_groups(std::span<const uint32_t> groups);
-  /// Writes the keys of every group, and removes the groups.
-  void take_keys(ByteWriter& writer);
+  /// Writes the first key_count keys of every group, and removes the groups.
+  void take_keys(ByteWriter& writer, size_t key_count);
   /// Adds such keys, and returns the local group of each. Malformed input fails `reader`.
   std::vector<uint32_t> merge_keys(ByteReader& reader);
   void append_keys(size_t key_index, std::span<const uint32_t> groups, Column& column) const;

@@ -7,7 +7,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kPlanFormatVersion = 2;
+constexpr uint8_t kPlanFormatVersion = 3;
 
 void write_optional_expression(ByteWriter& writer, const std::optional<Expression>& expression) {
   writer.write_fixed<uint8_t>(expression.has_value());
@@ -65,6 +65,7 @@ std::string encode_scan_plan(const ScanPlan& plan) {
   write_optional_expression(writer, plan.group_filter);
   writer.write_fixed<uint8_t>(plan.allows_group_pruning);
   writer.write_varint(plan.copy_count);
+  writer.write_fixed<uint8_t>(plan.allows_scan_cache);
   return encoded;
 }
 
@@ -93,6 +94,7 @@ Result<ScanPlan> decode_scan_plan(std::string_view encoded) {
   plan.group_filter = read_optional_expression(reader);
   plan.allows_group_pruning = read_flag(reader);
   plan.copy_count = read_uint32(reader);
+  plan.allows_scan_cache = read_flag(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "

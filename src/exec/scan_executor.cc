@@ -13,6 +13,14 @@ namespace nyala {
 
 using namespace exec;
 
+namespace {
+
+auto make_statistics_reader(BlockCursor& cursor) {
+  return [&cursor](ColumnId column) { return cursor.get_statistics(column); };
+}
+
+}  // namespace
+
 class ScanExecutor::Implementation {
  public:
   Implementation(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
@@ -58,6 +66,11 @@ class ScanExecutor::Implementation {
   }
   Result<void> keep_result_groups() { return aggregation_->keep_result_groups(); }
 
+  Result<std::vector<PartialSlice>> take_slices(size_t slice_key_count, size_t max_slice_count) {
+    return aggregation_->take_slices(plan_->source, slice_key_count, max_slice_count);
+  }
+  Result<void> merge_slice(const PartialSlice& slice) { return aggregation_->merge_slice(slice); }
+
   ColumnBatch take_rows() {
     NYALA_CHECK(is_streaming_plan(plan_->source));
     return row_buffer_->take_rows();
@@ -78,14 +91,15 @@ class ScanExecutor::Implementation {
   bool can_block_match(BlockCursor& cursor) {
     std::optional<Outcomes> known_outcomes;
     if (pruning_conjunct_) {
-      known_outcomes = derive_outcomes(*plan_, *pruning_conjunct_, cursor);
+      known_outcomes = derive_outcomes(*plan_, *pruning_conjunct_, make_statistics_reader(cursor));
       if (!known_outcomes->can_be_true) return false;
     }
     block_conjuncts_.clear();
     for (const NodeIndex conjunct : plan_->conjuncts) {
-      const Outcomes outcomes = conjunct == pruning_conjunct_
-                                    ? *known_outcomes
-                                    : derive_outcomes(*plan_, conjunct, cursor);
+      const Outcomes outcomes =
+          conjunct == pruning_conjunct_
+              ? *known_outcomes
+              : derive_outcomes(*plan_, conjunct, make_statistics_reader(cursor));
       if (!outcomes.can_be_true) {
         pruning_conjunct_ = conjunct;
         return false;
@@ -93,8 +107,9 @@ class ScanExecutor::Implementation {
       if (outcomes.can_be_false || outcomes.can_be_null) block_conjuncts_.push_back(conjunct);
     }
     if (!row_buffer_ || !row_buffer_->get_threshold()) return true;
-    return can_precede_threshold(plan_->source, *row_buffer_->get_threshold(),
-                                 derive_statistics(*plan_, get_first_sort_node(), cursor));
+    return can_precede_threshold(
+        plan_->source, *row_buffer_->get_threshold(),
+        derive_statistics(*plan_, get_first_sort_node(), make_statistics_reader(cursor)));
   }
 
   Result<void> consume_block(BlockCursor& cursor, size_t row_count) {
@@ -158,9 +173,9 @@ class ScanExecutor::Implementation {
     RETURN_IF_ERROR(aggregation_->start_batch(outputs_, rows, evaluator_.get_arena()));
     for (size_t index = 0; index < plan_->aggregates.size(); ++index) {
       const CompiledAggregate& aggregate = plan_->aggregates[index];
-      if (aggregate.is_skippable &&
-          !aggregation_->can_change_extreme(
-              index, derive_statistics(*plan_, *aggregate.argument, cursor))) {
+      if (aggregate.is_skippable && !aggregation_->can_change_extreme(
+                                        index, derive_statistics(*plan_, *aggregate.argument,
+                                                                 make_statistics_reader(cursor)))) {
         continue;
       }
       AggregateInput input;
@@ -236,6 +251,15 @@ Result<void> ScanExecutor::keep_result_groups() { return implementation_->keep_r
 
 std::string ScanExecutor::take_partial_result() {
   return implementation_->get_state().take_partial_result();
+}
+
+Result<std::vector<PartialSlice>> ScanExecutor::take_slices(size_t slice_key_count,
+                                                            size_t max_slice_count) {
+  return implementation_->take_slices(slice_key_count, max_slice_count);
+}
+
+Result<void> ScanExecutor::merge_slice(const PartialSlice& slice) {
+  return implementation_->merge_slice(slice);
 }
 
 ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }

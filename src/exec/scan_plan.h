@@ -64,6 +64,8 @@ struct ScanPlan {
   /// The table is read as if it had each row this many times, with a kCopyIndex from 0 up, so that
   /// a row can join several. At most kMaxCopyCount, and 1 without is_aggregation.
   uint32_t copy_count = 1;
+  /// If false, the servers read every row, and neither use nor fill their scan caches.
+  bool allows_scan_cache = true;
 };
 
 }  // namespace nyala

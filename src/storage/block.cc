@@ -88,6 +88,7 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
   stored = std::move(stored_block);
   undo.discard_through(flush_timestamp);
   old_versions.clear_versions();
+  report_change();
   if (has_deferred_write(flush_timestamp)) discard_deferred_writes(flush_timestamp);
   has_dirty_page = has_only_dirty_pages = false;
   for (size_t index = 0; index < slots.size(); ++index) {
@@ -121,6 +122,11 @@ void Block::discard_deferred_writes(Timestamp flush_timestamp) {
   summary.string_bytes = stored->summary.string_bytes;
   deferred->discard_through(flush_timestamp);
   if (deferred->get_record_count() == 0) deferred.reset();
+}
+
+void Block::mark_stale() {
+  is_change_reported = true;
+  stale_block_indexes_->push_back(block_index_);
 }
 
 void Block::cache_page(size_t slot_index, Page page) {

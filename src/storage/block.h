@@ -139,6 +139,12 @@ class Block {
   /// undo and deferred writes that it covers, and the columns that `layout` has dropped.
   void complete_flush(std::shared_ptr<const StoredBlock> stored_block, const ColumnLayout& layout,
                       Timestamp flush_timestamp);
+  /// The next change of the rows or their bounds appends `block_index` to `stale_block_indexes`.
+  void report_next_change(std::vector<uint32_t>& stale_block_indexes, uint32_t block_index) {
+    is_change_reported = false;
+    stale_block_indexes_ = &stale_block_indexes;
+    block_index_ = block_index;
+  }
 
   /// Requires an absent page, and that `page` has the stored values.
   void cache_page(size_t slot_index, Page page);
@@ -183,6 +189,7 @@ class Block {
     slot.bounds.add_value(value);
     slot.updated_at = timestamp;
     slot.has_deferred_cells = true;
+    report_change();
   }
   /// Returns the value that a deferred write gives the cell, if one does.
   std::optional<ValueView> find_deferred_value(const ColumnInfo& column, size_t row) const {
@@ -206,6 +213,8 @@ class Block {
   bool has_dirty_page = false;
   /// Every page is dirty, and so present.
   bool has_only_dirty_pages = false;
+  /// False from report_next_change to the next change.
+  bool is_change_reported = true;
   /// Ignores deferred writes.
   BlockSummary summary;
   /// Null unless there is a deferred write.
@@ -223,8 +232,15 @@ class Block {
 
   [[gnu::always_inline]] void record_write(Slot& slot, const ValueView& value, bool is_resized) {
     slot.bounds.add_value(value);
+    report_change();
     if (is_resized || !slot.is_dirty) update_charge(slot, true);
   }
+  [[gnu::always_inline]] void report_change() {
+    if (!is_change_reported) [[unlikely]] {
+      mark_stale();
+    }
+  }
+  void mark_stale();
   /// Sets slot.is_dirty, and charges the page's present size to the matching account.
   void update_charge(Slot& slot, bool is_dirty);
   /// Applies the deferred writes that `stored` has to the pages that are present, and drops them.
@@ -235,6 +251,9 @@ class Block {
   /// The charge of the clean pages, so that eviction can pass a block without any.
   int64_t cached_units_ = 0;
   MemoryCharge metadata_charge_;
+  /// The arguments of report_next_change.
+  std::vector<uint32_t>* stale_block_indexes_ = nullptr;
+  uint32_t block_index_ = 0;
 };
 
 }  // namespace nyala::storage

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "storage/block.h"
+#include "storage/rowset_statistics.h"
+#include "storage/unique_id.h"
 
 namespace nyala::storage {
 
@@ -19,7 +21,8 @@ struct KeySegment;
 /// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
 /// Guarded by the mutex of its store.
 struct Rowset {
-  explicit Rowset(MemoryAccounts& accounts) : keys(accounts.cache) {}
+  explicit Rowset(MemoryAccounts& accounts)
+      : keys(accounts.cache), statistics(blocks, accounts.metadata) {}
 
   /// Takes the row count and the key bounds of `block`.
   Block& add_block(std::unique_ptr<Block> block);
@@ -58,6 +61,8 @@ struct Rowset {
   Timestamp retired_at = kMaxTimestamp + 1;
   /// The saved list of blocks. Only the maintenance operation uses it.
   Extent directory;
+  RowsetStatistics statistics;
+  const uint64_t id = allocate_unique_id();
 
  private:
   /// The first bytes of a block's key bounds.

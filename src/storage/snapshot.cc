@@ -5,6 +5,7 @@
 
 #include "storage/key_lookup.h"
 #include "storage/snapshot_cursor.h"
+#include "storage/snapshot_directory.h"
 
 namespace nyala::storage {
 namespace {
@@ -55,6 +56,10 @@ Snapshot::~Snapshot() {
 std::unique_ptr<BlockCursor> Snapshot::open_cursor(const RowSelection& selection, size_t part_index,
                                                    size_t part_count) const {
   return std::make_unique<SnapshotCursor>(shared_from_this(), selection, part_index, part_count);
+}
+
+std::unique_ptr<BlockDirectory> Snapshot::open_directory(const RowSelection& selection) const {
+  return std::make_unique<SnapshotDirectory>(shared_from_this(), selection);
 }
 
 Result<std::string> Snapshot::find_chunk_end(std::string_view start_key, size_t row_count) const {

@@ -41,9 +41,19 @@ SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
       selection_(selection),
       part_index_(part_index),
       part_count_(part_count),
+      end_rowset_index_(snapshot_->version->get_rowsets().size()),
       reader_(state_, layout_, snapshot_->timestamp,
               selection.is_cached_only ? LoadMode::kCachedOnly : LoadMode::kMayBlock) {
   NYALA_CHECK(part_index < part_count, "part_index={} part_count={}", part_index, part_count);
+}
+
+SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
+                               const RowSelection& selection, BlockRange range)
+    : SnapshotCursor(std::move(snapshot), selection, 0, 1) {
+  range_ = range;
+  rowset_index_ =
+      selection.is_descending ? end_rowset_index_ - 1 - range.rowset_index : range.rowset_index;
+  end_rowset_index_ = rowset_index_ + 1;
 }
 
 Result<size_t> SnapshotCursor::advance_block() {
@@ -67,6 +77,11 @@ const Rowset& SnapshotCursor::get_current_rowset() const {
 }
 
 void SnapshotCursor::enter_rowset() {
+  if (range_) {
+    first_block_index_ = range_->first_block;
+    block_count_ = range_->get_block_count();
+    return;
+  }
   const Rowset& rowset = get_current_rowset();
   first_block_index_ = (part_index_ + rowset_index_) % part_count_;
   block_count_ = (rowset.blocks.size() + part_count_ - 1 - first_block_index_) / part_count_;
@@ -77,8 +92,7 @@ void SnapshotCursor::enter_rowset() {
 }
 
 Block* SnapshotCursor::find_next_block() {
-  for (; rowset_index_ < snapshot_->version->get_rowsets().size();
-       ++rowset_index_, block_index_ = 0) {
+  for (; rowset_index_ < end_rowset_index_; ++rowset_index_, block_index_ = 0) {
     if (block_index_ == 0) enter_rowset();
     while (block_index_++ < block_count_) {
       prefetch_metadata(block_index_ == 1);
@@ -244,7 +258,7 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
     prefetch_metadata(true);
   }
   const Slot& slot = reader_.get_block().slots[column->slot];
-  if (snapshot_->timestamp < std::min(slot.updated_at, state_.flush_time)) return {};
+  if (!snapshot_->is_within_bounds(slot.updated_at, state_.flush_time)) return {};
   const ValueBounds bounds = slot.bounds;
   lock.unlock();
   if (column->physical_type != PhysicalType::kBytes) {

@@ -17,6 +17,9 @@ class SnapshotCursor final : public BlockCursor {
  public:
   SnapshotCursor(std::shared_ptr<const Snapshot> snapshot, const RowSelection& selection,
                  size_t part_index, size_t part_count);
+  /// Reads only `range`.
+  SnapshotCursor(std::shared_ptr<const Snapshot> snapshot, const RowSelection& selection,
+                 BlockRange range);
 
   Result<size_t> advance_block() override;
   BlockStatistics get_statistics(ColumnId column) override;
@@ -56,6 +59,7 @@ class SnapshotCursor final : public BlockCursor {
   const RowSelection selection_;
   const size_t part_index_;
   const size_t part_count_;
+  std::optional<BlockRange> range_;
 
   // The position of a scan. A part takes every part_count_-th block, so that parts have similar
   // cost even when most blocks are pruned. The first two count in visiting order, and the second
@@ -64,6 +68,7 @@ class SnapshotCursor final : public BlockCursor {
   size_t block_index_ = 0;
   size_t block_count_ = 0;
   size_t first_block_index_ = 0;
+  size_t end_rowset_index_;
   /// The slot whose statistics are prefetched: the first that was asked for in the latest block.
   std::optional<size_t> statistics_slot_;
   bool has_block_statistics_ = false;

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "common/outcome_set.h"
+#include "storage/test_aggregation.h"
 #include "storage/test_generator.h"
 #include "storage/test_machine.h"
 #include "storage/test_scan.h"
@@ -49,13 +50,17 @@ class ModelRun {
         generator_(random_()),
         model_(generator_.schema),
         initial_schema_(generator_.schema),
-        machine_(seed, draw_options(random_)) {
+        machine_(seed, draw_options(random_)),
+        aggregations_(~seed) {
     store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
     change_policy();
   }
 
-  void run_steps(size_t step_count, bool has_faults) {
+  uint64_t get_cached_row_count() const { return aggregations_.cached_row_count; }
+
+  void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
+      if (has_aggregations && random_.draw_bool(0.4)) check_aggregations();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
       if (choice < 60) {
         write_rows();
@@ -247,6 +252,14 @@ class ModelRun {
     }
   }
 
+  void check_aggregations() {
+    const Timestamp timestamp = random_.draw_bool(0.7) ? now_ : draw_servable_timestamp();
+    last_read_time_ = std::max(last_read_time_, timestamp);
+    aggregations_.check_snapshot(*check_ok(store_->open_snapshot(timestamp)), [this] {
+      if (random_.draw_bool(0.02)) write_rows();
+    });
+  }
+
   void check_selection(const OpenSnapshot& open, const RowSelection& selection) {
     size_t interruption_count = random_.draw_below(4);
     const Result<TableContents> actual =
@@ -358,6 +371,7 @@ class ModelRun {
   TableModel model_;
   const Schema initial_schema_;
   TestMachine machine_;
+  AggregationChecker aggregations_;
   std::string directory_ = "/data/tablet";
   Timestamp now_ = make_timestamp(1'000'000s);
   Timestamp last_read_time_;
@@ -368,21 +382,32 @@ class ModelRun {
   std::vector<OpenSnapshot> snapshots_;
 };
 
-void run_seeds(bool has_faults) {
+void run_seeds(bool has_faults, bool has_aggregations = false) {
   unsigned first_seed = 1;
   unsigned seed_count = 30;
   if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
     ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
   }
+  uint64_t cached_row_count = 0;
   for (unsigned index = 0; index < seed_count && !::testing::Test::HasFailure(); ++index) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
-    ModelRun(2 * uint64_t{first_seed + index} + has_faults).run_steps(300, has_faults);
+    ModelRun run(2 * uint64_t{first_seed + index} + has_faults);
+    run.run_steps(300, has_faults, has_aggregations);
+    cached_row_count += run.get_cached_row_count();
+  }
+  if (has_aggregations) {
+    EXPECT_GT(cached_row_count, 0);
+    ::testing::Test::RecordProperty("cached_row_count", cached_row_count);
   }
 }
 
 TEST(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) { run_seeds(false); }
 
 TEST(StoreModelTest, matches_model_across_power_loss_and_full_disk) { run_seeds(true); }
+
+TEST(StoreModelTest, gives_the_same_aggregates_with_a_scan_cache) {
+  run_seeds(/*has_faults=*/false, /*has_aggregations=*/true);
+}
 
 }  // namespace
 }  // namespace nyala::storage::testing

@@ -15,6 +15,7 @@
 #include "common/row_operation.h"
 #include "common/schema.h"
 #include "exec/block_cursor.h"
+#include "exec/block_directory.h"
 #include "io/environment.h"
 
 namespace nyala {
@@ -102,6 +103,9 @@ class TabletSnapshot {
   virtual std::unique_ptr<BlockCursor> open_cursor(const RowSelection& selection = {},
                                                    size_t part_index = 0,
                                                    size_t part_count = 1) const = 0;
+  /// Returns the blocks of `selection`, which has no `keys`, or null if there are none. The result
+  /// keeps the snapshot alive and borrows `selection`.
+  virtual std::unique_ptr<BlockDirectory> open_directory(const RowSelection& selection) const = 0;
 
   /// Returns a key above `start_key` such that [start_key, key) holds about `row_count` rows, or ""
   /// if about that many or fewer remain. May read files.

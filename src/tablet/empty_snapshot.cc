@@ -25,6 +25,9 @@ class EmptySnapshot final : public TabletSnapshot {
   std::unique_ptr<BlockCursor> open_cursor(const RowSelection&, size_t, size_t) const override {
     return std::make_unique<EmptyCursor>();
   }
+  std::unique_ptr<BlockDirectory> open_directory(const RowSelection&) const override {
+    return nullptr;
+  }
   Result<std::string> find_chunk_end(std::string_view, size_t) const override { return ""; }
 
  private:

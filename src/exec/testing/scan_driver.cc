@@ -1,6 +1,9 @@
 #include "exec/testing/scan_driver.h"
 
+#include <list>
+
 #include "common/check.h"
+#include "exec/block_scan.h"
 #include "exec/plan_codec.h"
 #include "exec/plan_validation.h"
 #include "exec/scan_merger.h"
@@ -20,6 +23,30 @@ void append_result(const ScanPlan& plan, const ColumnBatch& batch, std::vector<R
   }
 }
 
+/// Each executor has a worker, and their steps interleave.
+Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Table& table,
+                            const BlockScanSetup& setup, std::span<ScanExecutor> executors,
+                            Random& random) {
+  exec::DirectoryList directories;
+  for (size_t tablet = 0; tablet < setup.layout->tablet_count; ++tablet) {
+    directories.push_back(std::make_unique<TableDirectory>(table, *setup.layout, tablet, random()));
+  }
+  BlockScan scan(std::move(plan), std::move(directories),
+                 {.cache = setup.cache,
+                  .is_descending = random.draw_bool(0.5),
+                  .max_task_block_count = static_cast<uint32_t>(1 + random.draw_below(8))});
+  std::list<std::pair<BlockScan::Worker, ScanExecutor*>> workers;
+  for (ScanExecutor& executor : executors) workers.emplace_back(scan, &executor);
+  while (!workers.empty()) {
+    const auto worker = std::next(workers.begin(), random.draw_below(workers.size()));
+    ASSIGN_OR_RETURN(const bool is_finished,
+                     worker->first.run_step(*worker->second, 1 + random.draw_below(8)));
+    if (is_finished) workers.erase(worker);
+  }
+  if (setup.counters != nullptr) *setup.counters = scan.get_counters();
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, const Table& table,
@@ -32,7 +59,12 @@ Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, c
   while (random.draw_bool(0.6));
 
   std::vector<std::string> partial_results;
-  for (std::span rows = table.rows; !rows.empty();) {
+  std::span rows = table.rows;
+  if (options.block_scan) {
+    RETURN_IF_ERROR(run_block_scan(compiled, table, *options.block_scan, executors, random));
+    rows = {};
+  }
+  while (!rows.empty()) {
     const size_t row_count = std::min(rows.size(), 1 + random.draw_below(table.rows.size()));
     RandomCursor cursor(table.schema, rows.first(row_count), random(), options.has_statistics);
     rows = rows.subspan(row_count);

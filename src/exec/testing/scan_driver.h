@@ -2,15 +2,26 @@
 #pragma once
 
 #include "common/result.h"
+#include "exec/scan_cache.h"
 #include "exec/scan_executor.h"
 #include "exec/testing/random_table.h"
+#include "exec/testing/table_directory.h"
 
 namespace nyala::testing {
+
+/// Runs the plan as one server does, with a BlockScan.
+struct BlockScanSetup {
+  const BlockLayout* layout = nullptr;
+  ScanCache* cache = nullptr;
+  /// If set, it receives BlockScan::get_counters.
+  ScanCounters* counters = nullptr;
+};
 
 struct ScanOptions {
   uint64_t seed = 1;
   bool has_statistics = true;
   size_t memory_limit_bytes = ScanExecutor::kUnlimited;
+  std::optional<BlockScanSetup> block_scan;
 };
 
 /// The plan passes through its codec.

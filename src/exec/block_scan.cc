@@ -1,0 +1,307 @@
+#include "exec/block_scan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "exec/plan_validation.h"
+
+namespace nyala {
+namespace {
+
+using namespace exec;
+
+/// Entries take a few blocks from each tablet, so that they hold rows of similar age.
+constexpr uint32_t kMaxBuildBlockCount = 16;
+/// To open a cursor, or to start a merge.
+constexpr uint64_t kTaskCost = 512;
+constexpr uint64_t kMergedBytesPerCost = 4;
+/// An entry is large enough once it has this many rows per byte of its builder's state, or of its
+/// result. Merging it then takes a small part of the time to scan it.
+constexpr uint64_t kRowsPerStateByte = 8;
+constexpr uint64_t kRowsPerResultByte = 16;
+constexpr size_t kMaxCombinedEntryCount = 8;
+/// A small entry is not combined with a much larger one, which its next change would invalidate.
+constexpr uint64_t kMaxCombinedSizeRatio = 4;
+
+uint64_t estimate_merge_cost(const CacheEntry& entry) {
+  return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
+}
+
+/// Returns no entry, or small entries of similar size whose hits have cost a quarter of a rebuild.
+/// `hits` are in descending order of row count.
+CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entry_row_count) {
+  CacheEntryList chosen;
+  uint64_t row_count = 0;
+  for (const auto& entry : std::views::reverse(hits)) {
+    const uint64_t target_row_count =
+        std::max(entry_row_count / 2, kRowsPerResultByte * entry->get_result_bytes());
+    if (entry->row_count >= target_row_count ||
+        4 * entry->hit_count * estimate_merge_cost(*entry) < entry->row_count) {
+      continue;
+    }
+    if (entry->row_count > kMaxCombinedSizeRatio * row_count) {
+      if (chosen.size() > 1) break;
+      chosen.clear();
+      row_count = 0;
+    }
+    chosen.push_back(entry);
+    row_count += entry->row_count;
+    if (row_count >= target_row_count || chosen.size() == kMaxCombinedEntryCount) break;
+  }
+  if (chosen.size() == 1) chosen.clear();
+  return chosen;
+}
+
+}  // namespace
+
+BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList directories,
+                     const BlockScanOptions& options)
+    : plan_(std::move(plan)), directories_(std::move(directories)), cache_(options.cache) {
+  std::vector<SelectedRange> ranges;
+  RangePruner pruner(*plan_);
+  for (uint32_t index = 0; index < directories_.size(); ++index) {
+    if (directories_[index] != nullptr) pruner.select_ranges(*directories_[index], index, ranges);
+  }
+  counters_.pruned_block_count = pruner.get_pruned_block_count();
+  if (std::optional<CacheMatch> match = match_cache(ranges, options)) {
+    add_cache_tasks(*std::move(match), options);
+  } else {
+    for (const SelectedRange& range : ranges) add_scan_tasks(range, options.max_task_block_count);
+  }
+  order_tasks(options.is_descending);
+}
+
+BlockScan::~BlockScan() {
+  if (is_building_) ScanCache::finish_build(*cached_plan_);
+}
+
+std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> ranges,
+                                                 const BlockScanOptions& options) {
+  const ScanPlan& source = plan_->source;
+  if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
+      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
+    return std::nullopt;
+  }
+  const ConjunctSet conjuncts = choose_entry_conjuncts(ranges);
+  const auto find_plan = [&](bool allows_slicing) {
+    entry_plan_.emplace(*plan_, conjuncts, allows_slicing);
+    return cache_->find_plan(entry_plan_->encode_key(options.table_id));
+  };
+  PlanLookup lookup = find_plan(true);
+  if (lookup.is_suspended && entry_plan_->has_slices()) lookup = find_plan(false);
+  if (lookup.plan == nullptr) return std::nullopt;
+  cached_plan_ = lookup.plan;
+  has_build_failed_ = lookup.is_suspended;
+  return match_entries(
+      {.directories = directories_,
+       .ranges = ranges,
+       .entry_conjuncts = conjuncts,
+       .columns = get_referenced_columns(source),
+       .min_block_age = cache_->get_options().min_block_age,
+       .max_block_count = std::min(kMaxBuildBlockCount, options.max_task_block_count)},
+      lookup);
+}
+
+void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& options) {
+  hits_ = std::move(match.hits);
+  CacheUsage usage;
+  for (const auto& entry : hits_) {
+    usage.hit_row_count += entry->row_count;
+    usage.merge_cost += entry->get_result_bytes() / kMergedBytesPerCost;
+    tasks_.push_back({.kind = Task::Kind::kMerge, .entry = entry.get()});
+  }
+  for (const MissedRange& missed : match.missed_ranges) usage.missed_row_count += missed.row_count;
+  counters_.cached_row_count = usage.hit_row_count;
+
+  const std::optional<uint64_t> allowed_row_count =
+      has_build_failed_ ? std::nullopt : cache_->start_build(*cached_plan_, usage);
+  if (allowed_row_count) {
+    combined_entries_ = choose_combined_entries(hits_, cache_->get_options().entry_row_count);
+    if (!combined_entries_.empty()) tasks_.push_back({.kind = Task::Kind::kCombine});
+    if (*allowed_row_count != 0) build_plan_ = entry_plan_->compile_build_plan();
+    is_building_ = build_plan_ != nullptr || !combined_entries_.empty();
+    if (!is_building_) ScanCache::finish_build(*cached_plan_);
+  }
+  uint64_t built_row_count = 0;
+  std::vector<SelectedRange>& scanned_ranges = match.uncacheable_ranges;
+  for (const MissedRange& missed : match.missed_ranges) {
+    if (built_row_count < allowed_row_count.value_or(0)) {
+      built_row_count += missed.row_count;
+      tasks_.push_back({.kind = Task::Kind::kBuild, .blocks = missed});
+    } else {
+      scanned_ranges.push_back(missed.range);
+    }
+  }
+  std::ranges::sort(scanned_ranges, {}, [](const SelectedRange& range) {
+    return std::tuple(range.directory_index, range.blocks.rowset_index, range.blocks.first_block);
+  });
+  for (const SelectedRange& range : scanned_ranges) {
+    add_scan_tasks(range, options.max_task_block_count);
+  }
+}
+
+void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_count) {
+  for (uint32_t block = range.blocks.first_block; block < range.blocks.end_block;) {
+    const auto can_extend = [&](const Task& task) {
+      const SelectedRange& last = task.blocks.range;
+      return task.kind == Task::Kind::kScan && last.directory_index == range.directory_index &&
+             last.blocks.rowset_index == range.blocks.rowset_index &&
+             last.blocks.end_block == block && last.blocks.get_block_count() < max_block_count;
+    };
+    if (tasks_.empty() || !can_extend(tasks_.back())) {
+      tasks_.push_back(
+          {.blocks = {{range.directory_index, {range.blocks.rowset_index, block, block}}}});
+    }
+    BlockRange& blocks = tasks_.back().blocks.range.blocks;
+    block = blocks.end_block =
+        std::min(range.blocks.end_block, blocks.first_block + max_block_count);
+  }
+}
+
+void BlockScan::order_tasks(bool is_descending) {
+  if (is_descending) std::ranges::reverse(tasks_);
+  // Consecutive tasks are of different tablets, so that workers do not share a store's mutex.
+  const auto get_group = [](const Task& task) {
+    return std::pair(task.kind, task.blocks.range.directory_index);
+  };
+  for (size_t index = 1; index < tasks_.size(); ++index) {
+    const Task& previous = tasks_[index - 1];
+    if (get_group(previous) == get_group(tasks_[index])) tasks_[index].rank = previous.rank + 1;
+  }
+  std::ranges::stable_sort(tasks_, {},
+                           [](const Task& task) { return std::pair(task.kind, task.rank); });
+  uint64_t total_cost = 0;
+  for (Task& task : tasks_) {
+    total_cost += task.entry != nullptr
+                      ? estimate_merge_cost(*task.entry)
+                      : kTaskCost + task.blocks.range.blocks.get_block_count() * kMaxBlockRows;
+    task.total_cost = total_cost;
+  }
+}
+
+const BlockScan::Task* BlockScan::claim_task() {
+  const size_t index = next_task_index_++;
+  return index < tasks_.size() ? &tasks_[index] : nullptr;
+}
+
+BlockScan::Progress BlockScan::get_progress() const {
+  if (tasks_.empty()) return {};
+  const size_t claimed_count = std::min(next_task_index_.load(), tasks_.size());
+  const uint64_t claimed_cost = claimed_count == 0 ? 0 : tasks_[claimed_count - 1].total_cost;
+  return {claimed_cost, tasks_.back().total_cost - claimed_cost, tasks_.size() - claimed_count};
+}
+
+ScanCounters BlockScan::get_counters() const {
+  ScanCounters counters = counters_;
+  counters.scanned_row_count = built_row_count_;
+  return counters;
+}
+
+void BlockScan::combine_entries() {
+  if (auto entry = entry_plan_->combine_entries(combined_entries_, get_max_builder_bytes())) {
+    cache_->add_entry(*cached_plan_, *std::move(entry), combined_entries_);
+  } else {
+    cache_->suspend_plan(*cached_plan_);
+  }
+}
+
+Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_block_count) {
+  const uint64_t max_cost = max_block_count * kMaxBlockRows;
+  for (uint64_t cost = 0; cost < max_cost;) {
+    Result<uint64_t> added_cost = 0;
+    if (cursor_ != nullptr) {
+      added_cost = read_blocks(executor, (max_cost - cost + kMaxBlockRows - 1) / kMaxBlockRows);
+    } else if (!abandoned_tasks_.empty()) {
+      added_cost = start_task(*abandoned_tasks_.back(), /*may_build=*/false, executor);
+      abandoned_tasks_.pop_back();
+    } else if (const Task* task = scan_.claim_task()) {
+      added_cost = start_task(*task, !scan_.has_build_failed_, executor);
+    } else if (builder_) {
+      RETURN_IF_ERROR(finish_entry(executor));
+    } else {
+      return true;
+    }
+    if (!added_cost) return std::unexpected(std::move(added_cost).error());
+    cost += *added_cost;
+  }
+  return false;
+}
+
+Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
+                                               ScanExecutor& executor) {
+  if (task.kind == Task::Kind::kMerge) {
+    RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.entry, executor));
+    return estimate_merge_cost(*task.entry);
+  }
+  if (task.kind == Task::Kind::kCombine) {
+    scan_.combine_entries();
+    return kTaskCost;
+  }
+  is_cursor_building_ = may_build && task.kind == Task::Kind::kBuild;
+  if (is_cursor_building_) {
+    if (!builder_) builder_.emplace(scan_.build_plan_, scan_.get_max_builder_bytes());
+    built_tasks_.push_back(&task);
+  }
+  directory_index_ = task.blocks.range.directory_index;
+  cursor_ = scan_.directories_[directory_index_]->open_cursor(
+      task.blocks.range.blocks, /*reads_all_keys=*/is_cursor_building_);
+  return kTaskCost;
+}
+
+Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t max_block_count) {
+  ScanExecutor& consumer = is_cursor_building_ ? *builder_ : executor;
+  const ScanCounters before = consumer.get_counters();
+  Result<ScanProgress> progress = consumer.consume_blocks(*cursor_, max_block_count);
+  const ScanCounters after = consumer.get_counters();
+  const uint64_t cost = kMaxBlockRows * (after.scanned_block_count - before.scanned_block_count) +
+                        kMaxBlockRows / 16 * (after.pruned_block_count - before.pruned_block_count);
+  if (is_cursor_building_) {
+    scan_.built_row_count_ += after.scanned_row_count - before.scanned_row_count;
+  }
+  if (progress == ScanProgress::kPaused) return cost;
+  cursor_.reset();
+  if (!is_cursor_building_) {
+    if (!progress) return std::unexpected(std::move(progress).error());
+    if (*progress == ScanProgress::kLimitReached) scan_.next_task_index_ = scan_.tasks_.size();
+  } else if (!progress) {
+    abandon_entry();
+  } else if (after.scanned_row_count >= std::max(scan_.cache_->get_options().entry_row_count,
+                                                 kRowsPerStateByte * builder_->get_size_bytes())) {
+    RETURN_IF_ERROR(finish_entry(executor));
+  }
+  return cost;
+}
+
+Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
+  Result<std::shared_ptr<CacheEntry>> built =
+      scan_.entry_plan_->make_entry(*std::exchange(builder_, std::nullopt));
+  if (!built) {
+    abandon_entry();
+    return {};
+  }
+  const std::shared_ptr<CacheEntry> entry = *std::move(built);
+  entry->segments.reserve(built_tasks_.size());
+  for (const Task* task : std::exchange(built_tasks_, {})) {
+    const SelectedRange& range = task->blocks.range;
+    const BlockDirectory& directory = *scan_.directories_[range.directory_index];
+    entry->segments.push_back({directory.get_rowset_id(range.blocks.rowset_index),
+                               range.blocks.first_block, range.blocks.end_block,
+                               task->blocks.changed_at});
+    entry->row_count += task->blocks.row_count;
+  }
+  scan_.cache_->add_entry(*scan_.cached_plan_, entry);
+  return scan_.entry_plan_->merge_entry(*entry, executor);
+}
+
+void BlockScan::Worker::abandon_entry() {
+  builder_.reset();
+  abandoned_tasks_.append_range(std::exchange(built_tasks_, {}));
+  scan_.has_build_failed_ = true;
+  scan_.cache_->suspend_plan(*scan_.cached_plan_);
+}
+
+size_t BlockScan::Worker::get_size_bytes() const {
+  return builder_ ? builder_->get_size_bytes() : 0;
+}
+
+}  // namespace nyala
