@@ -40,6 +40,8 @@ def make_dense_flags(scale: float) -> Flags:
         "active-rows": round(2e6 * scale),
         "connections": round(100 * scale),
         "quiet-duration": 30,
+        # The scenarios bound what writes add to the cost of reading a row.
+        "no-scan-cache": True,
     }
 
 

@@ -27,7 +27,8 @@ size_t subtract_saturating(size_t left, size_t right) { return left - std::min(l
 
 size_t MemoryUsage::get_total_bytes() const {
   return storage.buffer_bytes + storage.metadata_bytes + storage.block_cache_bytes +
-         tablet_state_bytes + log_bytes + scan_bytes + socket_bytes + throttled_write_bytes;
+         tablet_state_bytes + log_bytes + scan_bytes + scan_cache_bytes + socket_bytes +
+         throttled_write_bytes;
 }
 
 MemoryBudget::MemoryBudget(size_t limit_bytes, size_t base_bytes)

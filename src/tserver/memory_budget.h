@@ -34,6 +34,7 @@ struct MemoryUsage {
   size_t tablet_state_bytes = 0;
   size_t log_bytes = 0;
   size_t scan_bytes = 0;
+  size_t scan_cache_bytes = 0;
   size_t socket_bytes = 0;
   size_t throttled_write_bytes = 0;
 

@@ -33,7 +33,8 @@ size_t QueryAdmission::count_slow_jobs() {
                                    slow_count < kOverloadJobCount;) {
     const std::shared_ptr<const ReadJob> job = entry->job.lock();
     if (job && !job->is_cancelled() && job->get_priority() == TaskPriority::kShortScan) {
-      ++slow_count;
+      // A heavy job that yields to lighter ones is not yet late.
+      if (job->get_due_time() <= latest_start) ++slow_count;
       ++entry;
     } else {
       entry = jobs_.erase(entry);

@@ -14,7 +14,8 @@ namespace nyala {
 /// has no such feedback. See journal/read-overload.md. Thread ownership: the event loop.
 class QueryAdmission {
  public:
-  /// The server is overloaded while this many short jobs have each taken kSlowJobDuration.
+  /// The server is overloaded while this many short jobs are each kSlowJobDuration past their
+  /// due time.
   static constexpr size_t kOverloadJobCount = 4;
   static constexpr Duration kSlowJobDuration = std::chrono::milliseconds(100);
   /// Beyond this, the oldest query is admitted although the server is overloaded.

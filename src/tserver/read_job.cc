@@ -8,6 +8,8 @@
 namespace nyala {
 namespace {
 
+/// A job yields to lighter ones that start within this multiple of its CPU time.
+constexpr int kDueTimeFactor = 4;
 constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
 /// Ends a task whose steps wait for the disk, and so use little CPU time.
 constexpr size_t kMaxTaskStepCount = 64;
@@ -49,11 +51,27 @@ void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
   submit_worker(make_worker_state(std::move(worker)));
 }
 
+MonotonicTime ReadJob::get_due_time() const {
+  Duration cpu_time = get_cpu_time() + Duration(remaining_nanoseconds_.load());
+  if (get_priority() == TaskPriority::kShortScan) cpu_time = std::min(cpu_time, kShortScanCpuTime);
+  return start_time_ + kDueTimeFactor * cpu_time;
+}
+
+ReadQueue& ReadJob::get_queue() const {
+  return get_priority() == TaskPriority::kShortScan ? resources_.short_queue
+                                                    : resources_.long_queue;
+}
+
+bool ReadJob::is_executor_saturated() const {
+  return get_queue().get_waiting_count() >=
+         resources_.environment.get_executor().get_thread_count();
+}
+
 void ReadJob::submit_worker(WorkerState state) {
-  resources_.environment.get_executor().submit_task(
-      get_priority(), [self = shared_from_this(), state = std::move(state)] mutable {
-        self->run_worker(std::move(state));
-      });
+  get_queue().submit_task(get_due_time(),
+                          [self = shared_from_this(), state = std::move(state)] mutable {
+                            self->run_worker(std::move(state));
+                          });
 }
 
 void ReadJob::run_worker(WorkerState state) {
@@ -245,6 +263,7 @@ std::unexpected<Error> ReadJob::attribute_error(const ReadTarget& target, Error 
 void ReadJob::add_counters(const ScanCounters& counters) {
   resources_.metrics.scanned_rows.Increment(static_cast<double>(counters.scanned_row_count));
   resources_.metrics.pruned_blocks.Increment(static_cast<double>(counters.pruned_block_count));
+  resources_.metrics.scan_cache_hit_rows.Increment(static_cast<double>(counters.cached_row_count));
 }
 
 void ReadJob::finish_job() {

@@ -9,12 +9,14 @@
 #include <optional>
 #include <vector>
 
+#include "exec/scan_cache.h"
 #include "exec/scan_executor.h"
 #include "io/environment.h"
 #include "protocol/tserver_protocol.h"
 #include "storage/tablet_store.h"
 #include "tablet/tablet_descriptor.h"
 #include "tserver/read_memory.h"
+#include "tserver/read_queue.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {
@@ -24,6 +26,10 @@ struct ReadResources {
   Environment& environment;
   TabletServerMetrics& metrics;
   ReadMemory& memory;
+  /// Null if it is turned off.
+  ScanCache* scan_cache = nullptr;
+  ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
+  ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan};
 
   /// The limit on the state of one read, which needs as much again to grow or to be encoded.
   size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
@@ -94,15 +100,20 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
       : resources_(resources),
         call_token_(input.call_token),
         input_(std::move(input)),
-        initial_priority_(initial_priority) {}
+        initial_priority_(initial_priority),
+        start_time_(resources.environment.get_loop().get_monotonic_time()) {}
   virtual ~ReadJob() = default;
 
   /// `on_done` runs on the event loop.
   void start_job(OutcomeCallback on_done);
-  /// These two are thread-safe. The priority is that of the job's next task.
+  /// These three are thread-safe. The priority is that of the job's next task.
   TaskPriority get_priority() const {
     return get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
   }
+  /// Tasks run in this order: the job's start, plus a multiple of its estimated CPU time. So a
+  /// light job overtakes a heavy one, but not indefinitely, and equal jobs finish one after
+  /// another.
+  MonotonicTime get_due_time() const;
   bool is_cancelled() const { return call_token_.expired(); }
 
  protected:
@@ -128,6 +139,10 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void add_counters(const ScanCounters& counters);
   /// TabletStore::prefetch_metadata of each target. All but kColumnDepth precede prepare_job.
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const;
+  /// Sets the estimate of the CPU time that is yet to come.
+  void set_remaining_time(Duration time) { remaining_nanoseconds_ = time.count(); }
+  /// True if so many tasks wait for a thread that a further worker would only add a merge.
+  bool is_executor_saturated() const;
   /// The CPU time of the steps that have ended.
   Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
 
@@ -146,6 +161,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void open_snapshots();
   Result<void> open_snapshot(ReadTarget& target) const;
   void run_on_event_loop();
+  ReadQueue& get_queue() const;
   void submit_worker(WorkerState state);
   /// A null worker is the first one, which has yet to prepare the job.
   void run_worker(WorkerState state);
@@ -168,12 +184,14 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   const std::weak_ptr<void> call_token_;
   ReadInput input_;
   const TaskPriority initial_priority_;
+  const MonotonicTime start_time_;
   OutcomeCallback on_done_;
   /// The first worker, while it waits for its reservation.
   WorkerState waiting_worker_;
 
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
+  std::atomic<Duration::rep> remaining_nanoseconds_ = 0;
   size_t block_bytes_ = 0;
   size_t result_bytes_ = 0;
   /// This job's share of ReadMemory: the first worker's reservation, and everything else.

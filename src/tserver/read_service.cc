@@ -49,10 +49,11 @@ std::string_view describe_refusal(ErrorCode code) {
 }  // namespace
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         TabletRegistry& registry, ReadMemory& memory, TabletServerMetrics& metrics)
+                         TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+                         TabletServerMetrics& metrics)
     : host_(host),
       registry_(registry),
-      resources_{environment, metrics, memory},
+      resources_{environment, metrics, memory, scan_cache},
       admission_(environment, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {

@@ -29,7 +29,8 @@ class ReadService {
 
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              TabletRegistry& registry, ReadMemory& memory, TabletServerMetrics& metrics);
+              TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+              TabletServerMetrics& metrics);
 
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "exec/block_scan.h"
 #include "exec/key_selection.h"
 #include "exec/plan_codec.h"
 #include "exec/plan_validation.h"
@@ -11,10 +12,9 @@
 namespace nyala {
 namespace {
 
-constexpr size_t kMorselRowCount = 128 << 10;
 constexpr size_t kMorselKeyCount = 256;
 constexpr size_t kMaxEventLoopKeyCount = 4;
-/// A step ends after this many blocks, or when it has opened kStepMorselCount morsels.
+/// A step ends after this many blocks, or when it has opened kStepMorselCount morsels of keys.
 constexpr size_t kStepBlockCount = 32;
 constexpr size_t kStepMorselCount = 8;
 /// Another worker costs a wake-up and a merge, so it must have at least this much to do.
@@ -28,13 +28,12 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
+/// A part of a key list.
 struct Morsel {
   const ReadTarget* target = nullptr;
   RowSelection selection;
   size_t part_index = 0;
   size_t part_count = 1;
-  /// The position among its tablet's morsels in the order of claiming.
-  size_t rank = 0;
 };
 
 class ScanJob final : public ReadJob {
@@ -49,9 +48,11 @@ class ScanJob final : public ReadJob {
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
 
-  void add_morsels(const ReadTarget& target, const RowSelection& selection, size_t part_count);
+  void add_morsels();
+  void start_block_scan(bool is_whole_table);
   /// Returns null if there is none left.
   const Morsel* claim_morsel();
+  BlockScan::Progress get_progress() const;
   /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
   void adjust_worker_count(size_t state_bytes);
   Result<void> merge_state(ScanExecutor executor);
@@ -61,9 +62,10 @@ class ScanJob final : public ReadJob {
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
   KeySelection selection_;
-  /// With a key list: the keys of each target.
+  /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
   std::vector<std::vector<std::string>> target_keys_;
   std::vector<Morsel> morsels_;
+  std::optional<BlockScan> block_scan_;
 
   std::atomic<size_t> next_morsel_index_ = 0;
   std::atomic<size_t> started_worker_count_ = 1;
@@ -74,12 +76,35 @@ class ScanJob final : public ReadJob {
 
 class ScanJob::Worker final : public ReadWorker {
  public:
-  explicit Worker(ScanJob& job) : job_(job) {}
+  explicit Worker(ScanJob& job) : job_(job) {
+    if (job.block_scan_) block_worker_.emplace(*job.block_scan_);
+  }
 
   Result<bool> run_step() override {
     if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().get_max_state_bytes());
-    job_.adjust_worker_count(executor_->get_size_bytes());
+    job_.adjust_worker_count(executor_->get_size_bytes() + get_builder_bytes());
     const size_t step_block_count = job_.get_step_block_count(kStepBlockCount);
+    return block_worker_ ? read_blocks(step_block_count) : read_morsels(step_block_count);
+  }
+
+  size_t get_size_bytes() const override {
+    return executor_ ? executor_->get_size_bytes() : final_size_bytes_;
+  }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() + get_builder_bytes() : 0;
+  }
+
+ private:
+  size_t get_builder_bytes() const { return block_worker_ ? block_worker_->get_size_bytes() : 0; }
+
+  Result<bool> read_blocks(size_t step_block_count) {
+    Result<bool> is_finished = block_worker_->run_step(*executor_, step_block_count);
+    if (is_finished) return *is_finished ? finish_scan() : false;
+    return job_.attribute_error(job_.get_input().targets[block_worker_->get_directory_index()],
+                                std::move(is_finished).error());
+  }
+
+  Result<bool> read_morsels(size_t step_block_count) {
     const uint64_t last_block_count =
         executor_->get_counters().scanned_block_count + step_block_count;
     for (size_t count = 0; count < kStepMorselCount; ++count) {
@@ -102,14 +127,6 @@ class ScanJob::Worker final : public ReadWorker {
     return false;
   }
 
-  size_t get_size_bytes() const override {
-    return executor_ ? executor_->get_size_bytes() : final_size_bytes_;
-  }
-  size_t get_scratch_bytes() const override {
-    return executor_ ? executor_->get_scratch_bytes() : 0;
-  }
-
- private:
   Result<bool> finish_scan() {
     final_size_bytes_ = executor_->get_size_bytes();
     RETURN_IF_ERROR(job_.merge_state(*std::exchange(executor_, std::nullopt)));
@@ -119,6 +136,7 @@ class ScanJob::Worker final : public ReadWorker {
   ScanJob& job_;
   std::optional<ScanExecutor> executor_;
   size_t final_size_bytes_ = 0;
+  std::optional<BlockScan::Worker> block_worker_;
   const Morsel* morsel_ = nullptr;
   std::unique_ptr<BlockCursor> cursor_;
 };
@@ -141,39 +159,50 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   estimate_memory(columns, /*reads_keys=*/!is_whole_table);
 
   if (selection_.keys) {
-    target_keys_.reserve(targets.size());
-    for (const ReadTarget& target : targets) {
-      std::vector<std::string>& keys = target_keys_.emplace_back();
-      std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
-                           [&](const auto& key) { return target.descriptor->contains_key(key); });
-      add_morsels(target, {.keys = keys, .is_cached_only = runs_on_event_loop},
-                  divide_rounding_up(keys.size(), kMorselKeyCount));
-    }
+    add_morsels();
   } else if (!selection_.is_empty()) {
     prefetch_metadata(TabletStore::kColumnDepth, columns);
-    RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
-    if (!is_whole_table) selection.key_ranges = selection_.ranges;
-    const bool uses_small_morsels =
-        get_resources().environment.should_inject_fault("tserver.small_morsels");
-    for (const ReadTarget& target : targets) {
-      const size_t row_count = target.snapshot->get_row_count_bound();
-      add_morsels(target, selection,
-                  uses_small_morsels ? 3 : divide_rounding_up(row_count, kMorselRowCount));
-    }
-    if (uses_small_morsels) add_worker(std::make_unique<Worker>(*this));
+    start_block_scan(is_whole_table);
   }
-  // Consecutive morsels are of different tablets, so that workers do not share a store's mutex, and
-  // of different parts, so that the first ones predict the cost when a filter prunes old rows.
-  std::ranges::stable_sort(morsels_, {}, &Morsel::rank);
   return std::make_unique<Worker>(*this);
 }
 
-void ScanJob::add_morsels(const ReadTarget& target, const RowSelection& selection,
-                          size_t part_count) {
-  for (size_t rank = 0; rank < part_count; ++rank) {
-    const size_t rotation = &target - get_input().targets.data();
-    morsels_.push_back({&target, selection, (rank + rotation) % part_count, part_count, rank});
+void ScanJob::add_morsels() {
+  const ReadInput& input = get_input();
+  target_keys_.reserve(input.targets.size());
+  for (const ReadTarget& target : input.targets) {
+    std::vector<std::string>& keys = target_keys_.emplace_back();
+    std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
+                         [&](const auto& key) { return target.descriptor->contains_key(key); });
+    const RowSelection selection{.keys = keys, .is_cached_only = input.runs_on_event_loop};
+    const size_t part_count = divide_rounding_up(keys.size(), kMorselKeyCount);
+    for (size_t part_index = 0; part_index < part_count; ++part_index) {
+      morsels_.push_back({&target, selection, part_index, part_count});
+    }
   }
+  // Consecutive morsels are of different tablets, so that workers do not share a store's mutex.
+  std::ranges::stable_sort(morsels_, {}, &Morsel::part_index);
+}
+
+void ScanJob::start_block_scan(bool is_whole_table) {
+  const std::vector<ReadTarget>& targets = get_input().targets;
+  RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
+  if (!is_whole_table) selection.key_ranges = selection_.ranges;
+  exec::DirectoryList directories;
+  directories.reserve(targets.size());
+  for (const ReadTarget& target : targets) {
+    directories.push_back(target.snapshot->open_directory(selection));
+  }
+  // A background scan exists to load pages, which a hit would skip.
+  const bool is_background = get_priority() == TaskPriority::kLongScan;
+  BlockScanOptions options{.cache = is_background ? nullptr : get_resources().scan_cache,
+                           .table_id = targets.front().descriptor->table_id,
+                           .is_descending = selection.is_descending};
+  const bool uses_small_tasks =
+      get_resources().environment.should_inject_fault("tserver.small_morsels");
+  if (uses_small_tasks) options.max_task_block_count = 1;
+  block_scan_.emplace(plan_, std::move(directories), options);
+  if (uses_small_tasks) add_worker(std::make_unique<Worker>(*this));
 }
 
 const Morsel* ScanJob::claim_morsel() {
@@ -181,12 +210,21 @@ const Morsel* ScanJob::claim_morsel() {
   return index < morsels_.size() ? &morsels_[index] : nullptr;
 }
 
+BlockScan::Progress ScanJob::get_progress() const {
+  if (block_scan_) return block_scan_->get_progress();
+  const size_t claimed_count = std::min(next_morsel_index_.load(), morsels_.size());
+  return {claimed_count, morsels_.size() - claimed_count, morsels_.size() - claimed_count};
+}
+
 void ScanJob::adjust_worker_count(size_t state_bytes) {
-  const size_t claimed_count = next_morsel_index_;
-  if (claimed_count == 0 || claimed_count >= morsels_.size()) return;
-  const size_t unclaimed_count = morsels_.size() - claimed_count;
-  const auto remaining_time =
-      std::max(get_cpu_time() - kStartupCpuTime, {}) / claimed_count * unclaimed_count;
+  const BlockScan::Progress progress = get_progress();
+  const size_t unclaimed_count = progress.unclaimed_task_count;
+  if (progress.claimed_cost == 0 || unclaimed_count == 0) return;
+  const auto remaining_time = std::chrono::duration_cast<Duration>(
+      std::max(get_cpu_time() - kStartupCpuTime, {}) *
+      (static_cast<double>(progress.unclaimed_cost) / static_cast<double>(progress.claimed_cost)));
+  set_remaining_time(remaining_time);
+  if (is_executor_saturated()) return;
   const auto worker_time = kMinWorkerCpuTime + kMergeTimePerByte * state_bytes;
   const size_t useful_count =
       std::min({static_cast<size_t>(remaining_time / worker_time), unclaimed_count,
@@ -223,6 +261,10 @@ Result<std::string> ScanJob::encode_response() {
                         .catalog_commit_time = input.catalog_commit_time};
   for (const ReadTarget& target : input.targets)
     response.covered_tablets.push_back(target.tablet_id);
+  if (block_scan_) {
+    add_counters(block_scan_->get_counters());
+    block_scan_.reset();
+  }
   if (merged_state_) {
     add_counters(merged_state_->get_counters());
     if (has_whole_groups_) RETURN_IF_ERROR(merged_state_->keep_result_groups());

@@ -34,6 +34,12 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
                           .key_types = std::move(key_types)};
 }
 
+std::unique_ptr<ScanCache> create_scan_cache(const TabletServerOptions& options) {
+  ScanCacheOptions cache_options = options.scan_cache;
+  cache_options.limit_bytes = options.scan_cache_bytes.value_or(options.memory_limit_bytes / 32);
+  return cache_options.limit_bytes != 0 ? std::make_unique<ScanCache>(cache_options) : nullptr;
+}
+
 class TabletServer final : public Server, public TabletService {
  public:
   TabletServer(Environment& environment, const TabletServerOptions& options)
@@ -45,6 +51,7 @@ class TabletServer final : public Server, public TabletService {
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
         read_memory_(budget_.get_scan_bytes(),
                      [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
+        scan_cache_(create_scan_cache(options)),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),
@@ -87,7 +94,8 @@ class TabletServer final : public Server, public TabletService {
     host_ = &host;
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
                            metrics_);
-    read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_, metrics_);
+    read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
+                          scan_cache_.get(), metrics_);
     const CommandTarget target{environment_.get_loop(), host, registry_};
     resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_);
     decision_service_.emplace(target, rpc_server, metrics_,
@@ -164,6 +172,7 @@ class TabletServer final : public Server, public TabletService {
                             .tablet_state_bytes = registry_.get_tablet_state_bytes(),
                             .log_bytes = host_->get_log_memory_bytes(),
                             .scan_bytes = read_memory_.get_used_bytes(),
+                            .scan_cache_bytes = scan_cache_ ? scan_cache_->get_size_bytes() : 0,
                             .socket_bytes = network.total_bytes,
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
     if (read_resident_bytes_) {
@@ -197,6 +206,7 @@ class TabletServer final : public Server, public TabletService {
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
     metrics_.retry_record_bytes.Set(static_cast<double>(registry_.get_retry_record_bytes()));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
+    metrics_.scan_cache_bytes.Set(static_cast<double>(usage.scan_cache_bytes));
     report_write_pressure();
   }
 
@@ -241,6 +251,8 @@ class TabletServer final : public Server, public TabletService {
   std::function<void()> on_memory_shortage_;
   MemoryBudget budget_;
   ReadMemory read_memory_;
+  /// Null if it is turned off.
+  const std::unique_ptr<ScanCache> scan_cache_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;
   TabletRegistry registry_;
@@ -276,6 +288,11 @@ Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
     return make_error(ErrorCode::kInvalidArgument,
                       "--memory-limit is {} bytes; a server cannot stay within less than {} MiB",
                       options.memory_limit_bytes, min_limit_bytes >> 20);
+  }
+  if (options.scan_cache_bytes > options.memory_limit_bytes / 8) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--scan-cache-size is {} bytes; the maximum is 1/8 of --memory-limit: {}",
+                      *options.scan_cache_bytes, options.memory_limit_bytes / 8);
   }
   auto server = std::make_unique<TabletServer>(environment, options);
   RETURN_IF_ERROR(

@@ -3,7 +3,9 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
+#include "exec/scan_cache.h"
 #include "server/server.h"
 #include "storage/tablet_store.h"
 #include "tserver/maintenance_policy.h"
@@ -16,6 +18,10 @@ struct TabletServerOptions {
   /// block_cache_bytes and dirty_page_limit_bytes are ignored: both follow from the memory limit.
   StorageOptions storage;
   MaintenanceOptions maintenance;
+  /// 0 turns the scan cache off. The default is 1/32 of the memory limit, and the maximum is 1/8.
+  std::optional<size_t> scan_cache_bytes;
+  /// Its limit_bytes is ignored.
+  ScanCacheOptions scan_cache;
   /// Returns the resident size of the process. Null where that says nothing about this server, as
   /// in simulation.
   std::function<size_t()> read_resident_bytes;
@@ -29,8 +35,9 @@ struct TabletServerOptions {
 
 /// Opens the data directory and starts listening; the rest of the start is asynchronous. It uses
 /// nothing but `environment`, so it also runs in simulation.
-/// Errors: kInvalidArgument for a memory limit below kMinServerMemoryBytes, or without
-/// read_resident_bytes below kMinAccountedLimitBytes, and those of ClusterMember::start_member.
+/// Errors: kInvalidArgument for a scan cache above its maximum or a memory limit below
+/// kMinServerMemoryBytes, or without read_resident_bytes below kMinAccountedLimitBytes, and those
+/// of ClusterMember::start_member.
 Result<std::unique_ptr<Server>> start_tablet_server(Environment& environment,
                                                     ServerOptions server_options,
                                                     const TabletServerOptions& options);

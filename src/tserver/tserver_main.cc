@@ -62,6 +62,10 @@ int main(int argc, char** argv) {
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+    app.add_option("--scan-cache-size", options.scan_cache_bytes,
+                   "Memory for cached partial aggregates; 0 turns the cache off (default: 1/32 of "
+                   "the memory limit)")
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
     app.add_option("--min-copy-rate", replication.min_copy_bytes_per_second,
                    "Bytes per second that replica copies may always use (default: 8MiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));

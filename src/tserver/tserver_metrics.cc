@@ -17,9 +17,11 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
       write_latency(get_latency_histogram(registry, "nyala_write_seconds",
                                           "Time from a write request to its response")),
       scanned_rows(get_counter(registry, "nyala_scanned_rows_total",
-                               "Rows in the blocks that scans did not prune")),
+                               "Rows in the blocks that scans have read")),
       pruned_blocks(get_counter(registry, "nyala_pruned_blocks_total",
                                 "Blocks that scans skipped by their statistics")),
+      scan_cache_hit_rows(get_counter(registry, "nyala_scan_cache_hit_rows_total",
+                                      "Rows in the blocks that scan cache entries replaced")),
       scan_cpu_seconds(get_counter(registry, "nyala_scan_cpu_seconds_total",
                                    "CPU time of scans, row stream chunks and checksums")),
       warming_scans(get_counter(registry, "nyala_warming_scans_total",
@@ -62,6 +64,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
       retry_record_bytes(
           get_gauge(registry, "nyala_retry_record_bytes", "Memory of exactly-once retry records")),
       scan_memory_bytes(get_gauge(registry, "nyala_scan_memory_bytes", "Memory of running reads")),
+      scan_cache_bytes(get_gauge(registry, "nyala_scan_cache_bytes", "Memory of the scan cache")),
       write_pressure(
           get_gauge(registry, "nyala_write_pressure",
                     "Write buffer use or backlog: writes slow from 0.7 and are rejected at 1")) {}

@@ -19,6 +19,7 @@ struct TabletServerMetrics {
 
   prometheus::Counter& scanned_rows;
   prometheus::Counter& pruned_blocks;
+  prometheus::Counter& scan_cache_hit_rows;
   prometheus::Counter& scan_cpu_seconds;
   prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;
@@ -48,6 +49,7 @@ struct TabletServerMetrics {
   prometheus::Gauge& memory_bytes;
   prometheus::Gauge& retry_record_bytes;
   prometheus::Gauge& scan_memory_bytes;
+  prometheus::Gauge& scan_cache_bytes;
   prometheus::Gauge& write_pressure;
 };
 

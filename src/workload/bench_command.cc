@@ -141,6 +141,8 @@ void add_query_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--connections", options.connection_count, "Query connections")
       ->check(kPositive);
   command.add_flag("--follower-reads", options.reads_followers, "Send the queries to followers");
+  command.add_flag("!--no-scan-cache", options.uses_scan_cache,
+                   "Run the queries without the servers' cache of partial aggregates");
   command.add_option("--long-scans", long_scans.count, "Concurrent slow row streams");
   command
       .add_option("--long-scan-duration", long_scans.duration_seconds,

@@ -80,6 +80,7 @@ struct BenchmarkOptions {
   double queries_per_second = 100;
   size_t connection_count = 100;
   bool reads_followers = false;
+  bool uses_scan_cache = true;
   LongScanOptions long_scans;
   FaultOptions fault;
 

@@ -33,6 +33,8 @@ Result<SqlConnection> QueryLoad::open_connection() const {
   ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
   if (options_.reads_followers)
     RETURN_IF_ERROR(connection.execute_statement("SET nyala.prefer_followers = on"));
+  if (!options_.uses_scan_cache)
+    RETURN_IF_ERROR(connection.execute_statement("SET nyala.scan_cache = off"));
   return connection;
 }
 

@@ -81,6 +81,8 @@ Json summarize_usage(const UsageSample& first, const UsageSample& last) {
     return get_value(last) - get_value(first);
   };
   const double scanned_row_count = std::max(1.0, get_increase("nyala_scanned_rows_total"));
+  const double cached_row_count = get_increase("nyala_scan_cache_hit_rows_total");
+  const double scan_cpu_seconds = get_increase("nyala_scan_cpu_seconds_total");
   const double written_bytes = static_cast<double>(last.usage.written_bytes) -
                                static_cast<double>(first.usage.written_bytes);
   const double replicated_bytes = kReplicaCount * (last.submitted_bytes - first.submitted_bytes);
@@ -90,8 +92,10 @@ Json summarize_usage(const UsageSample& first, const UsageSample& last) {
   return {
       {"count", last.usage.server_count},
       {"cpu_cores", round_figure((last.usage.cpu_seconds - first.usage.cpu_seconds) / seconds)},
-      {"scan_ns_per_row",
-       round_figure(1e9 * get_increase("nyala_scan_cpu_seconds_total") / scanned_row_count)},
+      {"scan_cpu_cores", round_figure(scan_cpu_seconds / seconds)},
+      {"scan_ns_per_row", round_figure(1e9 * scan_cpu_seconds / scanned_row_count)},
+      {"scan_cache_hit_rate",
+       round_figure(cached_row_count / (cached_row_count + scanned_row_count))},
       {"disk_write_bytes_per_second", std::llround(written_bytes / seconds)},
       {"resident_bytes", last.usage.resident_bytes},
       {"max_server_resident_bytes", last.usage.max_server_resident_bytes},

@@ -31,7 +31,7 @@ ScanPlan RecordedScan::make_plan() const {
   const ReadRecord& record = request_.record;
   const Expression id = make_column_reference(*schema.find_column(kIdColumn));
   const Expression counter = make_column_reference(*schema.find_column(kCounterColumn));
-  ScanPlan plan{.limit = request_.limit};
+  ScanPlan plan{.limit = request_.limit, .allows_scan_cache = request_.allows_scan_cache};
   std::vector<Expression> conditions;
   if (request_.uses_key_list) {
     const ColumnBatch keys = make_key_batch(schema, record.keys);
@@ -164,9 +164,24 @@ void Reader::run_step() {
   if (choice < 0.19) return start_transaction();
   RecordedScan::Request request = draw_request();
   if (choice < 0.25) request.batch_delay = draw_element<Duration>(random_, {20ms, 500ms});
-  scan_ = std::make_unique<RecordedScan>(process_, std::move(request), [this](Result<void> result) {
+  const bool is_repeated = request.record.aggregate && !request.uses_key_list && choice > 0.7;
+  scan_ = std::make_unique<RecordedScan>(process_, request, [=, this](Result<void> result) {
     if (!result) workload_.check_error("read", result.error());
-    schedule_step();
+    const Timestamp timestamp = result && is_repeated ? scan_->get_timestamp() : Timestamp{};
+    timestamp ? repeat_aggregate(request, timestamp, 3) : schedule_step();
+  });
+}
+
+void Reader::repeat_aggregate(RecordedScan::Request request, Timestamp timestamp,
+                              int remaining_count) {
+  if (remaining_count == 0 || workload_.is_stopped) return schedule_step();
+  request.record.is_latest = false;
+  request.record.start_time = workload_.simulation.get_time();
+  request.options.snapshot = {timestamp};
+  request.allows_scan_cache = remaining_count > 1;
+  scan_ = std::make_unique<RecordedScan>(process_, request, [=, this](const Result<void>& result) {
+    check_result(result, timestamp, false);
+    repeat_aggregate(request, timestamp, result ? remaining_count - 1 : 0);
   });
 }
 

@@ -17,6 +17,7 @@ class RecordedScan {
     /// Selects the keys by a key list instead of a filter. Otherwise they must be consecutive.
     bool uses_key_list = false;
     std::optional<uint64_t> limit;
+    bool allows_scan_cache = true;
     ScanOptions options;
     /// The mean time that the consumer spends on each batch.
     Duration batch_delay{};
@@ -50,6 +51,9 @@ class Reader {
   RecordedScan::Request draw_request();
   void schedule_step();
   void run_step();
+  /// Runs an aggregate again at `timestamp`, with the scan cache and at last without it. The
+  /// history checker compares each answer with the model.
+  void repeat_aggregate(RecordedScan::Request request, Timestamp timestamp, int remaining_count);
   void read_past_snapshot();
   void start_transaction();
   void read_in_transaction(const Snapshot& snapshot, MonotonicTime start_time, int remaining_count);

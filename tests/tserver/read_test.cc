@@ -104,6 +104,37 @@ TEST_F(ReadTest, accounts_for_each_tablet_exactly_once) {
   EXPECT_THAT(covered_tablets, testing::UnorderedElementsAreArray(tablets_));
 }
 
+TEST_F(ReadTest, reads_only_the_changed_blocks_of_a_repeated_aggregate) {
+  constexpr std::string_view kHitMetric = "nyala_scan_cache_hit_rows_total";
+  start_cluster();
+  const Timestamp first_timestamp = write_keys(0, 1000);
+  run_for(3s);
+  const SimulatedNode& leader = find_leader();
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1000}));
+  EXPECT_EQ(leader.get_metric(kHitMetric), 1000);
+  EXPECT_EQ(leader.get_metric("nyala_scanned_rows_total"), 2000);
+
+  ScanPlan plan = make_totals_plan();
+  plan.allows_scan_cache = false;
+  EXPECT_EQ(scan_totals(leader, make_scan(plan)), (Totals{1000, 1000}));
+  EXPECT_EQ(leader.get_metric(kHitMetric), 1000);
+
+  write_keys(0, 1);
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1001}));
+  EXPECT_GT(leader.get_metric(kHitMetric), 1000);
+  EXPECT_EQ(scan_totals(leader, first_timestamp), (Totals{1000, 1000}));
+}
+
+TEST_F(ReadTest, has_no_scan_cache_of_size_zero) {
+  options_.tserver.scan_cache_bytes = 0;
+  start_cluster();
+  write_keys(0, 1000);
+  run_for(3s);
+  const SimulatedNode& leader = find_leader();
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1000}));
+  EXPECT_EQ(leader.get_metric("nyala_scanned_rows_total"), 3000);
+}
+
 TEST_F(ReadTest, reports_voters_whose_majorities_cover_an_acknowledged_write) {
   start_cluster();
   const Timestamp commit_timestamp = write_keys(0, 10);

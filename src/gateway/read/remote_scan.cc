@@ -22,6 +22,7 @@ constexpr int64_t kMaxSortedRowCount = 1'000'000;
 constexpr size_t kMinKeyListLength = 16;
 
 bool prefers_followers = false;
+bool allows_scan_cache = true;
 
 /// True for an AND that equates each key column with a constant, and does nothing else.
 bool is_key_equality(const Expression& predicate, const Schema& schema) {
@@ -104,6 +105,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   if (table_) set_snapshot_options(statement, options);
   is_incremental_ = options.is_incremental;
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
+  plan.allows_scan_cache = allows_scan_cache;
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);
   if (has_pending_changes(relation_, command_id)) {
@@ -174,6 +176,9 @@ void define_scan_settings() {
   DefineCustomBoolVariable("nyala.prefer_followers",
                            "Sends scans to follower replicas instead of leaders.", nullptr,
                            &prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("nyala.scan_cache",
+                           "Lets tablet servers reuse the aggregates of unchanged blocks.", nullptr,
+                           &allows_scan_cache, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
 }
 
 bool is_evaluation_error(const Error& error) {

@@ -70,7 +70,7 @@ class RemoteScan {
 /// `rows` has the column types of `batch`, or no rows.
 void append_rows(ColumnBatch& rows, ColumnBatch batch);
 
-/// Defines nyala.prefer_followers. Requires PostgreSQL mode.
+/// Defines nyala.prefer_followers and nyala.scan_cache. Requires PostgreSQL mode.
 void define_scan_settings();
 
 /// True if the plan, and not the cluster, caused the error, so that PostgreSQL may do better.
