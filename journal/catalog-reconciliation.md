@@ -58,5 +58,26 @@ The first step was expected to be enough. `perf` showed three more costs:
   of a tablet server's time. The registry is now keyed by the previous layout, and swept when it has doubled.
 
 Adding a range still costs time linear in the *table's* tablets, because each must commit the new schema version before the range
-accepts writes. That is what stops a client with old routes from missing the range. Telling only the adjacent ranges would not
-cover a scan of a list of keys; a separate version for routes would need a check in every scan, and was not built.
+accepts writes. That is what stops a client with old routes from missing the range. One run with 3 tablets per range, at a
+load of 80 to 110:
+
+| Ranges before the round | 0 | 200 | 400 | 600 |
+|---|---|---|---|---|
+| Seconds for 200 calls | 12.1 | 18.3 | 27.5 | 41.5 |
+| CPU seconds of the tablet servers | 8.3 | 13.6 | 23.4 | 44.3 |
+| CPU seconds of the masters | 2.8 | 6.4 | 12.1 | 21.1 |
+
+The last round logs 1.26 million schema changes on replicas, at 35 µs each. The tablet servers' profile is flat: allocation has 10%,
+and no other function of the server 3%. On the masters, `reconcile_table` and its lookups in the view have 39%. So tuning cannot remove the
+growth; only telling fewer tablets can.
+
+| Design, none built | Assessment |
+|---|---|
+| Tell only the adjacent ranges | Unsound as it is: a scan of a list of keys, or of a gap, need not read them |
+| Tell one range, which a scan also reads if its predicate can match a gap | Sound, and constant on the tablet servers. Such a scan depends on a tablet whose rows it does not need, and the duty must move when that range is dropped |
+| Tell each tablet server once, as the gateway fence does | Constant per server, but it needs a majority of every tablet to have the fence durably, new replicas included |
+
+Both sound designs split the schema version in two, because a tablet refuses a scan whose version differs from its own in either
+direction. That changes the descriptor's format, and the checks of scans, writes and prepared transactions. The masters' pass and the
+routes that the caller fetches would still be linear. At 0.2 s for the 800th range, a table that gains a range a day does not repay that
+risk.

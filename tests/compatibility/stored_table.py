@@ -64,7 +64,7 @@ PREPARED_CHANGES = [
 
 
 def kill_with_prepared_transaction(cluster, connection):
-    """Kills the nodes when the master has committed a transaction that the tablets only prepared."""
+    """Kills the nodes when the master has committed a transaction that tablets only prepared."""
     for statement in [CREATE_LEDGER_TABLE, LEDGER_ROWS, "BEGIN", *PREPARED_CHANGES]:
         connection.execute(statement)
     cluster.pause_nodes("master-0")

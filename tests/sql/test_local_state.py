@@ -19,7 +19,8 @@ def test_size_functions_describe_the_tablets(create_cluster):
 
         def write_until_flushed():
             connection.execute(
-                "INSERT INTO t (note) SELECT repeat(md5(n::text), 30) FROM generate_series(1, 9999) n"
+                "INSERT INTO t (note) SELECT repeat(md5(n::text), 30)"
+                " FROM generate_series(1, 9999) n"
             )
             return fetch_value(connection, "SELECT pg_relation_size('t')") > 0
 
