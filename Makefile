@@ -4,6 +4,8 @@ JOBS ?= $(shell nproc)
 RUN := scripts/with-toolchain
 BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
+# The simulator runs on one thread.
+CTEST_FLAGS_tsan := --exclude-regex ^simulation
 PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 .PHONY: configure build test unit-test sql-test python-package sanitizer-test demo lint format package clean
@@ -16,7 +18,8 @@ build: configure
 
 unit-test: configure
 	$(COMPILE) --target unit_tests
-	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
+	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress \
+	  $(CTEST_FLAGS_$(PRESET))
 
 test: build unit-test
 	$(PYTEST)
