@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <asio/io_context.hpp>
@@ -177,6 +178,46 @@ TEST_F(RealEnvironmentTest, a_relay_keeps_the_role_of_its_caller_and_serves_only
   EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kAdminEcho), FrameKind::kResponse);
   is_allowed = false;
   EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kEcho), std::nullopt);
+}
+
+TEST_F(RealEnvironmentTest, a_relay_for_a_client_takes_no_descriptor_that_storage_needs) {
+  start_server(create_credentials("cluster", PeerRole::kServer));
+  const Address relay_address = find_free_address();
+  RpcServer relay(*server_environment_);
+  relay.serve_as_relay([&](const Address& target) { return target == address_; });
+  check_ok(relay.start_listening(relay_address));
+  const auto environment = check_ok(create_real_environment(
+      {.credentials_directory = create_credentials("cluster", PeerRole::kReadOnly)}));
+  size_t pong_count = 0;
+  size_t closed_count = 0;
+  const auto wait_for_replies = [&](size_t count) {
+    const auto is_complete = [&] { return pong_count + closed_count >= count; };
+    while (!environment->get_loop().run_until(is_complete, 100us)) {
+      server_environment_->get_loop().run_until([] { return false; }, 100us);
+    }
+  };
+  constexpr size_t kConnectionCount = 65;
+  std::vector<std::unique_ptr<Connection>> connections;
+  while (connections.size() < kConnectionCount) {
+    connections.push_back(environment->get_network().open_connection(
+        relay_address,
+        {[&](SharedBytes) { ++pong_count; }, [&](const Error&) { ++closed_count; }}));
+    send_rpc_frame(*connections.back(), {FrameKind::kPing}, {});
+    wait_for_replies(connections.size());
+  }
+
+  // Clients may now use 128 descriptors, which is enough for 64 relayed connections.
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low_limit{256, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low_limit);
+  for (size_t index = 0; index < 2; ++index) {
+    send_rpc_frame(*connections[index], {FrameKind::kRelayTo}, address_);
+    send_rpc_frame(*connections[index], {FrameKind::kPing}, {});
+    wait_for_replies(kConnectionCount + index + 1);
+    EXPECT_EQ(closed_count, 1);
+  }
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 TEST_F(RealEnvironmentTest, refuses_public_address_without_credentials) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/limits.h"
+#include "io/descriptor_budget.h"
 #include "io/route_selector.h"
 #include "io/rpc_frame.h"
 #include "io/rpc_relay.h"
@@ -356,9 +357,11 @@ class RpcServer::Impl {
   }
 
   bool may_relay(const RpcSession& session, const Address& target) const {
-    return !session.is_relayed &&
-           (session.is_admitted || session.get_role() == PeerRole::kServer) && is_allowed_target_ &&
-           is_allowed_target_(target);
+    if (session.is_relayed || !is_allowed_target_ || !is_allowed_target_(target)) return false;
+    if (session.get_role() == PeerRole::kServer) return true;
+    // The outgoing connection may get any descriptor, so every session must have room for one.
+    return session.is_admitted &&
+           2 * sessions_.size() <= DescriptorBudget::read_budget().client_end;
   }
 
   void handle_frame(uint64_t session_id, SharedBytes frame) {
