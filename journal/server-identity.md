@@ -106,7 +106,12 @@ Details that the proof by voters needs:
   elects another leader with the other two. `old_image_of_five.txt` committed two different entries at one index that way. Requiring
   the leader's response would close this case, but not that of a missing candidate with a forgotten vote.
 - The configuration of the best log may be an uncommitted removal, whose removed voter has since led with the claimant
-  (`old_image_and_aborted_removal.txt`). Until a majority of its voters has it, the voters of their other configurations must respond too.
+  (`old_image_and_aborted_removal.txt`). So the voters of the previous configuration must respond too. A response names them, since
+  the image may be older than all of that (`old_image_before_removed_voter.txt`).
+- That wait has to end, because a removed server is usually dead, and a restart forgets the commit index. It first ended once a majority
+  had the removal, but such an entry can still be overwritten (`old_image_and_overwritten_removal.txt`). Now a responder must know it
+  to be committed, or a majority must have it with entries of a term t, and be in term t + 1 at most. A power loss of all voters during
+  repeated failed elections can therefore need the removed server, or `nyala trust-disk`.
 - A tombstone responds with a vote floor and no configuration. If that floor is beyond every reported log, the group may have voters
   that the claimant does not know, so it waits until a member with a longer log contacts it (`old_image_of_old_members.txt`).
 - A response counts even if its sender waits. That keeps a power loss of every machine available, and is wrong only if the sender's
@@ -137,7 +142,7 @@ request. And the replicas of a dropped tablet waited for one that was already de
 On a full disk the clock ceiling advances in its own file while the WAL position stands still. An image from that time passed the boot
 record and reopened closed timestamps, so the record now holds that ceiling too.
 
-**Not covered.** A group with one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
+**Not covered.** An image from when its group had one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
 its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
 
 ## Clock offsets

@@ -270,6 +270,8 @@ class RaftGroup {
     EntryId last_id;
     EntryId vote_floor;
     Configuration configuration;
+    /// Has no members if `configuration` is known to be committed.
+    Configuration previous_configuration;
   };
 
   Leader& get_leader() { return std::get<Leader>(role_); }
@@ -303,6 +305,11 @@ class RaftGroup {
   void send_state_request(ServerId target);
   void send_state_response(ServerId target, uint64_t nonce);
   const Configuration& find_newest_configuration() const;
+  MemberState get_own_state() const;
+  /// True if `holders`, the voters whose last configuration is `configuration`, show that every
+  /// later leader has it.
+  static bool is_irrevocable(const Configuration& configuration,
+                             std::span<const MemberState* const> holders);
   /// Returns the other servers whose kStateResponse is needed.
   std::set<ServerId> list_required_voters() const;
   bool has_verification_quorum() const;

@@ -58,6 +58,7 @@ void encode_message(const RaftMessage& message, std::string& output) {
   if (message.kind == MessageKind::kCopyOffer) writer.write_string(message.configuration);
   if (message.kind == MessageKind::kStateResponse) {
     writer.write_string(message.configuration);
+    writer.write_string(message.previous_configuration);
     writer.write_varint(message.vote_floor.term.value);
     writer.write_varint(message.vote_floor.index.value);
   }
@@ -89,6 +90,7 @@ RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
   if (message.kind == MessageKind::kCopyOffer) message.configuration = reader.read_string();
   if (message.kind == MessageKind::kStateResponse) {
     message.configuration = reader.read_string();
+    message.previous_configuration = reader.read_string();
     message.vote_floor = {Term{read_counter(reader)}, LogIndex{read_counter(reader)}};
   }
   if (message.kind == MessageKind::kAppend) decode_entries(reader, buffer, message, entry_storage);

@@ -36,14 +36,15 @@ enum class MessageKind : uint8_t {
   kCloseRefusal,   ///< `timestamp`.
   kStateRequest,   ///< The sender is unverified. `round` is a nonce.
   /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
-  /// `configuration` (empty without a log) are durable on the sender.
+  /// `configuration` (empty without a log) are durable on the sender. `previous_configuration` is
+  /// empty if `configuration` is known to be committed.
   kStateResponse,
   kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
 };
 
 inline constexpr MessageKind kLastMessageKind = MessageKind::kVerified;
 
-/// A view: it does not own `entries` or `configuration`.
+/// A view: it does not own `entries` or the configurations.
 struct RaftMessage {
   MessageKind kind = MessageKind::kTermNotice;
   Term term;
@@ -53,6 +54,7 @@ struct RaftMessage {
   Timestamp timestamp;
   std::span<const LogEntry> entries;
   std::string_view configuration;
+  std::string_view previous_configuration;
   EntryId vote_floor;
 };
 

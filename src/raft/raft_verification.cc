@@ -11,6 +11,18 @@ namespace nyala {
 
 using enum MessageKind;
 
+namespace {
+
+std::string encode_optional_configuration(const Configuration& configuration) {
+  return configuration.members.empty() ? "" : encode_configuration(configuration);
+}
+
+Configuration decode_optional_configuration(std::string_view encoded) {
+  return decode_configuration(encoded).value_or(Configuration{});
+}
+
+}  // namespace
+
 void RaftGroup::begin_verification() {
   if (!has_verification_quorum()) hard_state_.is_unverified = true;
 }
@@ -50,7 +62,8 @@ void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& 
         .term = message.term,
         .last_id = message.id,
         .vote_floor = message.vote_floor,
-        .configuration = decode_configuration(message.configuration).value_or(Configuration{})};
+        .configuration = decode_optional_configuration(message.configuration),
+        .previous_configuration = decode_optional_configuration(message.previous_configuration)};
     return advance_verification();
   }
   if (message.kind == kVerified) requested_ids_.erase(sender);
@@ -70,13 +83,21 @@ void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
   // The response waits for this record, and so for all entries. A vote floor at an entry that a
   // power loss then removes would block elections forever.
   driver_.persist_state();
-  const std::string configuration =
-      get_configuration().members.empty() ? "" : encode_configuration(get_configuration());
+  const MemberState state = get_own_state();
+  const std::string configuration = encode_optional_configuration(state.configuration);
+  const std::string previous = encode_optional_configuration(state.previous_configuration);
   send_in_term(target, {.kind = kStateResponse,
-                        .id = log_.get_last_id(),
+                        .id = state.last_id,
                         .round = nonce,
                         .configuration = configuration,
-                        .vote_floor = hard_state_.vote_floor});
+                        .previous_configuration = previous,
+                        .vote_floor = state.vote_floor});
+}
+
+RaftGroup::MemberState RaftGroup::get_own_state() const {
+  const LogIndex index = get_configuration().index;
+  return {get_term(), log_.get_last_id(), hard_state_.vote_floor, get_configuration(),
+          index > commit_index_ ? log_.get_configuration_at(index - 1) : Configuration{}};
 }
 
 const Configuration& RaftGroup::find_newest_configuration() const {
@@ -92,17 +113,36 @@ const Configuration& RaftGroup::find_newest_configuration() const {
   return *configuration;
 }
 
+bool RaftGroup::is_irrevocable(const Configuration& configuration,
+                               std::span<const MemberState* const> holders) {
+  return std::ranges::any_of(holders, [&](const MemberState* holder) {
+    if (holder->previous_configuration.members.empty()) return true;
+    // A majority alone is not enough (section 3.6.2). These voters got an entry of `term` before
+    // they could vote for a leader that lacks it, since only a leader of `term` + 1 is later.
+    const Term term = holder->last_id.term;
+    const size_t count = std::ranges::count_if(holders, [&](const MemberState* other) {
+      return other->last_id.term >= term && other->term <= term + 1;
+    });
+    return 2 * count > configuration.count_voters();
+  });
+}
+
 std::set<ServerId> RaftGroup::list_required_voters() const {
   const Configuration& newest = find_newest_configuration();
-  std::vector<const Configuration*> configurations{&newest, &get_configuration()};
-  size_t holder_count = newest.has_voter(server_id_) && get_configuration() == newest;
-  for (const auto& [server_id, state] : member_states_) {
-    if (!newest.has_voter(server_id)) continue;
-    holder_count += state.configuration == newest;
-    configurations.push_back(&state.configuration);
-  }
-  // Until a majority has a removal, the removed voter can lead under the previous configuration.
-  if (2 * holder_count > newest.count_voters()) configurations.resize(1);
+  const MemberState own_state = get_own_state();
+  std::vector<const Configuration*> configurations{&newest, &own_state.configuration};
+  std::vector<const MemberState*> holders;
+  const auto add_state = [&](ServerId server_id, const MemberState& state) {
+    if (!newest.has_voter(server_id)) return;
+    const bool is_holder = state.configuration == newest;
+    if (is_holder) holders.push_back(&state);
+    configurations.push_back(is_holder ? &state.previous_configuration : &state.configuration);
+  };
+  add_state(server_id_, own_state);
+  for (const auto& [server_id, state] : member_states_) add_state(server_id, state);
+  // While a removal can be overwritten, the removed voter can lead under the previous
+  // configuration.
+  if (is_irrevocable(newest, holders)) configurations.resize(1);
   std::set<ServerId> voter_ids;
   for (const Configuration* configuration : configurations) {
     for (const Member& member : configuration->members) {

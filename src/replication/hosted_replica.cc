@@ -428,10 +428,12 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
   }
   if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
   Task send = [this, token = callback_token_, target, message = message,
-               configuration = std::string(message.configuration)]() mutable {
+               configuration = std::string(message.configuration),
+               previous_configuration = std::string(message.previous_configuration)]() mutable {
     // After kCopyNeeded, this would tell the leader that the replica has data again.
     if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
     message.configuration = configuration;
+    message.previous_configuration = previous_configuration;
     context_.transport->send_message(target, tablet_id_, message);
   };
   context_.run_when_durable(*awaited_position, std::move(send));
