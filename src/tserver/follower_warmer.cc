@@ -10,6 +10,8 @@
 namespace nyala {
 namespace {
 
+/// Bounds the work of decoding a plan on the event loop.
+constexpr size_t kMaxPlanBytes = 64 << 10;
 constexpr Duration kMinPause = std::chrono::seconds(1);
 /// The pause after a job is this multiple of its CPU time.
 constexpr int kPauseFactor = 5;
@@ -21,7 +23,7 @@ constexpr Duration kJobTimeout = std::chrono::seconds(20);
 
 void FollowerWarmer::observe_scan(const ScanRequest& request) {
   if (call_token_ || request.snapshot_mode != SnapshotMode::kAtTimestamp ||
-      request.tablets.empty()) {
+      request.tablets.empty() || request.plan.get_size() > kMaxPlanBytes) {
     return;
   }
   EventLoop& loop = resources_.environment.get_loop();

@@ -338,6 +338,22 @@ TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {
   EXPECT_GT(node.get_metric("nyala_scanned_rows_total"), (kScanCount + 1) * initial_row_count);
 }
 
+TEST_F(ReadTest, repeats_no_scan_with_a_large_plan) {
+  start_cluster(6);
+  const Timestamp timestamp = write_keys(0, 600);
+  ScanPlan plan = make_totals_plan();
+  plan.filter = Expression{.kind = ExpressionKind::kIn,
+                           .type = {TypeKind::kBoolean},
+                           .arguments = {make_column(kCountColumn)}};
+  for (int64_t index = 0; index < 10'000; ++index) plan.filter->values.emplace_back(index << 48);
+  const ScanRequest request = make_scan(plan, timestamp);
+  SimulatedNode& node = find_leader();
+  for (int count = 0; count < 300; ++count, run_for(10ms)) {
+    check_ok(run_call<ScanResponse>(node, kScanMethod, request));
+  }
+  EXPECT_EQ(node.get_metric("nyala_warming_scans_total"), 0);
+}
+
 TEST_F(ReadTest, abandons_a_scan_whose_client_has_disconnected) {
   options_.simulation.max_executor_delay = 50ms;
   start_cluster();
