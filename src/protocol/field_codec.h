@@ -7,6 +7,7 @@
 #include <ranges>
 #include <type_traits>
 
+#include "common/limits.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
@@ -137,6 +138,10 @@ class FieldDecoder {
   template <std::ranges::sized_range Range>
   void read_field(Range& values) {
     const size_t count = reader_.read_count();
+    // An ID can have one byte, for which a server builds a state or an error of a hundred.
+    if constexpr (std::same_as<std::ranges::range_value_t<Range>, TabletId>) {
+      require_condition(count <= kMaxTabletsPerCluster);
+    }
     if constexpr (requires { values.reserve(count); }) {
       values.reserve(std::min(count, kMaxReservedElements));
     }

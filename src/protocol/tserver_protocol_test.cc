@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/check.h"
+#include "common/limits.h"
 #include "common/random.h"
 
 namespace nyala {
@@ -98,6 +99,14 @@ TEST(TabletProtocol, rejects_inconsistent_sequence_numbers) {
         WriteIdentity{ClientId{1}, 5, 6}, WriteIdentity{ClientId{1}, 5, 5, 6}}) {
     EXPECT_FALSE(reencode_message(WriteRequest{.writes = {{.identity = identity}}}));
   }
+}
+
+TEST(TabletProtocol, rejects_more_tablets_than_a_cluster_can_have) {
+  std::vector<TabletId> tablet_ids(kMaxTabletsPerCluster, TabletId{1});
+  EXPECT_TRUE(reencode_message(VoterStateRequest{tablet_ids}));
+  tablet_ids.emplace_back(1);
+  EXPECT_FALSE(reencode_message(VoterStateRequest{tablet_ids}));
+  EXPECT_FALSE(reencode_message(LatestSnapshotRequest{1s, tablet_ids}));
 }
 
 TEST(TabletProtocol, requires_one_start_key_per_tablet) {
