@@ -41,3 +41,13 @@ and the memory would still be released only at the end.
   memory now stays in the pressure and fades over the pause.
 - A restarted server reported no pressure until it had caught up, so one that could not catch up never did. The
   exemption now ends after a minute.
+
+## Deadlines
+
+A request's timeout is as short as 250 ms, so that a stalled tablet does not withhold the results of the others. The throttle's delay of up
+to 500 ms counted against it. The server then appended the writes, answered at once that their outcome was unknown, and got them again:
+under overload it logged each such write twice. The timeout now starts at the admission, and the request also carries the client's real
+deadline, which bounds the delay. Refusing every request whose delay exceeds its timeout needs no new field, but still sends the rows twice.
+
+The monitor of the backlog, the throttle and the rules for peers and full disks, which were in four files, are now one `FlowController`. None
+of its causes was removed.

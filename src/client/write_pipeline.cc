@@ -63,6 +63,12 @@ bool is_in_call(const PendingWrite& write, uint64_t call_id) {
          (write.state == WriteState::kInFlight || write.state == WriteState::kFetchingClock);
 }
 
+/// A binding has no timeout of its own.
+MonotonicTime get_deadline(const Submission& submission) {
+  return submission.timeout_timer.is_pending() ? submission.timeout_timer.get_deadline()
+                                               : MonotonicTime::max();
+}
+
 size_t get_buffered_bytes(const Submission& submission) {
   return sizeof(Submission) + submission.operations.get_size() +
          submission.writes.size() * sizeof(PendingWrite);
@@ -332,6 +338,7 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
     Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
     call.list.writes.reserve(writes.size() - index);
     request_.writes.clear();
+    MonotonicTime deadline = call.start_time;
     for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
       PendingWrite& write = *writes[index];
       if (write.state != WriteState::kQueued) continue;
@@ -342,9 +349,11 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
       // A retry record is needed only from the first attempt that may have had an effect.
       if (!write.is_ambiguous) write.first_attempt = *clock;
       request_.writes.push_back(make_tablet_write(write));
+      deadline = std::max(deadline, get_deadline(*write.submission));
       size_bytes += write.operations_size + sizeof(WriteIdentity);
     }
     if (call.list.writes.empty()) break;
+    request_.max_delay = std::min(deadline - call.start_time, ServerPool::kMaxCallDuration);
     start_call(std::move(call), clock ? encode_message(request_)
                                       : encode_message(LatestSnapshotRequest{request_.timeout}));
   }

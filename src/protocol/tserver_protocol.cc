@@ -8,7 +8,7 @@ void visit_fields(auto& codec, MessageOf<TabletWrite> auto& value) {
   codec.code_fields(value.tablet_id, value.identity, value.schema_version, value.operations);
 }
 void visit_fields(auto& codec, MessageOf<WriteRequest> auto& value) {
-  codec.code_fields(value.timeout, value.writes);
+  codec.code_fields(value.timeout, value.writes, value.max_delay);
 }
 void visit_fields(auto& codec, MessageOf<TabletWriteResult> auto& value) {
   codec.code_fields(value.status);

@@ -91,10 +91,14 @@ struct TabletWrite {
 };
 
 struct WriteRequest {
-  /// After this long the server responds with what it has, and kTimedOut for the other writes.
+  /// This long after the admission, the server responds with what it has, and kTimedOut for the
+  /// other writes.
   Duration timeout{};
   /// Several may name one tablet; they are appended in this order.
   std::vector<TabletWrite> writes;
+  /// The time until the client abandons the last of the writes. A request that the server cannot
+  /// admit by then is refused at once.
+  Duration max_delay = std::chrono::minutes(1);
 };
 
 /// The values are part of the wire format: append only.

@@ -62,7 +62,7 @@ MaintenanceCandidate MaintenanceScheduler::make_candidate(const Tablet& tablet, 
   return candidate;
 }
 
-void MaintenanceScheduler::poll_tablets(Timestamp now) {
+Backlog MaintenanceScheduler::poll_tablets(Timestamp now) {
   if (schedules_.size() > registry_.get_tablets().size()) {
     absl::erase_if(schedules_,
                    [&](const auto& entry) { return !registry_.find_tablet(entry.first); });
@@ -77,9 +77,9 @@ void MaintenanceScheduler::poll_tablets(Timestamp now) {
   metrics_.unflushed_bytes.Set(static_cast<double>(backlog.unflushed_bytes));
   backlog.unflushed_bytes += static_cast<uint64_t>(
       get_withheld_share() * static_cast<double>(last_release_.unflushed_bytes));
-  backlog_monitor_.observe_backlog(backlog);
   expire_ranking();
   start_operations();
+  return backlog;
 }
 
 void MaintenanceScheduler::add_to_backlog(const Tablet& tablet, const StoreStatus& status,
@@ -112,11 +112,10 @@ double MaintenanceScheduler::get_withheld_share() const {
          (rate_limit_time_ - last_release_.time);
 }
 
-double MaintenanceScheduler::get_admission_pressure() const {
+double MaintenanceScheduler::get_buffer_pressure() const {
   const double withheld_bytes =
       get_withheld_share() * static_cast<double>(last_release_.buffer_bytes);
-  return std::max(registry_.get_write_pressure(static_cast<size_t>(withheld_bytes)),
-                  backlog_monitor_.get_pressure());
+  return registry_.get_write_pressure(static_cast<size_t>(withheld_bytes));
 }
 
 void MaintenanceScheduler::handle_write_pressure() {

@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "tserver/backlog_monitor.h"
+#include "tserver/flow_controller.h"
 #include "tserver/maintenance_policy.h"
 #include "tserver/maintenance_ranking.h"
 #include "tserver/tablet_registry.h"
@@ -25,15 +25,15 @@ class MaintenanceScheduler {
 
   /// Starts the operations that are due, and advances the log time of idle tablets. Call it every
   /// MaintenanceOptions::poll_interval, with the hybrid clock.
-  void poll_tablets(Timestamp now);
+  Backlog poll_tablets(Timestamp now);
   /// Starts flushes at the end of this event loop iteration, if a slot is free.
   void handle_write_pressure();
   /// Makes the next choice rank all tablets. Call it when the write buffers have changed much.
   void expire_ranking() { is_ranking_expired_ = true; }
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
   bool is_disk_full() const { return is_disk_full_; }
-  /// Returns the write pressure of the buffers, or that of the backlog at the last poll.
-  double get_admission_pressure() const;
+  /// Includes the memory that a flush has released and the rate limit still withholds.
+  double get_buffer_pressure() const;
 
  private:
   struct TabletSchedule {
@@ -94,7 +94,6 @@ class MaintenanceScheduler {
   /// After a resource error, the operation is not tried again before this time.
   std::optional<MonotonicTime> flush_retry_time_;
   MonotonicTime compaction_retry_time_;
-  BacklogMonitor backlog_monitor_;
   /// At the rate limit, the first charged_bytes_ would be written by rate_limit_time_.
   uint64_t charged_bytes_ = 0;
   MonotonicTime rate_limit_time_;

@@ -3,11 +3,9 @@
 
 #include <algorithm>
 
-#include "tserver/backlog_monitor.h"
 #include "tserver/maintenance_policy.h"
 #include "tserver/maintenance_ranking.h"
 #include "tserver/memory_budget.h"
-#include "tserver/write_throttle.h"
 
 namespace nyala {
 namespace {
@@ -88,83 +86,6 @@ TEST(MemoryBudget, reduces_a_large_cache_in_proportion_to_an_excess_that_persist
   EXPECT_NEAR(budget.get_block_cache_bytes({}), 7000 * kMebibyte, kMebibyte);
   for (int step = 0; step < 1000; ++step) budget.observe_resident_bytes(10'000 * kMebibyte, 0, {});
   EXPECT_NEAR(budget.get_block_cache_bytes({}), 2500 * kMebibyte, kMebibyte);
-}
-
-TEST(WriteThrottle, does_not_delay_below_the_throttle_pressure) {
-  WriteThrottle throttle;
-  for (int request = 0; request < 100; ++request) {
-    EXPECT_EQ(throttle.admit_request(kMebibyte, kFlushPressure, {}), MonotonicTime{});
-  }
-  EXPECT_EQ(throttle.admit_request(1, kRejectPressure, {}), std::nullopt);
-}
-
-TEST(WriteThrottle, rejects_instead_of_delaying_for_long) {
-  WriteThrottle throttle;
-  MonotonicTime last_time;
-  while (const auto admission_time = throttle.admit_request(10'000, 0.95, {})) {
-    EXPECT_GE(*admission_time, last_time);
-    last_time = *admission_time;
-  }
-  EXPECT_GT(last_time.time_since_epoch(), WriteThrottle::kMaxDelay / 2);
-  EXPECT_LE(last_time.time_since_epoch(), WriteThrottle::kMaxDelay);
-}
-
-// A writer without a rate limit fills a 100 MB buffer, which flushes drain at a constant rate.
-TEST(WriteThrottle, settles_at_the_flush_rate_without_rejecting) {
-  for (const double flush_bytes_per_second : {2e6, 20e6, 200e6}) {
-    constexpr size_t kRequestBytes = 100'000;
-    WriteThrottle throttle;
-    MonotonicTime now;
-    double buffer_bytes = 0;
-    Duration interval{};
-    for (int request = 0; request < 20'000; ++request) {
-      const auto admission_time = throttle.admit_request(kRequestBytes, buffer_bytes / 100e6, now);
-      ASSERT_TRUE(admission_time);
-      interval = std::max<Duration>(*admission_time - now, 100us);
-      now += interval;
-      buffer_bytes += kRequestBytes - flush_bytes_per_second * (interval / 1.0s);
-    }
-    EXPECT_NEAR(kRequestBytes / (interval / 1.0s) / flush_bytes_per_second, 1, 0.05);
-  }
-}
-
-TEST(BacklogMonitor, rejects_for_unflushed_writes_but_only_delays_for_merges) {
-  BacklogMonitor monitor;
-  monitor.observe_backlog(
-      {.unflushed_bytes = 2 * MaintenanceOptions().max_unflushed_bytes, .merge_backlog = 20});
-  EXPECT_LT(monitor.get_pressure(), kThrottlePressure);
-  monitor.observe_backlog({.unflushed_bytes = BacklogMonitor::kMaxUnflushedBytes});
-  EXPECT_GE(monitor.get_pressure(), kRejectPressure);
-  monitor.observe_backlog({.merge_backlog = 1000});
-  EXPECT_GT(monitor.get_pressure(), kThrottlePressure);
-  EXPECT_LT(monitor.get_pressure(), kRejectPressure);
-}
-
-TEST(BacklogMonitor, does_not_slow_writers_while_a_server_catches_up) {
-  BacklogMonitor monitor;
-  for (uint64_t entry_count = 10'000'000; entry_count > 0; entry_count -= 100'000) {
-    monitor.observe_backlog({.overdue_entry_count = entry_count});
-    EXPECT_LE(monitor.get_pressure(), kThrottlePressure);
-  }
-  EXPECT_EQ(monitor.get_pressure(), 0);
-}
-
-// A writer without a rate limit sends 1 kB entries, which a follower applies at a constant rate.
-TEST(BacklogMonitor, holds_writers_to_the_rate_at_which_a_follower_applies) {
-  constexpr Duration kPollInterval = 250ms;
-  constexpr uint64_t kAppliedCountPerPoll = 2500;
-  BacklogMonitor monitor;
-  WriteThrottle throttle;
-  MonotonicTime now;
-  uint64_t entry_count = 0;
-  for (int poll = 0; poll < 2000; ++poll) {
-    for (const MonotonicTime end = now + kPollInterval; now < end; entry_count += 100) {
-      now = std::max(*throttle.admit_request(100'000, monitor.get_pressure(), now), now + 3ms);
-    }
-    entry_count -= std::min(entry_count, kAppliedCountPerPoll);
-    monitor.observe_backlog({.overdue_entry_count = entry_count});
-  }
-  EXPECT_LT(entry_count, 8 * kAppliedCountPerPoll);
 }
 
 TEST(MaintenancePolicy, orders_flushes_by_pressure_then_log_trimming_then_thresholds) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "common/machine_resources.h"
 #include "protocol/master_conversion.h"
@@ -138,7 +137,7 @@ class TabletServer final : public Server, public TabletService {
 
  private:
   void poll_tablets() {
-    scheduler_.poll_tablets(host_->read_clock());
+    write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
     resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());
     balance_memory();
@@ -149,21 +148,12 @@ class TabletServer final : public Server, public TabletService {
     const uint64_t activity_count =
         registry_.get_apply_count() + read_service_->get_started_count();
     const bool is_idle = std::exchange(last_activity_count_, activity_count) == activity_count &&
-                         scheduler_.get_admission_pressure() < kFlushPressure;
+                         write_service_->get_own_pressure() < kFlushPressure;
     if (release_free_memory_ && budget_.is_reduced() && !(is_idle && budget_.is_small())) {
       environment_.get_executor().submit_task(TaskPriority::kWrite, release_free_memory_);
     }
     environment_.get_loop().start_timer(is_idle ? kIdlePollFactor * poll_interval_ : poll_interval_,
                                         [this] { poll_tablets(); });
-  }
-
-  /// Lets a follower slow its leaders, which are the only servers that can refuse a write.
-  void report_write_pressure() {
-    const double pressure = std::min(scheduler_.get_admission_pressure(), kRejectPressure);
-    // Fewer writes do not help a server whose disk is full.
-    const bool is_reported = pressure >= kThrottlePressure && !scheduler_.is_disk_full();
-    host_->set_write_pressure(is_reported ? static_cast<uint8_t>(std::lround(100 * pressure)) : 0);
-    metrics_.write_pressure.Set(write_service_->get_write_pressure());
   }
 
   void balance_memory() {
@@ -207,7 +197,7 @@ class TabletServer final : public Server, public TabletService {
     metrics_.retry_record_bytes.Set(static_cast<double>(registry_.get_retry_record_bytes()));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
     metrics_.scan_cache_bytes.Set(static_cast<double>(usage.scan_cache_bytes));
-    report_write_pressure();
+    write_service_->report_pressure();
   }
 
   void schedule_memory_sample(size_t used_bytes) {

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMinHeldBytes = 2 << 20;
 constexpr size_t kMaxHeldBytes = 32 << 20;
 
+Duration get_max_delay(const WriteRequest& request) { return request.max_delay; }
+Duration get_max_delay(const TransactionRequest& request) { return request.timeout; }
+
 }  // namespace
 
 WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
@@ -52,38 +55,29 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),
                       .arrival_time = environment_.get_loop().get_monotonic_time()};
-  if (const Result<void> admitted = admit_write(write); !admitted) {
-    return reject_write(write, admitted.error());
+  FlowState state = get_flow_state();
+  if (environment_.should_inject_fault("tserver.write_pressure")) {
+    state.buffer_pressure = 0.8 + environment_.get_random().draw_fraction() / 4;
   }
+  const Result<MonotonicTime> admission_time = flow_.admit_request(
+      write.size_bytes, get_max_delay(std::get<Request>(write.request)), state, write.arrival_time);
+  if (!admission_time) return reject_write(write, admission_time.error());
+  write.admission_time = *admission_time;
   if (write.admission_time > write.arrival_time) metrics_.throttled_writes.Increment();
   queue_.add_write(std::move(write));
 }
 
-double WriteService::get_write_pressure() const {
-  return std::max(
-      scheduler_.get_admission_pressure(),
-      std::min(host_.get_peer_write_pressure() / 100.0, BacklogMonitor::kMaxIndirectPressure));
+FlowState WriteService::get_flow_state() const {
+  return {.buffer_pressure = scheduler_.get_buffer_pressure(),
+          .peer_pressure_percent = host_.get_peer_write_pressure(),
+          .is_disk_full = scheduler_.is_disk_full(),
+          .is_queue_full = queue_.get_queued_bytes() >= budget_.get_throttled_write_bytes()};
 }
 
-Result<void> WriteService::admit_write(ReceivedWrite& write) {
-  if (scheduler_.is_disk_full()) {
-    return make_error(ErrorCode::kDiskFull, "the tablet server's disk is full");
-  }
-  const double pressure = environment_.should_inject_fault("tserver.write_pressure")
-                              ? 0.8 + environment_.get_random().draw_fraction() / 4
-                              : get_write_pressure();
-  const std::optional<MonotonicTime> admission_time =
-      queue_.get_queued_bytes() < budget_.get_throttled_write_bytes()
-          ? throttle_.admit_request(write.size_bytes, pressure, write.arrival_time)
-          : std::nullopt;
-  if (!admission_time) {
-    return make_error(
-        ErrorCode::kResourceExhausted,
-        "writes exceed the maintenance rate: write_pressure={:.2f} memory_limit_bytes={}", pressure,
-        budget_.get_limit_bytes());
-  }
-  write.admission_time = *admission_time;
-  return {};
+void WriteService::report_pressure() {
+  const FlowState state = get_flow_state();
+  host_.set_write_pressure(flow_.get_reported_percent(state));
+  metrics_.write_pressure.Set(flow_.get_write_pressure(state));
 }
 
 void WriteService::reject_write(const ReceivedWrite& write, const Error& error) {
@@ -155,7 +149,7 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
     };
     batch.propose_command(write.get_tablet_id(index), make_payload);
   }
-  batch.wait_for_results(timeout - (write.admission_time - write.arrival_time));
+  batch.wait_for_results(timeout);
 }
 
 void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {

@@ -4,10 +4,10 @@
 
 #include "protocol/tserver_protocol.h"
 #include "tserver/command_batch.h"
+#include "tserver/flow_controller.h"
 #include "tserver/maintenance_scheduler.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/write_queue.h"
-#include "tserver/write_throttle.h"
 
 namespace nyala {
 
@@ -20,15 +20,16 @@ class WriteService {
                TabletRegistry& registry, const MaintenanceScheduler& scheduler,
                const MemoryBudget& budget, TabletServerMetrics& metrics);
 
-  /// Returns the pressure by which it admits writes: the higher of its own and its peers'.
-  double get_write_pressure() const;
+  void observe_backlog(const Backlog& backlog) { flow_.observe_backlog(backlog); }
+  double get_own_pressure() const { return flow_.get_own_pressure(get_flow_state()); }
+  /// Passes the pressure to the peers and to the metrics.
+  void report_pressure();
   size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:
   template <class Request>
   void handle_request(RpcMethod method, const SharedBytes& encoded, RpcResponder responder);
-  /// Sets the admission time, or returns why the request is rejected.
-  Result<void> admit_write(ReceivedWrite& write);
+  FlowState get_flow_state() const;
   void reject_write(const ReceivedWrite& write, const Error& error);
   void propose_request(ReceivedWrite write);
   template <class Batch>
@@ -44,7 +45,7 @@ class WriteService {
   const MemoryBudget& budget_;
   TabletServerMetrics& metrics_;
 
-  WriteThrottle throttle_;
+  FlowController flow_;
   WriteQueue queue_;
 };
 

@@ -118,6 +118,29 @@ TEST_F(OverloadTest, slows_the_leader_down_for_a_follower_whose_maintenance_is_r
   EXPECT_EQ(wait_for_totals(follower, write_keys(0, 1)), (Totals{row_count, row_count + 1}));
 }
 
+TEST_F(OverloadTest, a_delay_is_bounded_by_the_deadline_and_does_not_use_up_the_timeout) {
+  options_.tserver.maintenance.max_bytes_per_second = 1 << 20;
+  start_cluster();
+  const SimulatedNode& leader = find_leader();
+  int64_t row_count = 0;
+  for (; leader.get_metric("nyala_write_pressure") < 0.9; row_count += 50) {
+    write_keys(row_count, 50, 1000);
+  }
+  // The next request waits for as long as this one takes at the admitted rate.
+  write_keys(row_count, 1000, 1000);
+  row_count += 1000;
+  WriteRequest request{.timeout = 20ms, .writes = {make_write(row_count, 1)}, .max_delay = 40ms};
+  const MonotonicTime start_time = cluster_->get_simulation().get_time();
+  const auto refused = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
+  EXPECT_EQ(refused.results[0].failure.value().error.code, ErrorCode::kResourceExhausted);
+  EXPECT_LT(cluster_->get_simulation().get_time() - start_time, 5ms);
+
+  request.max_delay = 1s;
+  const auto delayed = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
+  EXPECT_EQ(delayed.results[0].status, WriteStatus::kApplied);
+  EXPECT_GT(cluster_->get_simulation().get_time() - start_time, 2 * request.timeout);
+}
+
 TEST_F(OverloadTest, admits_writes_evenly_between_rate_limited_flushes) {
   options_.tserver.maintenance.max_bytes_per_second = 1 << 20;
   start_cluster();
