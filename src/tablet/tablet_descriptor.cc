@@ -72,14 +72,15 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
 }
 
 Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
-                                          std::string_view operations) {
+                                          std::string_view operations, const Schema* equal_schema) {
   const auto validate_key = [&](std::string_view key) -> Result<void> {
     if (descriptor.contains_key(key)) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "a key is outside the tablet's partition: table_id={} bucket={}",
                       descriptor.table_id, descriptor.partition.bucket);
   };
-  return validate_operations(descriptor.schema, operations, validate_key);
+  return validate_operations(equal_schema != nullptr ? *equal_schema : descriptor.schema,
+                             operations, validate_key);
 }
 
 }  // namespace nyala

@@ -33,8 +33,9 @@ std::string encode_descriptor(const TabletDescriptor& descriptor);
 Result<TabletDescriptor> decode_descriptor(std::string_view encoded);
 
 /// Checks untrusted operations as validate_operations does, and that the tablet contains each key.
-/// Returns the row count.
+/// Returns the row count. `equal_schema`, unless null, is read instead of `descriptor.schema`.
 Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
-                                          std::string_view operations);
+                                          std::string_view operations,
+                                          const Schema* equal_schema = nullptr);
 
 }  // namespace nyala

@@ -20,16 +20,16 @@ Result<void> check_schema_version(const TabletDescriptor& descriptor, TabletId t
 }
 
 Result<void> append_write(std::string& output, const TabletDescriptor& descriptor,
-                          const TabletWrite& write) {
+                          const Schema& schema, const TabletWrite& write) {
   RETURN_IF_ERROR(check_schema_version(descriptor, write.tablet_id, write.schema_version));
-  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view()));
+  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view(), &schema));
   append_command(
       output, WriteCommand{write.identity, descriptor.schema.version, write.operations.get_view()});
   return {};
 }
 
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
-                         const TransactionHeader& header, TabletStep step) {
+                         const Schema& schema, const TransactionHeader& header, TabletStep step) {
   if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
     RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
   } else {
@@ -42,7 +42,7 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
       return make_error(ErrorCode::kInvalidArgument, "malformed operation group: tablet_id={}",
                         step.tablet_id);
     }
-    RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
+    RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations, &schema));
     if (step.schema_version != descriptor.schema.version) {
       RETURN_IF_ERROR(validate_outdated_group(descriptor.schema, group));
     }
@@ -74,18 +74,19 @@ std::string_view ReceivedWrite::get_operations(size_t index) const {
 }
 
 Result<void> ReceivedWrite::append_payload(std::string& output, size_t index,
-                                           const TabletDescriptor& descriptor) const {
+                                           const TabletDescriptor& descriptor,
+                                           const Schema& schema) const {
   if (const auto* writes = std::get_if<WriteRequest>(&request)) {
-    return append_write(output, descriptor, writes->writes[index]);
+    return append_write(output, descriptor, schema, writes->writes[index]);
   }
   const auto& transaction = std::get<TransactionRequest>(request);
-  return append_step(output, descriptor, transaction.header, transaction.steps[index]);
+  return append_step(output, descriptor, schema, transaction.header, transaction.steps[index]);
 }
 
 Result<SharedBytes> ReceivedWrite::make_compressed_payload(
     size_t index, const TabletDescriptor& descriptor) const {
   std::string payload;
-  RETURN_IF_ERROR(append_payload(payload, index, descriptor));
+  RETURN_IF_ERROR(append_payload(payload, index, descriptor, descriptor.schema));
   return compress_payload(payload);
 }
 
@@ -110,7 +111,11 @@ Result<SharedBytes> PayloadBuilder::make_payload(size_t index, const TabletDescr
   if (is_prepared(index)) return *std::move(write_.payloads[index]);
   const auto output = is_shared(index) ? shared_payloads_ : std::make_shared<std::string>();
   const size_t offset = output->size();
-  RETURN_IF_ERROR(write_.append_payload(*output, index, descriptor));
+  if (schema_source_ == nullptr || schema_source_->table_id != descriptor.table_id ||
+      schema_source_->schema.version != descriptor.schema.version) {
+    schema_source_ = &descriptor;
+  }
+  RETURN_IF_ERROR(write_.append_payload(*output, index, descriptor, schema_source_->schema));
   return SharedBytes(output, std::string_view(*output).substr(offset));
 }
 

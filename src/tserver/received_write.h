@@ -16,9 +16,10 @@ struct ReceivedWrite {
   size_t get_command_count() const;
   TabletId get_tablet_id(size_t index) const;
   std::string_view get_operations(size_t index) const;
-  /// Validates a command and appends the payload of its log entry.
-  Result<void> append_payload(std::string& output, size_t index,
-                              const TabletDescriptor& descriptor) const;
+  /// Validates a command and appends the payload of its log entry. `schema` equals the
+  /// descriptor's.
+  Result<void> append_payload(std::string& output, size_t index, const TabletDescriptor& descriptor,
+                              const Schema& schema) const;
   Result<SharedBytes> make_compressed_payload(size_t index,
                                               const TabletDescriptor& descriptor) const;
 
@@ -37,7 +38,7 @@ class PayloadBuilder {
  public:
   explicit PayloadBuilder(ReceivedWrite& write);
 
-  /// Call it at most once for each index.
+  /// Call it at most once for each index. `descriptor` must outlive the later calls.
   Result<SharedBytes> make_payload(size_t index, const TabletDescriptor& descriptor);
 
  private:
@@ -45,6 +46,9 @@ class PayloadBuilder {
   bool is_shared(size_t index) const;
 
   ReceivedWrite& write_;
+  /// Every tablet has a copy of its table's schema. One serves the whole request, and so stays in
+  /// the CPU's cache.
+  const TabletDescriptor* schema_source_ = nullptr;
   /// Never grows past its capacity, so the slices stay valid.
   const std::shared_ptr<std::string> shared_payloads_ = std::make_shared<std::string>();
 };
