@@ -34,12 +34,6 @@ std::vector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
   return chunks;
 }
 
-/// True if a range that a row lacks, or a tablet that refuses staged rows, may have been replaced.
-bool has_newer_version(const Table& table) {
-  const Result<TableHandle> current = get_backend_client().open_table(table.id);
-  return current && (*current)->schema.version > table.schema.version;
-}
-
 /// Adds to `tables` those that it lacks.
 Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
                                  std::map<Oid, TableHandle>& tables, CommitOptions options) {
@@ -52,11 +46,7 @@ Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk
     const Result<void> result = get_backend_client().add_writes(
         *cluster_transaction, table, *buffer.load_batch(*chunk), chunk->options.allowed_outcomes);
     if (result) continue;
-    const ErrorCode code = result.error().code;
-    if (code == ErrorCode::kSchemaMismatch ||
-        (code == ErrorCode::kNotFound && has_newer_version(*table))) {
-      return std::unexpected(result.error());
-    }
+    if (result.error().code == ErrorCode::kSchemaMismatch) return std::unexpected(result.error());
     throw_submission_error(chunk->relation_id, *table, result.error());
   }
   return get_backend_client().commit_writes(*cluster_transaction, std::move(options));
