@@ -45,6 +45,9 @@ QUERIES = {
         WHERE state = 'paid' AND seat_class = 'box' GROUP BY 1""",
     "large_dimension": """SELECT tier, count(*), sum(amount)
         FROM bookings JOIN accounts USING (account_id) GROUP BY 1""",
+    "outer_dimension": """SELECT venue_number, count(booking_id), sum(amount)
+        FROM generate_series(0, 299) AS venues (venue_number)
+        LEFT JOIN bookings ON venue_id = venue_number GROUP BY 1""",
     "newest_with_name": """SELECT booking_id, display_name, state
         FROM bookings LEFT JOIN accounts USING (account_id)
         ORDER BY booked_at DESC, booking_id LIMIT 100""",

@@ -384,6 +384,36 @@ SHARED_CTE_QUERIES = [
         "SELECT a.id, b.id FROM part a JOIN part b ON a.medium = b.id WHERE a.flag",
     ]
 ]
+# The servers cannot perform most of these joins, so they aggregate `samples` first.
+AGGREGATED_JOIN_QUERIES = [
+    f"SELECT {keys} {aggregates} FROM {source} {condition} {grouping}"
+    for source in [
+        "depots d LEFT JOIN samples s ON s.depot_id = d.depot_id AND <boolean>",
+        "depots d LEFT JOIN samples s USING (depot_id)",
+        "samples s RIGHT JOIN tariffs d ON s.depot_id = d.depot_id AND small > 0",
+        "samples s FULL JOIN tariffs d ON s.depot_id = d.depot_id AND flag",
+        "samples s LEFT JOIN depots d ON small > d.fee AND flag",
+        "tariffs t LEFT JOIN (samples s JOIN depots d ON small < fee AND <boolean>)"
+        " ON t.depot_id = s.depot_id AND flag",
+        "depots d LEFT JOIN samples s ON small = fee JOIN tariffs t ON flag IS NULL OR small = 1",
+        "(SELECT country, max(fee) fee FROM depots GROUP BY 1) d, samples s",
+        "(SELECT country, max(fee) fee FROM depots GROUP BY 1) d JOIN samples s ON small = fee",
+    ]
+    for condition in ("", "WHERE flag IS NOT TRUE", "WHERE code > 'a' AND d.country <> 'Japan'")
+    for keys, grouping in [
+        ("", ""),
+        ("d.country,", "GROUP BY 1 HAVING count(*) > 1"),
+        ("d.country, flag, GROUPING(flag),", "GROUP BY ROLLUP (1, 2)"),
+        ("date_trunc('century', started),", "GROUP BY 1"),
+    ]
+    for aggregates in [
+        "count(*), count(id), sum(price * small), avg(medium), min(label), max(d.country)",
+        "count(*) FILTER (WHERE small > 0), sum(coalesce(small, 5)), count(1)",
+        "sum(measure), avg(rate) FILTER (WHERE flag), count(DISTINCT code), bool_or(small IS NULL)",
+        "count(*), count(d.country)",
+        "<aggregate>",
+    ]
+]
 COMPOSITE_QUERIES = {
     "lookup": LOOKUP_QUERIES,
     "limited_join": LIMITED_JOIN_QUERIES,
@@ -425,8 +455,8 @@ class QueryGenerator:
         limit, offset = self.random.randint(1, 30), self.random.randint(0, 2)
         return f" ORDER BY {keys} LIMIT {limit} OFFSET {offset}"
 
-    def generate_composite_query(self, kind):
-        template = self.random.choice(COMPOSITE_QUERIES[kind])
+    def generate_composite_query(self, templates):
+        template = self.random.choice(templates)
         template = template.replace("<source>", self.random.choice(SOURCES))
         template = re.sub("<aggregate>", lambda _: self.random.choice(AGGREGATES), template)
         return self.expand_template(template, 2)

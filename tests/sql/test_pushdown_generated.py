@@ -4,7 +4,7 @@ import os
 from collections import Counter
 
 import pytest
-from sql.query_generator import COMPOSITE_QUERIES, QueryGenerator
+from sql.query_generator import AGGREGATED_JOIN_QUERIES, COMPOSITE_QUERIES, QueryGenerator
 from sql.reference_tables import TIME_ZONES
 from sql.test_read_scans import use_new_role
 
@@ -33,12 +33,28 @@ def test_generated_composite_queries_agree_with_heap_tables(sample_tables, kind,
     generator = QueryGenerator(seed)
     compared_count = 0
     for _ in range(QUERY_COUNT // 2):
-        query = generator.generate_composite_query(kind)
+        query = generator.generate_composite_query(COMPOSITE_QUERIES[kind])
         expected = sample_tables.get_expected_outcome(query)
         if not isinstance(expected, str):
             sample_tables.assert_same_outcome(query, expected)
             compared_count += 1
     assert compared_count > QUERY_COUNT / 4
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_generated_joins_agree_when_aggregated_first(sample_tables, seed):
+    generator = QueryGenerator(seed)
+    rewritten_count = 0
+    # Only an expensive plan is compared with its second form.
+    with sample_tables.use_setting("cpu_tuple_cost", "10"):
+        for _ in range(QUERY_COUNT):
+            query = generator.generate_composite_query(AGGREGATED_JOIN_QUERIES)
+            expected = sample_tables.get_expected_outcome(query)
+            if isinstance(expected, str):
+                continue
+            sample_tables.assert_same_outcome(query, expected)
+            rewritten_count += "column1" in str(sample_tables.explain_query(query))
+    assert rewritten_count > QUERY_COUNT / 20
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -1,8 +1,10 @@
 """The number of requests and of received rows stays small, whatever the planner estimates."""
 
+import psycopg
 import pytest
 from cluster_control import wait_until
 from sql.reference_tables import ReferenceTables
+from sql.test_read_scans import use_new_role
 
 ROW_COUNT = 40_000
 
@@ -69,6 +71,11 @@ def test_lookups_share_requests(tables, query):
             " JOIN visits ON amount > n AND amount < n + 3",
             50,
         ),
+        (
+            "SELECT n, count(*), count(id), avg(amount) FROM generate_series(40, 60) n"
+            " LEFT JOIN visits ON site <= n AND amount > 5 GROUP BY 1",
+            50,
+        ),
         ("SELECT DISTINCT ON (site) id FROM visits ORDER BY site, amount DESC, id", 200),
         (
             "SELECT id FROM (SELECT id, rank() OVER (PARTITION BY site ORDER BY amount) n"
@@ -111,6 +118,18 @@ def test_key_that_fails_for_an_unreached_row_causes_no_fallback(tables):
         " FROM visits a WHERE id < 500"
     )
     assert sum_property(tables, query, "Fallbacks") == 0
+
+
+def test_aggregation_before_a_join_checks_privileges(tables):
+    query = "SELECT n, sum(amount) FROM generate_series(1, 60) n"
+    query += " LEFT JOIN visits ON site = n GROUP BY 1"
+    with (
+        tables.use_setting("cpu_tuple_cost", "10"),
+        use_new_role(tables, "GRANT SELECT (site) ON visits TO {role}"),
+    ):
+        assert tables.classify_execution(query.replace("sum(amount)", "count(*)")) == "pushed"
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            tables.connection.execute(query)
 
 
 def test_lookup_sees_the_writes_of_its_transaction(session):

@@ -10,7 +10,7 @@ from cluster_control import wait_until
 EVENT_COUNT = 40_000
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def event_tables(sample_tables):
     rows = ((f"device{index % 400}", index // 400, "x" * 200) for index in range(EVENT_COUNT))
     columns = "device text, sequence integer, body text, PRIMARY KEY (device, sequence)"

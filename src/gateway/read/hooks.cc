@@ -47,7 +47,9 @@ PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_optio
   rewrite_for_pushdown(query);
   const bool reads_ahead = can_read_ahead(query);
   const bool previous_value = std::exchange(is_read_ahead_planned, reads_ahead);
-  PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
+  PlannedStmt* planned = plan_cheaper_form(query, [&](Query* form) {
+    return next_planner(form, query_string, cursor_options, parameters);
+  });
   is_read_ahead_planned = previous_value;
   if (reads_ahead) add_read_ahead_nodes(planned);
   return planned;

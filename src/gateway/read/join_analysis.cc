@@ -164,7 +164,7 @@ void add_joined_inputs(const ScanSource& source, ScanPath& scan) {
   foreach_ptr(JoinedInput, input, source.joins) {
     Path* path = input->relation->cheapest_total_path;
     scan.base.custom_paths = lappend(scan.base.custom_paths, path);
-    scan.base.path.startup_cost += path->total_cost;
+    scan.base.path.startup_cost += path->total_cost + path->rows * kJoinedRowCost;
     description.join_types = lappend_int(description.join_types, input->type);
     description.join_keys = lappend(description.join_keys, input->keys);
     description.joined_keys = lappend(description.joined_keys, input->joined_keys);

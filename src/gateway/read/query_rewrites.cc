@@ -15,11 +15,10 @@ extern "C" {
 namespace nyala {
 namespace {
 
-bool is_builtin_comparison(Oid operator_id) {
-  constexpr std::array<std::string_view, 6> kNames = {"=", "<>", "<", "<=", ">", ">="};
-  return operator_id < FirstGenbkiObjectId &&
-         std::ranges::contains(kNames, std::string_view(get_opname(operator_id)));
-}
+/// About 20 ms. A cheaper plan has little to gain from a second form.
+constexpr Cost kMinReplannedCost = 2000;
+/// The number of groups is a rough estimate, so the alternative must seem clearly better.
+constexpr double kMaxAlternativeCostRatio = 0.7;
 
 /// True for a query that selects columns of one Nyala table, perhaps with a condition.
 bool is_plain_table_scan(const Query* query) {
@@ -121,7 +120,44 @@ bool rewrite_levels(Node* node, Query* statement) {
   return query_tree_walker(query, rewrite_levels, statement, 0);
 }
 
+bool has_aggregated_join(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker(node, has_aggregated_join, nullptr);
+  return may_aggregate_before_joins(castNode(Query, node)) ||
+         query_tree_walker(castNode(Query, node), has_aggregated_join, nullptr, 0);
+}
+
+bool aggregate_levels(Node* node, bool* has_changed) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker(node, aggregate_levels, has_changed);
+  *has_changed |= aggregate_before_joins(castNode(Query, node));
+  return query_tree_walker(castNode(Query, node), aggregate_levels, has_changed, 0);
+}
+
 }  // namespace
+
+bool is_builtin_comparison(Oid operator_id) {
+  constexpr std::array<std::string_view, 6> kNames = {"=", "<>", "<", "<=", ">", ">="};
+  return operator_id < FirstGenbkiObjectId &&
+         std::ranges::contains(kNames, std::string_view(get_opname(operator_id)));
+}
+
+PlannedStmt* plan_cheaper_form(Query* statement,
+                               absl::FunctionRef<PlannedStmt*(Query*)> plan_query) {
+  if (statement->commandType != CMD_SELECT ||
+      !has_aggregated_join(reinterpret_cast<Node*>(statement), nullptr)) {
+    return plan_query(statement);
+  }
+  Query* alternative = castNode(Query, copyObjectImpl(statement));
+  PlannedStmt* planned = plan_query(statement);
+  const Cost cost = planned->planTree->total_cost;
+  bool has_changed = false;
+  if (cost >= kMinReplannedCost)
+    aggregate_levels(reinterpret_cast<Node*>(alternative), &has_changed);
+  if (!has_changed) return planned;
+  PlannedStmt* other = plan_query(alternative);
+  return other->planTree->total_cost < cost * kMaxAlternativeCostRatio ? other : planned;
+}
 
 void rewrite_for_pushdown(Query* statement) {
   rewrite_levels(reinterpret_cast<Node*>(statement), statement);

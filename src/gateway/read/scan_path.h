@@ -13,6 +13,8 @@ namespace nyala {
 /// servers, and a row that the servers examine in parallel.
 inline constexpr Cost kRoundTripCost = 20;
 inline constexpr Cost kRemoteRowCost = 0.0001;
+/// A row of a joined input, which is encoded and sent to every server.
+inline constexpr Cost kJoinedRowCost = 0.1;
 /// One of many keys that share a round trip.
 inline constexpr Cost kBatchedKeyCost = 0.1;
 

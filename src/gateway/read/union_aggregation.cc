@@ -1,6 +1,7 @@
 // Defines aggregate_union_branches of query_rewrites.h.
 #include "gateway/read/aggregate_rewrite.h"
 #include "gateway/read/aggregate_translation.h"
+#include "gateway/read/partial_aggregation.h"
 #include "gateway/read/query_rewrites.h"
 #include "gateway/relation_table.h"
 
@@ -14,9 +15,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-/// The range table index of the union in the query, and of a branch in the query that wraps it.
-constexpr int kInputIndex = 1;
 
 /// True for a tree of UNION ALL whose branches need no conversion.
 bool is_plain_union(const Node* node, const Query* query) {
@@ -104,48 +102,11 @@ Node* divide_aggregates(Node* node, AggregateDivision* division) {
   return result;
 }
 
-List* make_target_list(List* expressions) {
-  List* entries = NIL;
-  foreach_ptr(Expr, expression, expressions) {
-    const auto number = static_cast<AttrNumber>(list_length(entries) + 1);
-    entries = lappend(entries, makeTargetEntry(static_cast<Expr*>(copyObjectImpl(expression)),
-                                               number, psprintf("column%d", number), false));
-  }
-  return entries;
-}
-
-void set_column_names(RangeTblEntry* entry) {
-  List* names = NIL;
-  foreach_node(TargetEntry, output, entry->subquery->targetList) {
-    names = lappend(names, makeString(output->resname));
-  }
-  entry->eref = makeAlias(entry->eref->aliasname, names);
-  entry->alias = nullptr;
-}
-
-/// Wraps the branch in a query that applies `condition` and groups by the first outputs.
-void aggregate_branch(RangeTblEntry* branch, Node* condition, List* outputs, int key_count) {
+/// Wraps the branch in a query that applies `condition` and computes `outputs`.
+void aggregate_branch(RangeTblEntry* branch, Node* condition, List* outputs) {
   auto* input = static_cast<RangeTblEntry*>(copyObjectImpl(branch));
   IncrementVarSublevelsUp(reinterpret_cast<Node*>(input->subquery), 1, 1);
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = kInputIndex;
-  Query* query = makeNode(Query);
-  query->commandType = CMD_SELECT;
-  query->canSetTag = true;
-  query->rtable = lappend(NIL, input);
-  query->jointree =
-      makeFromExpr(lappend(NIL, reference), static_cast<Node*>(copyObjectImpl(condition)));
-  query->targetList = make_target_list(outputs);
-  query->hasAggs = list_length(outputs) > key_count;
-  for (int index = 0; index < key_count; ++index) {
-    TargetEntry* key = list_nth_node(TargetEntry, query->targetList, index);
-    SortGroupClause* clause = makeNode(SortGroupClause);
-    clause->tleSortGroupRef = key->ressortgroupref = index + 1;
-    get_sort_group_operators(exprType(reinterpret_cast<Node*>(key->expr)), false, true, false,
-                             &clause->sortop, &clause->eqop, nullptr, &clause->hashable);
-    query->groupClause = lappend(query->groupClause, clause);
-  }
-  branch->subquery = query;
+  branch->subquery = make_grouped_query(input, condition, outputs);
   set_column_names(branch);
 }
 
@@ -200,7 +161,7 @@ void aggregate_union_branches(Query* query) {
   foreach_node(RangeTblEntry, branch, operation->rtable) {
     // The query of a view may have other entries, which only carry permissions.
     if (branch->rtekind != RTE_SUBQUERY) continue;
-    aggregate_branch(branch, condition, division.outputs, list_length(division.keys));
+    aggregate_branch(branch, condition, division.outputs);
   }
   set_union_types(operation->setOperations, division.outputs);
   const Node* first_branch = operation->setOperations;
