@@ -370,6 +370,8 @@ Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
   return true;
 }
 
+Duration FanOut::get_elapsed_time() const { return context_.scheduler.get_time() - start_time_; }
+
 std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions) const {
   std::vector<TabletId> ids;
   ids.reserve(positions.size());

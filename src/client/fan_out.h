@@ -71,6 +71,10 @@ class FanOut {
   /// Requires a tablet that the current call has claimed.
   uint32_t get_position(TabletId id) { return *find_position(id); }
   std::span<const uint32_t> get_current_positions() const { return current_call_->positions; }
+  const Address& get_current_address() const { return current_call_->server->address; }
+  /// Both count from start_calls.
+  Duration get_current_call_start() const { return current_call_->start_time - start_time_; }
+  Duration get_elapsed_time() const;
   std::vector<TabletId> get_tablet_ids(std::span<const uint32_t> positions) const;
   const TabletSet& get_tablet_set() const { return tablets_; }
 

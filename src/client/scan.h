@@ -49,6 +49,25 @@ struct ScanOptions {
   bool is_incremental = false;
 };
 
+/// Where the time of a scan went. A row stream reports only snapshot_choice.
+struct ScanTiming {
+  Duration get_total_time() const {
+    return snapshot_choice + retry_delay + snapshot_wait + queue_wait + scan_time + network_time;
+  }
+
+  /// Zero if the snapshot was given, or if the only leader chose it.
+  Duration snapshot_choice{};
+  /// The rest describes the response that arrived last.
+  Address last_server;
+  /// The time of earlier attempts, for a call that was retried or hedged.
+  Duration retry_delay{};
+  Duration snapshot_wait{};
+  Duration queue_wait{};
+  Duration scan_time{};
+  /// The rest of the call, which includes the time that the response waited for the client.
+  Duration network_time{};
+};
+
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan
 /// sorts. A scan that lasts some seconds leases its snapshot. Destroying a scanner cancels it
 /// without a callback, and is allowed inside its callback.
@@ -61,6 +80,7 @@ class Scanner {
   virtual void read_batch(Callback<std::optional<ColumnBatch>> on_batch) = 0;
   /// Valid once read_batch has succeeded. Zero if a scan of the latest snapshot needed no tablet.
   virtual Timestamp get_timestamp() const = 0;
+  virtual const ScanTiming& get_timing() const = 0;
 };
 
 struct ScanResult {

@@ -1,5 +1,7 @@
 #include "client/scan_calls.h"
 
+#include <algorithm>
+
 #include "client/context.h"
 
 namespace nyala::client_internal {
@@ -57,9 +59,21 @@ Result<std::vector<TabletError>> MergedRead::handle_response(const Result<Shared
   ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.covered_tablets));
   if (is_claimed && !response.covered_tablets.empty()) {
     RETURN_IF_ERROR(accept_timestamp(response.snapshot));
+    record_timing(response);
     RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result.get_view()));
   }
   return std::move(response.errors);
+}
+
+void MergedRead::record_timing(const ScanResponse& response) {
+  timing_.last_server = get_current_address();
+  timing_.retry_delay = get_current_call_start();
+  timing_.snapshot_wait = response.snapshot_wait;
+  timing_.queue_wait = response.queue_wait;
+  timing_.scan_time = response.scan_time;
+  timing_.network_time = std::max(get_elapsed_time() - timing_.retry_delay - timing_.snapshot_wait -
+                                      timing_.queue_wait - timing_.scan_time,
+                                  Duration());
 }
 
 ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,

@@ -48,12 +48,16 @@ class MergedRead : public ReadFanOut {
     return merger_.plan_next_round(plan);
   }
   Result<ColumnBatch> take_result() { return merger_.take_result(); }
+  const ScanTiming& get_timing() const { return timing_; }
 
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
 
+  void record_timing(const ScanResponse& response);
+
   ScanMerger merger_;
+  ScanTiming timing_;
 };
 
 /// The unread rest of one tablet.

@@ -159,14 +159,15 @@ void TableScanner::choose_snapshot() {
 void TableScanner::start_choice() {
   stop_reading();
   is_preparing_ = true;
-  choice_ =
-      std::make_unique<SnapshotChoice>(context_, TabletSet{{bound_plan_->get_routes()}, tablets_},
-                                       get_retry_timeout(), [this](const Result<void>& result) {
-                                         if (!result) return handle_read_failure(result.error());
-                                         const Timestamp timestamp = choice_->get_timestamp();
-                                         stop_reading();
-                                         start_reading(SnapshotMode::kAtTimestamp, timestamp);
-                                       });
+  choice_ = std::make_unique<SnapshotChoice>(
+      context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
+      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
+        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
+        if (!result) return handle_read_failure(result.error());
+        const Timestamp timestamp = choice_->get_timestamp();
+        stop_reading();
+        start_reading(SnapshotMode::kAtTimestamp, timestamp);
+      });
 }
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
@@ -191,6 +192,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
 void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
+  timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
   if (const std::optional<ScanPlan> next_plan = merged_read_->plan_next_round(plan_)) {
     return start_next_round(*next_plan);
   }

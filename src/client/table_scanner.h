@@ -24,6 +24,7 @@ class TableScanner : public Scanner {
 
   void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
   Timestamp get_timestamp() const override { return timestamp_; }
+  const ScanTiming& get_timing() const override { return timing_; }
 
   /// Returns what read_batch would deliver, if that needs no waiting.
   std::optional<BatchResult> poll_batch();
@@ -59,6 +60,7 @@ class TableScanner : public Scanner {
   std::vector<RemoteTablet*> tablets_;
   bool uses_stream_ = false;
   Timestamp timestamp_;
+  ScanTiming timing_;
 
   /// Waiting for the master or for the choice of the snapshot.
   bool is_preparing_ = false;

@@ -50,7 +50,8 @@ void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
-                    value.partial_result, value.catalog_commit_time);
+                    value.partial_result, value.catalog_commit_time, value.snapshot_wait,
+                    value.queue_wait, value.scan_time);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes);

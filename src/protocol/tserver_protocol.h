@@ -237,6 +237,10 @@ struct ScanResponse {
   /// The latest commit timestamp of a transaction with DDL on these tablets. A gateway must not
   /// show its rows under an older catalog.
   Timestamp catalog_commit_time;
+  /// The server's time: until the snapshot was safe, then until a thread began, and from then on.
+  Duration snapshot_wait{};
+  Duration queue_wait{};
+  Duration scan_time{};
 };
 
 /// Reads the next rows of a row stream. The server keeps no state between requests.

@@ -37,8 +37,11 @@ void FollowerWarmer::observe_scan(const ScanRequest& request) {
   const std::vector<TabletId> tablet_ids = list_followers(*tablet->get_descriptor(), *plan);
   if (tablet_ids.empty()) return;
   call_token_ = std::make_shared<bool>();
+  // A hit would touch no page, and a failover scans other sets of tablets than entries would cover.
+  plan->allows_scan_cache = false;
   auto on_executed = [this, tablet_ids, schema_version = request.schema_version,
-                      plan = request.plan](const ReadGrant& grant, Timestamp) {
+                      plan = SharedBytes(encode_scan_plan(*plan))](const ReadGrant& grant,
+                                                                   Timestamp) {
     start_job(tablet_ids, grant, schema_version, plan);
   };
   host_.wait_until_safe(tablet_ids, request.timestamp, kSnapshotTimeout,

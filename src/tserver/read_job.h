@@ -64,6 +64,7 @@ struct ReadInput {
   bool runs_on_event_loop = false;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
+  Duration snapshot_wait{};
 };
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.
@@ -143,6 +144,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void set_remaining_time(Duration time) { remaining_nanoseconds_ = time.count(); }
   /// True if so many tasks wait for a thread that a further worker would only add a merge.
   bool is_executor_saturated() const;
+  Duration get_elapsed_time() const {
+    return resources_.environment.get_loop().get_monotonic_time() - start_time_;
+  }
   /// The CPU time of the steps that have ended.
   Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
 

@@ -228,6 +228,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .server_clock = host_.read_clock(),
                   .snapshot = grant.timestamp,
                   .errors = convert_refusals(grant.refusals)};
+  input.snapshot_wait = read.snapshot_wait;
   input.runs_on_event_loop = read.may_be_point_read;
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);

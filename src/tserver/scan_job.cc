@@ -58,6 +58,7 @@ class ScanJob final : public ReadJob {
   Result<void> merge_state(ScanExecutor executor);
 
   const SharedBytes encoded_plan_;
+  Duration queue_wait_{};
   std::shared_ptr<const CompiledPlan> plan_;
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
@@ -142,6 +143,7 @@ class ScanJob::Worker final : public ReadWorker {
 };
 
 Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
+  queue_wait_ = get_elapsed_time();
   const std::vector<ReadTarget>& targets = get_input().targets;
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
@@ -277,6 +279,9 @@ Result<std::string> ScanJob::encode_response() {
                       "the scan's result on one server has {} bytes; the limit is {}",
                       response.partial_result.get_size(), kMaxResultBytes);
   }
+  response.snapshot_wait = input.snapshot_wait;
+  response.queue_wait = queue_wait_;
+  response.scan_time = get_elapsed_time() - queue_wait_;
   return encode_message(response);
 }
 

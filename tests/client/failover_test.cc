@@ -150,6 +150,19 @@ TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_t
   restart_client();
 }
 
+TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
+  SimulatedNode& node = find_leader(0);
+  node.get_machine().set_executor_delay(10ms);
+  const auto scanner = client_->open_scanner(table_, count_plan_);
+  const MonotonicTime start_time = get_time();
+  check_ok(read_batch(*scanner));
+  const ScanTiming& timing = scanner->get_timing();
+  EXPECT_EQ(timing.last_server, node.get_address());
+  EXPECT_GE(timing.queue_wait, 10ms);
+  EXPECT_GT(timing.snapshot_choice, 0ms);
+  EXPECT_LT(std::chrono::abs(get_time() - start_time - timing.get_total_time()), 100us);
+}
+
 TEST_F(FailoverTest, a_slow_hedge_does_not_void_the_original_response) {
   const TableHandle routes = client_->get_current_routes(table_);
   const std::vector<Address>& replicas = routes->tablets[0].replicas;

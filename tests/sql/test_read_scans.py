@@ -52,6 +52,13 @@ def test_nested_loop_looks_up_keys(event_tables):
         assert event_tables.explain_query(query)[-1]["Rows Received"] == 2
 
 
+def test_explains_where_the_time_of_a_scan_went(event_tables):
+    node = event_tables.explain_query("SELECT count(*) FROM events")[-1]
+    stages = ("Earlier Attempts", "Snapshot Wait", "Queue Wait", "Scan Time", "Network Time")
+    assert node["Last Server"].startswith("127.")
+    assert 0 < sum(node[stage] for stage in stages) <= node["Actual Total Time"]
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -11,6 +11,7 @@
 
 extern "C" {
 #include <commands/explain_format.h>
+#include <commands/explain_state.h>
 }
 
 namespace nyala {
@@ -137,6 +138,10 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
     const std::string cause = explain_expired_snapshot(node_.ss.ps.state);
     if (!cause.empty()) batch.error().message += ": " + cause;
   }
+  if (const ScanTiming& timing = scanner_->get_timing();
+      timing.get_total_time() > timing_.get_total_time()) {
+    timing_ = timing;
+  }
   if (batch && *batch) {
     received_row_count_ += (*batch)->row_count;
   } else {
@@ -227,6 +232,20 @@ void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainS
     ExplainPropertyUInteger("Requests", nullptr, scan.get_request_count(), output);
   }
   if (fallback_count != 0) ExplainPropertyUInteger("Fallbacks", nullptr, fallback_count, output);
+  if (!output->timing) return;
+  const auto explain_time = [output](const char* label, Duration time) {
+    ExplainPropertyFloat(label, "ms", std::chrono::duration<double, std::milli>(time).count(), 3,
+                         output);
+  };
+  const ScanTiming& timing = scan.get_timing();
+  if (timing.snapshot_choice != Duration()) explain_time("Snapshot Choice", timing.snapshot_choice);
+  if (timing.last_server.empty()) return;
+  ExplainPropertyText("Last Server", timing.last_server.c_str(), output);
+  explain_time("Earlier Attempts", timing.retry_delay);
+  explain_time("Snapshot Wait", timing.snapshot_wait);
+  explain_time("Queue Wait", timing.queue_wait);
+  explain_time("Scan Time", timing.scan_time);
+  explain_time("Network Time", timing.network_time);
 }
 
 }  // namespace nyala

@@ -25,6 +25,8 @@ class RemoteScan {
   double estimate_row_count() const;
   uint64_t get_request_count() const { return request_count_; }
   uint64_t get_received_row_count() const { return received_row_count_; }
+  /// Of the slowest scan.
+  const ScanTiming& get_timing() const { return timing_; }
 
   /// True if the consumer of the last scan fetches some rows at a time, as a cursor does.
   bool is_incremental() const { return is_incremental_; }
@@ -65,6 +67,7 @@ class RemoteScan {
   bool is_incremental_ = false;
   uint64_t request_count_ = 0;
   uint64_t received_row_count_ = 0;
+  ScanTiming timing_;
 };
 
 /// `rows` has the column types of `batch`, or no rows.
