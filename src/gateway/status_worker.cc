@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "gateway/backend_client.h"
+#include "gateway/background_worker.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 
@@ -102,14 +103,7 @@ void wait_for_interval() {
 }  // namespace
 
 void register_status_worker() {
-  BackgroundWorker worker{.bgw_name = "nyala status worker",
-                          .bgw_type = "nyala status worker",
-                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
-                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
-                          .bgw_restart_time = 1,
-                          .bgw_function_name = "nyala_run_status_worker"};
-  snprintf(worker.bgw_library_name, MAXPGPATH, "%s/%s", DataDir, gateway_files::kExtension);
-  RegisterBackgroundWorker(&worker);
+  register_background_worker("nyala status worker", "nyala_run_status_worker", 1);
 }
 
 }  // namespace nyala

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "gateway/backend_client.h"
+#include "gateway/background_worker.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/log_follower.h"
@@ -212,14 +213,7 @@ void check_gateway_ready(Port* port, int status) {
 }  // namespace
 
 void register_catalog_worker() {
-  BackgroundWorker worker{.bgw_name = "nyala catalog worker",
-                          .bgw_type = "nyala catalog worker",
-                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
-                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
-                          .bgw_restart_time = 1,
-                          .bgw_function_name = "nyala_run_catalog_worker"};
-  cpp_call([&] { get_library_path().copy(worker.bgw_library_name, MAXPGPATH - 1); });
-  RegisterBackgroundWorker(&worker);
+  register_background_worker("nyala catalog worker", "nyala_run_catalog_worker", 1);
   previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_gateway_ready);
 }
 

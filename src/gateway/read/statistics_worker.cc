@@ -6,6 +6,7 @@
 #include <chrono>
 #include <map>
 
+#include "gateway/background_worker.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/error_bridge.h"
@@ -122,14 +123,8 @@ std::map<TableId, Oid> list_tables() {
 }  // namespace
 
 void register_statistics_worker() {
-  BackgroundWorker worker{.bgw_name = "nyala statistics worker",
-                          .bgw_type = "nyala statistics worker",
-                          .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
-                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
-                          .bgw_restart_time = kRestartDelaySeconds,
-                          .bgw_function_name = "nyala_run_statistics_worker"};
-  snprintf(worker.bgw_library_name, MAXPGPATH, "%s/%s", DataDir, gateway_files::kExtension);
-  RegisterBackgroundWorker(&worker);
+  register_background_worker("nyala statistics worker", "nyala_run_statistics_worker",
+                             kRestartDelaySeconds);
 }
 
 }  // namespace nyala
