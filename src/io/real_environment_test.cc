@@ -180,6 +180,33 @@ TEST_F(RealEnvironmentTest, a_relay_keeps_the_role_of_its_caller_and_serves_only
   EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kEcho), std::nullopt);
 }
 
+TEST_F(RealEnvironmentTest, a_relay_limits_the_size_of_requests_only_for_clients) {
+  const std::string server_credentials = create_credentials("cluster", PeerRole::kServer);
+  start_server(server_credentials);
+  const auto relay_environment =
+      check_ok(create_real_environment({.credentials_directory = server_credentials}));
+  relay_environment->get_network().limit_memory({.max_request_bytes = 256 << 10});
+  const Address relay_address = find_free_address();
+  RpcServer relay(*relay_environment);
+  relay.serve_as_relay([&](const Address& target) { return target == address_; });
+  check_ok(relay.start_listening(relay_address));
+  for (const PeerRole role : {PeerRole::kServer, PeerRole::kReadOnly}) {
+    const auto environment = check_ok(
+        create_real_environment({.credentials_directory = create_credentials("cluster", role)}));
+    std::optional<FrameKind> kind;
+    const auto connection = open_routed_connection(
+        environment->get_network(), address_, relay_address,
+        {[&](SharedBytes frame) { kind = FrameKind{split_header(frame).kind}; },
+         [&](const Error&) { kind = FrameKind::kCancel; }});
+    send_rpc_frame(*connection, {FrameKind::kRequest, kEcho.value, 1}, std::string(1 << 20, 'a'));
+    while (!environment->get_loop().run_until([&] { return kind.has_value(); }, 100us)) {
+      relay_environment->get_loop().run_until([] { return false; }, 100us);
+      server_environment_->get_loop().run_until([] { return false; }, 100us);
+    }
+    EXPECT_EQ(kind, role == PeerRole::kServer ? FrameKind::kResponse : FrameKind::kError);
+  }
+}
+
 TEST_F(RealEnvironmentTest, a_relay_for_a_client_takes_no_descriptor_that_storage_needs) {
   start_server(create_credentials("cluster", PeerRole::kServer));
   const Address relay_address = find_free_address();

@@ -380,6 +380,8 @@ class RpcServer::Impl {
       session->is_relayed = true;
     } else if (header.kind == FrameKind::kRelayTo && may_relay(*session, Address(body))) {
       session->is_admitted = true;
+      // A server does not expect that one frame of a connection is discarded.
+      if (session->get_role() == PeerRole::kServer) session->connection->exempt_from_limits();
       session->relay = std::make_unique<RpcRelay>(
           network_, *session->connection, session->get_role(), Address(body), *relay_gauge_,
           [this, session_id] { sessions_.erase(session_id); });
