@@ -35,6 +35,16 @@ delayed by 0.3 to 3 ms and syncs by 0.4 to 4 ms. The figures are p99 in millisec
 
 With 3 servers the worst ratio is 1.06, for queries under packet loss.
 
+On real processes: 3 servers, 150 tablets and 45,000 upserts/s in batches of 50 rows, without queries. Other jobs kept the machine's 32
+cores overloaded, so the figures are rough, and the windows last 3 to 7 s.
+
+| `nyala bench --fault` | Write p99 before, ms | From 5 s after the onset |
+|---|---|---|
+| `stutter` | 74 | 52 |
+| `busy-server`, two runs | 56, 169 | 68, 602 |
+| The same without stepping down, two runs | 95, 60 | 6,433, 8,450 |
+| The same without stepping down, at 3,000 upserts/s | 44 | 108 |
+
 ## Wrong guesses
 
 - I expected a pause to show in the round trips. It gave only 20 to 38 ms for a pause of 300 ms, and the verdict took 5.6 s with 3
@@ -42,6 +52,10 @@ With 3 servers the worst ratio is 1.06, for queries under packet loss.
   is sampled by time, and now counts too.
 - With writes back to normal, query p99 stayed up to 1.9 times as high for 3 s more. The client had stopped proposing snapshots for 256
   scans after the refusals at the onset. Snapshots by majority have since replaced that rule.
+- The simulator's tasks take no CPU time, so it hid what a *saturated* server does. `busy-server` leaves one a sixth of the CPU time that it
+  needs. It found itself slow after 3.6 s, but lost only 2 of its 50 leaderships during the run, probably because the messages of a transfer
+  waited for seconds in its sockets. Counting its missed ticks toward the verdict changed nothing (7,865 ms), and neither did withholding its entries
+  (7,388 and 7,815 ms). Its outgoing frames have no backlog, so it now steps down, which needs no reply.
 
 ## Limits
 

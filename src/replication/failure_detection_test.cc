@@ -100,6 +100,21 @@ TEST(FailureDetection, slow_follower_under_pressure_is_left_behind_unless_a_majo
   EXPECT_EQ(cluster.get_host(1).host->get_peer_write_pressure(), 90);
 }
 
+TEST(FailureDetection, slow_leader_steps_down_if_it_is_too_late_for_a_transfer) {
+  BalancedHosts cluster;
+  for (const Duration delay : {200ms, 400ms, 600ms}) {
+    cluster.get_simulation().set_send_delay(cluster.get_host(0).name, delay, 1);
+    cluster.get_simulation().run_for(300ms);
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_host(0).host->is_slow(); }, 3s));
+  // A transfer would keep it the leader until it hears of its successor, a round trip later.
+  cluster.get_simulation().run_for(125ms);
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+  EXPECT_LT(cluster.measure_failover(), 1500ms);
+  EXPECT_TRUE(cluster.get_host(0).host->is_slow());
+  cluster.write_all_groups();
+}
+
 TEST(FailureDetection, reset_connection_elects_successors_at_once_and_in_batches) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     BalancedHosts cluster({.seed = seed});

@@ -345,7 +345,10 @@ void HostedReplica::handle_tick() {
 
 void HostedReplica::handle_leader_tick() {
   quorumless_tick_count_ = group_.has_quorum() ? 0 : quorumless_tick_count_ + 1;
-  if (quorumless_tick_count_ >= kMaxQuorumlessTicks) {
+  const bool yields_leadership = context_.transport->is_saturated() &&
+                                 context_.tick_count >= next_transfer_tick_ && has_fast_majority();
+  if (yields_leadership) next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
+  if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership) {
     group_.step_down();
     return context_.schedule_worker(*this);
   }
@@ -491,6 +494,17 @@ bool HostedReplica::has_majority_without(ServerId server_id) const {
             (is_peer_up(progress.server_id) && progress.mode == Progress::Mode::kReplicating));
   });
   return 2 * count > group_.get_configuration().count_voters();
+}
+
+bool HostedReplica::has_fast_majority() const {
+  const Configuration& configuration = group_.get_configuration();
+  const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
+    return progress.is_voter && is_peer_up(progress.server_id) &&
+           progress.mode == Progress::Mode::kReplicating &&
+           !context_.transport->is_server_slow(progress.server_id);
+  });
+  // The masters' group has no preferred leader, and its leader does most of the work.
+  return configuration.preferred_leader && 2 * count > configuration.count_voters();
 }
 
 bool HostedReplica::can_send_entries(ServerId server_id) {

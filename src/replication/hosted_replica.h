@@ -147,6 +147,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool needs_full_voters() const;
   /// True if the other voters that replicate form a majority with this leader.
   bool has_majority_without(ServerId server_id) const;
+  /// True if the followers that are not slow can elect a leader without this one.
+  bool has_fast_majority() const;
   Result<void> check_leadership() const;
   Result<void> check_proposal_capacity() const;
   void start_campaign();

@@ -77,6 +77,11 @@ class PeerTransport {
   void record_wal_write(Duration write_time) { slow_detector_.record_wal_write(write_time); }
   /// Returns the server's own verdict. `server_id` may be this server.
   bool is_server_slow(ServerId server_id) const;
+  /// True if this server is slow, and its frames wait for so long that a transfer would time out.
+  bool is_saturated() const {
+    return slow_detector_.is_slow() &&
+           slow_detector_.get_times().round_trip > options_.failure_timeout / 2;
+  }
   /// True if the peer is slow, or if it or its link was an outlier at the last tick.
   bool is_peer_late(ServerId server_id) const;
   /// True for the only slow peer, while it reports write pressure and all other peers are up. That
