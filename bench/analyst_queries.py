@@ -41,7 +41,7 @@ def connect_reference(systems: Systems) -> Systems:
     session = psycopg.connect(info.dsn, password=info.password, autocommit=True)
     for table in TICKETS.tables:
         session.execute(f"CREATE TEMPORARY TABLE {table.name} AS TABLE public.{table.name}")
-        session.execute(f"ANALYZE pg_temp.{table.name}")
+        session.execute(f"VACUUM ANALYZE pg_temp.{table.name}")
     session.execute(REFERENCE_INDEX)
     return replace(systems, nyala=session)
 
