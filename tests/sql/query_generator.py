@@ -340,7 +340,7 @@ PERCENTILE_QUERIES = [
     for keys, grouping in [
         ("", ""),
         ("flag, <text>,", "GROUP BY 1, 2"),
-        ("small,", "GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 LIMIT 5"),
+        ("small,", "GROUP BY 1 HAVING count(*) > 2 ORDER BY count(*), 1 LIMIT 5"),
     ]
     for call in [
         *(

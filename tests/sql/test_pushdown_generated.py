@@ -10,6 +10,7 @@ from sql.test_read_scans import use_new_role
 
 SEED_COUNT = int(os.environ.get("NYALA_QUERY_SEEDS", len(TIME_ZONES)))
 QUERY_COUNT = 100
+REWRITTEN_QUERY_COUNT = 15
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -46,15 +47,17 @@ def test_generated_joins_agree_when_aggregated_first(sample_tables, seed):
     generator = QueryGenerator(seed)
     rewritten_count = 0
     # Only an expensive plan is compared with its second form.
-    with sample_tables.use_setting("cpu_tuple_cost", "10"):
-        for _ in range(QUERY_COUNT):
+    with sample_tables.use_setting("cpu_operator_cost", "10"):
+        for _ in range(10 * QUERY_COUNT):
             query = generator.generate_composite_query(AGGREGATED_JOIN_QUERIES)
             expected = sample_tables.get_expected_outcome(query)
             if isinstance(expected, str):
                 continue
             sample_tables.assert_same_outcome(query, expected)
             rewritten_count += "column1" in str(sample_tables.explain_query(query))
-    assert rewritten_count > QUERY_COUNT / 20
+            if rewritten_count == REWRITTEN_QUERY_COUNT:
+                break
+    assert rewritten_count == REWRITTEN_QUERY_COUNT
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
