@@ -15,10 +15,12 @@ constexpr uint32_t kMaxBuildBlockCount = 16;
 /// To open a cursor, or to start a merge.
 constexpr uint64_t kTaskCost = 512;
 constexpr uint64_t kMergedBytesPerCost = 4;
-/// An entry is large enough once it has this many rows per byte of its builder's state, or of its
-/// result. Merging it then takes a small part of the time to scan it.
-constexpr uint64_t kRowsPerStateByte = 8;
+/// An entry is large enough once it has this many rows per byte of its result. Merging it then
+/// takes a small part of the time to scan it.
 constexpr uint64_t kRowsPerResultByte = 16;
+/// A smaller one is combined once merging it has cost as much as this many rebuilds, which shows
+/// that scans are far more frequent than changes.
+constexpr uint64_t kRebuildsBeforeCombining = 8;
 constexpr size_t kMaxCombinedEntryCount = 8;
 /// A small entry is not combined with a much larger one, which its next change would invalidate.
 constexpr uint64_t kMaxCombinedSizeRatio = 4;
@@ -27,7 +29,7 @@ uint64_t estimate_merge_cost(const CacheEntry& entry) {
   return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
 }
 
-/// Returns no entry, or small entries of similar size whose hits have cost a quarter of a rebuild.
+/// Returns no entry, or small entries of similar size that are due for combining.
 /// `hits` are in descending order of row count.
 CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entry_row_count) {
   CacheEntryList chosen;
@@ -35,8 +37,8 @@ CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entr
   for (const auto& entry : std::views::reverse(hits)) {
     const uint64_t target_row_count =
         std::max(entry_row_count / 2, kRowsPerResultByte * entry->get_result_bytes());
-    if (entry->row_count >= target_row_count ||
-        4 * entry->hit_count * estimate_merge_cost(*entry) < entry->row_count) {
+    if (entry->row_count >= target_row_count || entry->hit_count * estimate_merge_cost(*entry) <
+                                                    kRebuildsBeforeCombining * entry->row_count) {
       continue;
     }
     if (entry->row_count > kMaxCombinedSizeRatio * row_count) {
@@ -265,8 +267,7 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
     if (*progress == ScanProgress::kLimitReached) scan_.next_task_index_ = scan_.tasks_.size();
   } else if (!progress) {
     abandon_entry();
-  } else if (after.scanned_row_count >= std::max(scan_.cache_->get_options().entry_row_count,
-                                                 kRowsPerStateByte * builder_->get_size_bytes())) {
+  } else if (after.scanned_row_count >= scan_.cache_->get_options().entry_row_count) {
     RETURN_IF_ERROR(finish_entry(executor));
   }
   return cost;

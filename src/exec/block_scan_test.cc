@@ -92,6 +92,8 @@ TEST_F(BlockScanTest, hits_with_another_window_and_other_constants) {
   EXPECT_EQ(3190, count_cached_rows(make_dashboard(3205, {"region 0", "region 3", "region 4"})));
   EXPECT_EQ(320, pruned_block_count_);
   EXPECT_EQ(3190, count_cached_rows(make_dashboard(15, {"region 2"})));
+  // The token bucket spreads the build of the older rows over two scans.
+  EXPECT_GT(count_cached_rows(make_dashboard(15, {"region 3"})), 3190);
   EXPECT_EQ(6380, count_cached_rows(make_dashboard(15, {"region 4", "region 9"})));
   EXPECT_LT(count_cached_rows(make_dashboard(3215, {"region 2"})), 3190);
 }

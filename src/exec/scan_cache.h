@@ -21,7 +21,7 @@ struct ScanCacheOptions {
   size_t limit_bytes = 0;
   /// A block that changed within this time before a snapshot is not added to an entry.
   Duration min_block_age = std::chrono::seconds(2);
-  /// The size of an entry with a small result. One changed block invalidates it whole.
+  /// The size of a new entry. One changed block invalidates it whole.
   uint64_t entry_row_count = 256 << 10;
 };
 
