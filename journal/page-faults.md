@@ -50,3 +50,18 @@ A server of `wide` grew from 590 to 670 MB. Neither applies near the memory limi
 Pinning saves up to a quarter of the CPU time, probably in cache misses, but shows no gain in latency. It was not adopted.
 Lowering the priority of scan threads was tried the same way on 60 servers. That machine was saturated, so the queries
 fell behind by seconds and the writes gained nothing.
+
+## The prefaulter by itself
+
+`dense` at full size for 20 s, with and without the thread's work, which also gives the heap its huge pages. The two ran at the same time,
+three times, on a machine that other jobs overloaded.
+
+| | With | Without |
+|---|---|---|
+| Scan ns per row | 3.76, 3.99, 3.91 | 4.56, 4.31, 4.59 |
+| Cores of all servers | 3.93, 3.69, 4.50 | 4.18, 3.96, 4.54 |
+| Acknowledgement p99, ms | 38, 30, 17 | 42, 30, 17 |
+| `status_board` p99, ms | 46, 41, 20 | 50, 34, 23 |
+
+It stays, because it makes scans 7% to 18% cheaper. Any effect on the tail was hidden by the machine's load. Huge pages without the
+prefaulting were not measured again.
