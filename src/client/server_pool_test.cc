@@ -17,11 +17,11 @@ TEST(ServerPool, stops_avoiding_a_server_while_the_application_is_idle) {
   ServerPool servers(environment, scheduler, clock);
   RemoteServer& server = servers.get_server("server:1");
 
-  servers.record_hedge(server);
+  servers.record_slowness(server);
   scheduler.suspend_time();
-  simulation->run_for(1s);
+  simulation->run_for(200ms);
   EXPECT_TRUE(servers.is_avoided(server));
-  simulation->run_for(2s);
+  simulation->run_for(100ms);
   scheduler.resume_time();
   EXPECT_FALSE(servers.is_avoided(server));
 }

@@ -44,7 +44,8 @@ class SocketMemoryTest : public testing::Test {
     };
     server_.register_handler(kMeasure, PeerRole::kReadOnly, send_size);
     server_.register_handler(kPeerMeasure, PeerRole::kServer, send_size);
-    server_.register_handler(kDownload, PeerRole::kReadOnly, [](auto, RpcResponder responder) {
+    server_.register_handler(kDownload, PeerRole::kReadOnly, [this](auto, RpcResponder responder) {
+      ++download_count_;
       responder.send_response(std::string(32 * kMebibyte, 'd'));
     });
     check_ok(server_.start_listening(address_));
@@ -72,6 +73,7 @@ class SocketMemoryTest : public testing::Test {
   RpcServer server_{*environment_};
   std::list<Client> clients_;
   size_t peak_bytes_ = 0;
+  size_t download_count_ = 0;
 };
 
 TEST_F(SocketMemoryTest, receives_large_requests_in_turn) {
@@ -110,7 +112,7 @@ TEST_F(SocketMemoryTest, disconnects_a_client_that_does_not_read_its_responses) 
   get_network().limit_memory({.response_bytes = kMebibyte});
   Client& stalled = clients_.emplace_back();
   for (int count = 0; count < 4; ++count) stalled.send_call(address_, kDownload, 0);
-  wait_until([&] { return get_network().get_memory_usage().response_bytes != 0; });
+  wait_until([&] { return download_count_ != 0; });
   stalled.is_paused = true;
   wait_until([&] { return get_used_bytes() == 0; });
   stalled.is_paused = false;
