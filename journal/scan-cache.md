@@ -78,3 +78,10 @@ about 325 queries/s without a collapse. Scans then used only 0.33 to 0.52 cores 
 - Entries for `ORDER BY ... LIMIT`. `customer_open` is now the largest share of the mix, at 0.7 ns per row.
 - Entries of single blocks that change every few scans.
 - Sharing one pass among concurrent scans.
+
+## Distinct counts are not cached
+
+The model of one server showed `depot_join` five times cheaper with the cache. On 60 machines with 3 billion rows it was slower: 89 to 115 ms
+against 38 to 65 ms without writes, alternating `nyala.scan_cache` in one connection, and a p50 of 556 ms against 50 ms in runs with writes.
+The likely cause is that every entry holds most of the 90,000 trucks for its groups. That was not profiled, and why the model
+differs is not known. Such plans now bypass the cache.

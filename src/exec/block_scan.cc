@@ -25,6 +25,11 @@ constexpr size_t kMaxCombinedEntryCount = 8;
 /// A small entry is not combined with a much larger one, which its next change would invalidate.
 constexpr uint64_t kMaxCombinedSizeRatio = 4;
 
+/// Entries would each hold most of the distinct values, and merging them costs more than a scan.
+bool has_distinct_aggregate(const ScanPlan& plan) {
+  return std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind);
+}
+
 uint64_t estimate_merge_cost(const CacheEntry& entry) {
   return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
 }
@@ -81,7 +86,8 @@ std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> 
                                                  const BlockScanOptions& options) {
   const ScanPlan& source = plan_->source;
   if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
-      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
+      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount ||
+      has_distinct_aggregate(source)) {
     return std::nullopt;
   }
   const ConjunctSet conjuncts = choose_entry_conjuncts(ranges);

@@ -161,6 +161,14 @@ TEST_F(BlockScanTest, stores_nothing_for_plans_that_do_not_repeat_or_opt_out) {
   EXPECT_EQ(0, cache_->get_size_bytes());
 }
 
+TEST_F(BlockScanTest, stores_nothing_for_distinct_counts) {
+  ScanPlan plan = make_plan();
+  plan.aggregates.push_back(
+      {.kind = AggregateKind::kCountDistinct, .argument = get_column(kAmount)});
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(0, count_cached_rows(plan));
+  EXPECT_EQ(0, cache_->get_size_bytes());
+}
+
 TEST_F(BlockScanTest, stays_within_its_limit_and_evicts_only_idle_plans) {
   table_.rows.resize(400);
   constexpr size_t kLimitBytes = 64 << 10;
