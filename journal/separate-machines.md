@@ -167,6 +167,26 @@ loop, and the retry records.
 | Repair stalled writes for 0.9 s, and one source set its time | See [copy-throttling.md](copy-throttling.md) |
 | In an earlier rolling restart, on 0.1.0, the slowest writes of three rounds took 94, 152 and 94 ms. Two of them came within 50 ms of a SIGTERM; a quiet handover took about 50 ms | Not improved |
 
+## The third series
+
+Commit 92c8083 against 0.2.0, on data that 0.2.0 loaded. Every row is one run. The floor is a TCP connect to all servers at once. Times are p50 / p99 in ms.
+
+| Servers | Run | `status_board` | `all_time` | `depot_join` | `track` | Write batch | Floor | Answers |
+|---|---|---|---|---|---|---|---|---|
+| 15 | 0.2.0, 40 s | 33 / 102 | 58 / 211 | 51 / 71 | 12 / 18 | 12 / 46 | 3.8 / 22 | Check interrupted |
+| 15 | New, 40 s | 23 / 47 | 52 / 107 | 39 / 55 | 11 / 19 | 11 / 29 | 4.6 / 11 | 21 correct |
+| 60 | 0.2.0, 60 s | 57 / 191 | 98 / 202 | 80 / 157 | 19 / 39 | 28 / 120 | 28 / 98 | 14 correct |
+| 60 | New, no cache, 60 s | 33 / 56 | 68 / 141 | 50 / 79 | 11 / 23 | 13 / 43 | 6.1 / 16 | 14 correct |
+| 60 | New, 60 s, table not reset | 27 / 48 | 28 / 311 | 556 / 1,278 | 12 / 27 | 13 / 28 | | Unchecked |
+| 60 | New, 150 queries/s, 45 s | 41 / 209 | 41 / 445 | 94 / 419 | 12 / 32 | 19 / 83 | 7.0 / 18 | 14 correct |
+| 60 | New, 300 queries/s, 35 s | 10,873 / 16,901 | 10,931 / 17,127 | 11,004 / 16,857 | 10,454 / 16,779 | 24 / 102 | | 14 correct |
+| 60 | New, 300 queries/s, 20 s, table not reset | 2,853 / 7,293 | 3,179 / 7,133 | 3,162 / 7,346 | 2,269 / 6,985 | 39 / 103 | | See below |
+
+- The last run's check printed five wrong answers before it was interrupted. The check assumes a freshly loaded table, and this run began 20 s after the previous
+  one ended. The reported answers hold event times up to 40 s later than expected, which fits that run's writes.
+- The results of the checked run with default settings, and of its slow link, packet loss and crash, were lost with the machine that held them.
+- What limits the query rate was not measured. Cached distinct counts, [since removed](scan-cache.md#distinct-counts-are-not-cached), may have contributed.
+
 ## Faults
 
 3 masters of 1 core, 5 tablet servers of 2 cores and 2 client machines, each with a gateway. A power loss dropped the

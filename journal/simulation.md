@@ -65,3 +65,18 @@ leader on purpose, and seeds with only two kinds of fault, gave the 9 in 500.
 
 Small flush thresholds were expected to cause merges too, but there were only 0.45 per seed. Rowsets of
 one block, more keys and delete-heavy workloads raised that to 19.
+
+## 100,000 seeds with atomic commits
+
+Commit 82a65d0, from seed 400,000: 18 failed, and none of them is fixed.
+
+| Seeds | Failure |
+|---|---|
+| 401141, 414323, 415876, 416953, 420831, 421349, 425079, 425625, 460553, 464756, 465805, 481180, 492415, 497596 | A request timed out in a scenario with one lastingly broken link. In earlier seeds of this kind, a timeout of 2 s ended before the rerouting did |
+| 476353, 496954 | `open_table` found a tablet not yet placed, also with a broken link |
+| 476410 | `SNAPSHOT_TOO_OLD` with a history window of 2 s, also with a broken link |
+| 477521 | "A write that never applied was reported as delivered" |
+
+A trace of seed 477521 shows that the write did apply, once, on both tablets in question. Its responses were lost, and cluster time then jumped 12 days, so the next write
+dropped its stored outcomes. The retry matched the producer's hash and was reported as delivered, with `kSkipped` rows. The checker accepts that only
+for an earlier process's attempt, and `was_already_delivered` is documented in the same way. A submission's own retry can produce it too.
