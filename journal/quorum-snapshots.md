@@ -62,7 +62,9 @@ Each was removed in turn from one build, which ran the directed tests and 150 se
 | The limit at the ceiling; the clock's move for an unverified replica; the vote floor; the leader's term | 0 | 0 |
 
 Random faults find little here, because every frame spreads the clocks, and an election or a restart usually outlasts a promise. The last row showed that, and each of its four safeguards now
-has a direct test in `promise_test.cc`, `snapshot_read_test.cc` or `snapshot_quorum_test.cc`.
+has a direct test in `promise_test.cc`, `snapshot_read_test.cc` or `snapshot_quorum_test.cc`, which fails without it.
+
+With the safeguards, 4,899 of 4,900 seeds passed. In the other, all replicas of a tablet kept waiting for their disk check after an outage; it gave no wrong answer.
 
 ## Measurements
 

@@ -169,13 +169,14 @@ loop, and the retry records.
 
 ## The third series
 
-Commit 92c8083 against 0.2.0, on data that 0.2.0 loaded. Every row is one run. The floor is a TCP connect to all servers at once. Times are p50 / p99 in ms.
+Commit 92c8083 against 0.2.0, on data that 0.2.0 loaded. The run on 15 servers used a build from before the scan cache, and so shows the gain of the quorum round, the promises and early hedging
+together; they were not measured apart. The runs at 300 queries/s and with faults used a build with the first scan cache (e1380dd), before 86cc2b0. Every row is one run. The floor is a TCP connect to all servers at once. Times are p50 / p99 in ms.
 
 | Servers | Run | `status_board` | `all_time` | `depot_join` | `track` | Write batch | Floor | Answers |
 |---|---|---|---|---|---|---|---|---|
-| 15 | 0.2.0, 40 s | 33 / 102 | 58 / 211 | 51 / 71 | 12 / 18 | 12 / 46 | 3.8 / 22 | Check interrupted |
-| 15 | New, 40 s | 23 / 47 | 52 / 107 | 39 / 55 | 11 / 19 | 11 / 29 | 4.6 / 11 | 21 correct |
-| 60 | 0.2.0, 60 s | 57 / 191 | 98 / 202 | 80 / 157 | 19 / 39 | 28 / 120 | 28 / 98 | 14 correct |
+| 15 | 0.2.0, 40 s | 33 / 102 | 58 / 211 | 51 / 71 | 12 / 18 | 12 / 46 | 4.6 / 11 | Check interrupted |
+| 15 | New, 40 s | 23 / 47 | 52 / 107 | 39 / 55 | 11 / 19 | 11 / 29 | 3.8 / 22 | 21 correct |
+| 60 | 0.2.0, 60 s | 57 / 191 | 98 / 202 | 80 / 157 | 19 / 39 | 28 / 120 | See below | 14 correct |
 | 60 | New, no cache, 60 s | 33 / 56 | 68 / 141 | 50 / 79 | 11 / 23 | 13 / 43 | 6.1 / 16 | 14 correct |
 | 60 | New, 60 s, table not reset | 27 / 48 | 28 / 311 | 556 / 1,278 | 12 / 27 | 13 / 28 | | Unchecked |
 | 60 | New, 150 queries/s, 45 s | 41 / 209 | 41 / 445 | 94 / 419 | 12 / 32 | 19 / 83 | 7.0 / 18 | 14 correct |
@@ -184,8 +185,24 @@ Commit 92c8083 against 0.2.0, on data that 0.2.0 loaded. Every row is one run. T
 
 - The last run's check printed five wrong answers before it was interrupted. The check assumes a freshly loaded table, and this run began 20 s after the previous
   one ended. The reported answers hold event times up to 40 s later than expected, which fits that run's writes.
-- The results of the checked run with default settings, and of its slow link, packet loss and crash, were lost with the machine that held them.
-- What limits the query rate was not measured. Cached distinct counts, [since removed](scan-cache.md#distinct-counts-are-not-cached), may have contributed.
+- The floor of 0.2.0 on 60 servers, 28 / 98, was taken on the machine that sent all writes, and says little about the queries' path. The later ones were taken on a gateway's machine.
+- At 300 queries/s the cluster completed 136 to 219 a second while the writes ran, and up to 361 after them. Two sampled servers used 1.8 of their 4 cores, so the limit is not their average CPU.
+  It was not identified: query admission and the slowest server are suspects, and so are cached distinct counts, [since removed](scan-cache.md#distinct-counts-are-not-cached).
+
+One run of 150 s had default settings, a freshly loaded table and three faults, each on another server. Only these summaries remain of it: its files were lost before the check of its answers was read.
+The windows are short, so each query p99 is among the three slowest samples.
+
+| Seconds | Condition | `status_board` | Slowest query | Write batch |
+|---|---|---|---|---|
+| 0 to 50 | None; the servers had just restarted | 32 / 172 | 490 | 12 / 123 |
+| 50 to 55 | 50 ms added to a server's packets | 66 / 152 | 332 | 95 / 154 |
+| 55 to 75 | The same | 30 / 53 | 134 | 11 / 30 |
+| 85 to 90 | 3% of a server's packets lost | 32 / 63 | 144 | 13 / 178 |
+| 90 to 110 | The same | 32 / 68 | 224 | 13 / 54 |
+| 121 to 132 | `kill -9` at 122 | 32 / 72 | 290 | 11 / 42 |
+| 132 to 150 | That server is still down | 29 / 50 | 148 | 11 / 946 |
+
+No `status_board` query took more than 98 ms between seconds 7 and 50. The last row holds a write stall of 1.05 s at second 146, whose cause is unknown; queries were not affected.
 
 ## Faults
 
