@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <csignal>
+#include "common/blocked_signals.h"
 
 namespace nyala::client_internal {
 
@@ -29,13 +29,8 @@ class LeaseThread::Handle : public SnapshotLease {
 
 LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientOptions& options)
     : environment_(std::move(environment)) {
-  // The thread inherits the mask. A host such as PostgreSQL requires its signals on its own thread.
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const BlockedSignals blocked_signals;
   thread_ = std::thread([this, options] { run_loop(options); });
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 LeaseThread::~LeaseThread() {

@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "common/check.h"
+#include "io/impairment.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -62,7 +63,7 @@ Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
 
 class PosixFile final : public File, public std::enable_shared_from_this<PosixFile> {
  public:
-  PosixFile(std::string path, FileDescriptor descriptor, EventLoop& loop,
+  PosixFile(std::string path, FileDescriptor descriptor, AsioEventLoop& loop,
             ThreadPool& durable_writer)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
@@ -89,6 +90,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   }
 
   Result<void> sync_data() override {
+    wait_for_impaired_disk();
     // The kernel reports a failed writeback once, and the next fdatasync succeeds without the data.
     if (fdatasync(descriptor_.get_number()) != 0) {
       sync_error_number_ = errno;
@@ -123,7 +125,11 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
                 "offset={} size={}", offset, bytes.get_size());
     durable_writer_.submit_task([self = shared_from_this(), offset, bytes = std::move(bytes),
                                  on_durable = std::move(on_durable)]() mutable {
+      const MonotonicTime start_time = self->loop_.get_monotonic_time();
       Result<void> result = self->write_direct(offset, bytes.get_view());
+      if (DelayMonitor* monitor = self->loop_.get_monitor()) {
+        monitor->record_sync(start_time, self->loop_.get_monotonic_time());
+      }
       if (!result) self->discard_cached_pages();
       self->loop_.post_task([result = std::move(result),
                              on_durable = std::move(on_durable)]() mutable { on_durable(result); });
@@ -147,6 +153,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
 
   Result<void> write_all(const FileDescriptor& descriptor, uint64_t offset,
                          std::string_view bytes) {
+    wait_for_impaired_disk();
     while (!bytes.empty()) {
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(descriptor.get_number(), bytes.data(), bytes.size(), offset));
@@ -181,13 +188,13 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   const FileDescriptor descriptor_;
   FileDescriptor direct_descriptor_;
   std::atomic<int> sync_error_number_ = 0;
-  EventLoop& loop_;
+  AsioEventLoop& loop_;
   ThreadPool& durable_writer_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(EventLoop& loop, ThreadPool& durable_writer)
+  PosixFileSystem(AsioEventLoop& loop, ThreadPool& durable_writer)
       : loop_(loop), durable_writer_(durable_writer) {}
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
@@ -261,7 +268,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
-  EventLoop& loop_;
+  AsioEventLoop& loop_;
   ThreadPool& durable_writer_;
   std::mutex mutex_;
   std::vector<FileDescriptor> locked_directories_;  ///< Guarded by mutex_.
@@ -269,7 +276,8 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_posix_file_system(EventLoop& loop, ThreadPool& durable_writer) {
+std::unique_ptr<FileSystem> create_posix_file_system(AsioEventLoop& loop,
+                                                     ThreadPool& durable_writer) {
   return std::make_unique<PosixFileSystem>(loop, durable_writer);
 }
 

@@ -4,7 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
+#include "common/allocation_failure.h"
+#include "common/blocked_signals.h"
 
 namespace nyala {
 
@@ -37,13 +38,16 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::start_worker() {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const BlockedSignals blocked_signals;
   Worker& worker = workers_.emplace_back();
-  worker.thread = std::thread([this, &worker] { run_worker(worker); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  while (!worker.thread.joinable()) {
+    try {
+      worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    } catch (const std::system_error&) {
+      if (workers_.size() > 1) return workers_.pop_back();  // Another worker runs the task.
+      handle_allocation_failure();
+    }
+  }
 }
 
 void ThreadPool::run_worker(Worker& worker) {

@@ -16,6 +16,7 @@ namespace nyala {
 struct PendingChange {
   Oid relation_id = InvalidOid;
   pb::TableChange change;
+  bool follows_write = false;
 };
 
 class CatalogCommit {
@@ -46,6 +47,7 @@ class CatalogCommit {
 
   std::map<Oid, TableHandle> stage_tables();
   std::vector<TableHandle> list_removed_tablets(bool includes_dropped_tables) const;
+  void add_changed_schemas(DdlCommit& commit);
   CatalogDecider make_decider() const;
 
   /// The relation of each change of the request.

@@ -1,0 +1,75 @@
+// Limits a server's copy traffic to what foreground latency tolerates. It reads no clock itself.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+
+#include "io/rate_limiter.h"
+
+namespace nyala {
+
+/// Raises the rate while foreground latency stays near what it was without copies, and cuts it when
+/// latency rises. journal/copy-throttling.md compares this with fixed rates.
+class CopyThrottle {
+ public:
+  enum class Direction : uint8_t { kSend, kReceive };
+
+  CopyThrottle(uint64_t min_bytes_per_second, uint64_t max_bytes_per_second);
+
+  /// The median over the peers shows a queue on this server's link, but not one on a peer's.
+  void record_round_trip(ServerId peer_id, Duration round_trip);
+  /// Shows a saturated disk.
+  void record_wal_write(Duration write_time) { wal_writes_.add_sample(write_time); }
+  /// Returns how long to wait before transferring `size_bytes`.
+  Duration reserve_bytes(Direction direction, uint64_t size_bytes, MonotonicTime now);
+  /// Ends a measurement window. To be called about eight times a second.
+  void adjust_rate(MonotonicTime now);
+  uint64_t get_bytes_per_second() const { return static_cast<uint64_t>(rate_); }
+  /// A chunk is a burst that foreground messages queue behind, so it is short at the current rate.
+  uint64_t get_chunk_bytes() const;
+
+ private:
+  struct Samples {
+    void add_sample(Duration latency) {
+      total += latency;
+      ++count;
+    }
+    Duration get_mean() const { return total / count; }
+
+    Duration total{};
+    int64_t count = 0;
+  };
+  struct Signal {
+    Duration previous_mean{};
+    /// Moving averages of the mean without copies, and of its distance from that.
+    std::optional<Duration> baseline;
+    Duration deviation{};
+  };
+  /// Latency that is too high but falling is a queue that drains, and needs no further decrease.
+  enum class Trend : uint8_t { kNormal, kRecovering, kRising };
+
+  /// Returns the latency of each signal that has enough samples, and discards those.
+  std::array<std::optional<Duration>, 2> take_latencies();
+  /// Returns the worst trend of the signals. With `is_normal`, their baselines follow the windows.
+  Trend end_windows(bool is_normal);
+
+  const double min_rate_;
+  const double max_rate_;
+  double rate_;
+  /// The throughput at which latency last began to rise.
+  double congested_rate_ = 0;
+  Trend trend_ = Trend::kNormal;
+  absl::flat_hash_map<ServerId, Samples> round_trips_;
+  Samples wal_writes_;
+  /// Of the round trips and of the WAL writes.
+  std::array<Signal, 2> signals_;
+  /// Per direction.
+  std::array<RateLimiter, 2> limiters_;
+  /// Per direction, since `window_start_time_`.
+  std::array<uint64_t, 2> reserved_bytes_{};
+  MonotonicTime window_start_time_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,33 @@
+// Drives RaftGroup's verification of a disk that may be an old image.
+#include "replication/hosted_replica.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint64_t kTicksPerStateRequest = kTicksPerFailureTimeout / 2;
+constexpr uint64_t kTicksPerStateRefresh = 10 * kTicksPerStateRequest;
+
+}  // namespace
+
+void HostedReplica::begin_verification(DiskEvidence evidence) {
+  if (get_state() == ReplicaState::kDropped) return;
+  group_.begin_verification(evidence);
+  if (group_.is_unverified()) persist_state();
+}
+
+void HostedReplica::trust_state() {
+  if (get_state() == ReplicaState::kDropped) return;
+  group_.trust_state();
+  scheduler_.schedule_worker(*this);
+}
+
+void HostedReplica::handle_verification_tick() {
+  if (scheduler_.get_tick_count() % kTicksPerStateRequest != 0 ||
+      get_state() == ReplicaState::kDropped) {
+    return;
+  }
+  group_.repeat_state_requests(scheduler_.get_tick_count() % kTicksPerStateRefresh == 0);
+  if (!group_.is_unverified()) scheduler_.schedule_worker(*this);
+}
+
+}  // namespace nyala
