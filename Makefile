@@ -4,12 +4,11 @@ JOBS ?= $(shell nproc)
 RUN := scripts/with-toolchain
 BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
-# The simulator and the storage model run on one thread.
-CTEST_FLAGS_tsan := --exclude-regex '^simulation|StoreModelTest'
+# The simulator runs on one thread.
+CTEST_FLAGS_tsan := --exclude-regex ^simulation
 PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: configure build test unit-test sql-test python-package sanitizer-build compile \
-  sanitizer-test demo lint format package clean
+.PHONY: configure build test unit-test sql-test python-package sanitizer-test demo lint format package clean
 
 configure:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
@@ -33,13 +32,6 @@ sql-test: configure
 
 python-package: configure
 	$(COMPILE) --target _native
-
-sanitizer-build:
-	$(MAKE) compile PRESET=asan TARGETS="unit_tests nyala nyala_gateway"
-	$(MAKE) compile PRESET=tsan TARGETS=unit_tests
-
-compile: configure
-	$(COMPILE) --target $(TARGETS)
 
 # The two unit test runs overlap, because each ends with a few long tests.
 sanitizer-test: configure

@@ -50,13 +50,9 @@ def connect_systems(cluster_directory: Path) -> Systems:
     nyala = psycopg.connect(status["dsn"], autocommit=True)
     pids = [node["pid"] for node in status["nodes"]] + [nyala.info.backend_pid]
     systems = Systems(nyala, pids, duckdb.connect(config={"autoinstall_known_extensions": False}))
-    systems.nyala.execute("SET TimeZone = 'UTC'; SET nyala.scan_cache = off")
+    systems.nyala.execute("SET TimeZone = 'UTC'")
     systems.duckdb.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false;" + MACROS)
     return systems
-
-
-def create_duckdb_table(systems: Systems, table: Table) -> None:
-    systems.duckdb.execute(f"CREATE TABLE {table.name} ({table.columns.replace('jsonb', 'json')})")
 
 
 def generate_table(systems: Systems, table: Table, row_count: int, csv_path: Path) -> None:
@@ -121,18 +117,13 @@ def measure_call(call: Callable[[], object], pids: Sequence[int]) -> Timing:
     return Timing(1e3 * wall_seconds, 1e3 * (sum(map(read_cpu_seconds, pids)) - cpu_start))
 
 
-def measure_query(
-    systems: Systems, query: str, repeat_count: int, duckdb_query: str | None = None
-) -> list[Timing]:
+def measure_query(systems: Systems, query: str, repeat_count: int) -> list[Timing]:
     """Returns the medians of Nyala and DuckDB, which run alternately."""
     own_pid = 0
-    duckdb_text = duckdb_query or query
     samples = [
         (
             measure_call(lambda: systems.nyala.execute(query, prepare=True), systems.nyala_pids),
-            measure_call(
-                lambda: systems.duckdb.execute(duckdb_text).fetch_arrow_table(), [own_pid]
-            ),
+            measure_call(lambda: systems.duckdb.execute(query).fetch_arrow_table(), [own_pid]),
         )
         for _ in range(repeat_count)
     ]
@@ -150,7 +141,7 @@ def compare_dataset(systems: Systems, dataset: Dataset, arguments: argparse.Name
     with tempfile.TemporaryDirectory() as directory:
         csv_path = Path(directory) / "rows.csv"
         for table in dataset.tables:
-            create_duckdb_table(systems, table)
+            systems.duckdb.execute(f"CREATE TABLE {table.name} ({table.columns})")
             if table.select_list:
                 generate_table(systems, table, table.row_count or arguments.rows, csv_path)
         # One snapshot covers the copy and the answers, although writers may be running.

@@ -1,6 +1,5 @@
 """The tables and queries of compare_duckdb.py. Each query is valid in both systems."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 
@@ -14,8 +13,6 @@ class Table:
     that already exists in Nyala."""
     row_count: int | None = None
     """None stands for --rows."""
-    updated_columns: Sequence[str] = ()
-    """What the upserts of analyst_queries.py set."""
 
 
 @dataclass(frozen=True)
@@ -24,8 +21,6 @@ class Dataset:
     queries: dict[str, str]
     parameters: dict[str, str] = field(default_factory=dict)
     """The DuckDB query that gives the text of each placeholder in `queries`."""
-    duckdb_queries: dict[str, str] = field(default_factory=dict)
-    """The queries that DuckDB spells differently."""
 
 
 MACROS = """

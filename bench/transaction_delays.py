@@ -4,8 +4,7 @@ Usage: python bench/transaction_delays.py [--rows N] [SCENARIO...]
 
 Each scenario runs on a new table of a local cluster with 6 tablet servers and 2 gateways. On the
 second gateway, one session upserts single rows of that table and another aggregates its balances,
-which must always be a total that some set of whole transactions gives. The scenarios with hot rows
-measure the rate of conflicting transactions instead.
+which must always be a total that some set of whole transactions gives.
 """
 
 import argparse
@@ -17,7 +16,6 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -26,8 +24,6 @@ from psycopg.conninfo import make_conninfo
 
 ACCOUNT_COUNT = 1000
 TRANSFER_SESSION_COUNT = 8
-INCREMENT_SESSION_COUNT = 20
-INCREMENT_SECONDS = 3
 
 
 class Scenarios:
@@ -117,60 +113,6 @@ class Scenarios:
             self.execute_statement("UPDATE accounts SET balance = balance + 1 WHERE id > 0")
         self.check_total(2 * self.row_count)
 
-    def insert_narrow_rows(self) -> None:
-        """Inserts ten times as many rows, with only a key and a balance."""
-        self.create_table()
-        row_count = 10 * self.row_count
-        with self.measure_delays(f"insert of {row_count} narrow rows", {0, ACCOUNT_COUNT}):
-            self.execute_statement(
-                f"INSERT INTO accounts SELECT generate_series(1, {row_count}), 1"
-            )
-        self.check_total(row_count)
-
-    def exceed_size_limit(self) -> None:
-        """The statement could never finish, so it must fail as soon as it passes the limit."""
-        self.create_table()
-        with (
-            self.measure_delays("refusal of too many rows", {0}),
-            suppress(psycopg.errors.ProgramLimitExceeded),
-        ):
-            self.execute_statement(f"INSERT INTO accounts SELECT generate_series(1, {10**12}), 1")
-        self.check_total(0)
-
-    def count_statements(self, statement: str, end_time: float) -> tuple[int, int]:
-        """Returns the number of executions, and of the conflicts that the gateway retried."""
-        statement_count = 0
-        with psycopg.connect(self.gateway_dsns[0], autocommit=True) as session:
-            while time.monotonic() < end_time:
-                session.execute(statement.encode())
-                statement_count += 1
-            conflict_count = int(session.execute("SHOW nyala.conflict_count").fetchall()[0][0])
-        return statement_count, conflict_count
-
-    def increment_hot_rows(self, row_count: int) -> None:
-        """All sessions increment the same rows, and one more reads and rewrites the first."""
-        self.create_table(row_count)
-        increment = (
-            f"INSERT INTO accounts SELECT generate_series(1, {row_count}) "
-            "ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1"
-        )
-        # The tablets cannot evaluate md5.
-        rewrite = (
-            "UPDATE accounts SET balance = balance + length(md5(balance::text)) / 32 WHERE id = 1"
-        )
-        statements = [rewrite] + [increment] * INCREMENT_SESSION_COUNT
-        end_time = time.monotonic() + INCREMENT_SECONDS
-        with ThreadPoolExecutor(len(statements)) as pool:
-            counts = list(pool.map(partial(self.count_statements, end_time=end_time), statements))
-        rewrite_count, conflict_count = counts[0]
-        increment_count = sum(statement_count for statement_count, _ in counts[1:])
-        self.check_total(row_count * (1 + increment_count) + rewrite_count)
-        print(
-            f"{row_count} hot rows: {increment_count / INCREMENT_SECONDS:.0f} increments/s; "
-            f"{rewrite_count} read-modify-writes with {conflict_count} conflicts",
-            flush=True,
-        )
-
     def transfer_balances(self, is_stopped: threading.Event) -> None:
         update = "UPDATE accounts SET balance = balance + CASE id WHEN %s THEN 5 ELSE -5 END "
         with suppress(psycopg.OperationalError), psycopg.connect(self.gateway_dsns[0]) as session:
@@ -196,12 +138,8 @@ class Scenarios:
 SCENARIOS: dict[str, Callable[[Scenarios], None]] = {
     "kill-gateway": lambda scenarios: scenarios.kill_node("gateway-0"),
     "kill-server": lambda scenarios: scenarios.kill_node("tserver-1"),
-    "hot-row": lambda scenarios: scenarios.increment_hot_rows(1),
-    "hot-rows": lambda scenarios: scenarios.increment_hot_rows(8),
     "insert": Scenarios.insert_rows,
     "update": Scenarios.update_rows,
-    "insert-narrow": Scenarios.insert_narrow_rows,
-    "too-large": Scenarios.exceed_size_limit,
 }
 
 

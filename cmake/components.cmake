@@ -3,16 +3,15 @@ add_custom_target(unit_tests)
 
 # nyala_add_component(NAME [DEPENDS ...] [TEST_DEPENDS ...])
 #
-# Builds the current directory tree as the static library nyala_NAME from its *.cc and *.proto files.
-# Files named *_test.cc and those in testing/ form the test executable NAME_test; files named
-# *_main.cc are left to nyala_add_executable.
+# Builds the current directory as the static library nyala_NAME from its *.cc and *.proto files.
+# Files named *_test.cc form the test executable NAME_test; files named *_main.cc are left to
+# nyala_add_executable.
 function(nyala_add_component name)
   cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc testing/*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
-  list(FILTER sources EXCLUDE REGEX "_main\\.cc$")
-  list(REMOVE_ITEM sources ${test_sources})
+  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
   add_library(nyala_${name} STATIC ${sources})
   target_include_directories(nyala_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
@@ -46,8 +45,7 @@ endfunction()
 if(NYALA_MIMALLOC)
   add_library(nyala_allocator OBJECT cmake/use_mimalloc.cc)
   target_link_libraries(nyala_allocator PUBLIC mimalloc)
-  target_include_directories(nyala_allocator PUBLIC ${PROJECT_SOURCE_DIR}/cmake
-                             PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(nyala_allocator PUBLIC ${PROJECT_SOURCE_DIR}/cmake)
   target_compile_definitions(nyala_allocator INTERFACE NYALA_MIMALLOC)
 else()
   add_library(nyala_allocator INTERFACE)

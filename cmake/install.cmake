@@ -15,17 +15,7 @@ set_target_properties(nyala_client_shared PROPERTIES OUTPUT_NAME nyala EXPORT_NA
 
 install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
         INCLUDES DESTINATION include include/nyala)
-
-# The public headers: those that docs/guide/cpp-client.md names, and what they include.
-set(public_client blocking_client catalog client cluster_check operation scan sql_rules table transaction write)
-set(public_common bytes check column_batch expression ids key_encoding limits metrics outcome_set partition random
-                  request_timing result row_operation schema transaction_id types)
-set(public_exec expression_builder scan_plan)
-set(public_io address environment event_loop file_system network)
-foreach(component client common exec io)
-  list(TRANSFORM public_${component} REPLACE ".+" "src/${component}/\\0.h")
-  install(FILES ${public_${component}} DESTINATION include/nyala/${component})
-endforeach()
+install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h)
 # Outside a conda environment, a consumer also needs these files and the toolchain's libraries.
 if(NOT CMAKE_INSTALL_PREFIX STREQUAL CMAKE_PREFIX_PATH)
   install(DIRECTORY ${CMAKE_PREFIX_PATH}/include/fmt ${CMAKE_PREFIX_PATH}/include/prometheus DESTINATION include)

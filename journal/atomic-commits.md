@@ -35,10 +35,7 @@ With one server stopped for 300 ms of every second:
 
 Ordering was kept. An intent serializes the transactions of a hot key at one commit per log round, so the main job would sit at its
 limit even in this model. The convoy is real: with two-row transactions, a bystander's p99 is 1.4 ms higher, and 100 ms higher beside a
-stalled server. But on skewed keys intents have a convoy too, through the hot rows.
-
-**Intents exist only in that model.** They were not built into the tablets or the storage, and never ran on a cluster. Both tables above are
-the model's output, and no measurement of the product. The model omits what intents would cost a scan and the undo records, and the CPU time of both protocols.
+stalled server. But on skewed keys intents have a convoy too, through the hot rows. Intents were not built into storage.
 
 A wrong result on the way: wound-wait first showed 5 to 30 commits a second. The model took a tablet's keys all at once, so an old
 transaction that needed two hot keys starved. Taking each key as it comes free gave the figures above.
@@ -106,67 +103,3 @@ marker row. For an unknown outcome, the marker's timestamp is found at the end b
 
 The last needs clocks that differ by more than a round trip on servers that exchange no frame, which a cluster of 6 lacks. A directed test with one replica per tablet
 fails without it. The simulator found one bug in the first 7,000 seeds: a staging step whose attempt time had expired failed the transaction instead of being repeated.
-
-## Scans beside undecided transactions
-
-**Problem.** In `dense --via sql` every tablet has undecided prepares at all times. A query waited for their decisions to choose its
-snapshot, and then again for the prepares below that snapshot. Its p99 was 1.98 times that with native writers, with a target of 2.
-
-| Option | Result |
-|---|---|
-| A read pushes the vote of an unreplicated prepare above its snapshot | Not built. The replicated queue still holds the work behind that prepare, and the read needs that work |
-| Read just below the *greatest* of the tablets' first undecided prepares | Not built. One transaction's prepares differ by the skew between leaders, so the scan would always wait for it somewhere |
-| **Read at the last timestamp that any tablet has executed** | A commit that a client knows of has executed on some participant. That suffices only if the read asks every participant, so a prepare says whether its transaction stays within one table |
-
-`nyala bench --profile dense --via sql --duration 15`, alternating on an idle 32-core machine, with 2 answers per query type recomputed and no final
-comparison of the table. Times are in ms.
-
-| | `status_board` p50 | p99 | `depot_join` p99 | `track` p99 | Batch p99 | 1,000 rows/s |
-|---|---|---|---|---|---|---|
-| Before | 11.4, 13.0, 12.5 | 19.4, 21.8, 20.2 | 39, 28, 27 | 11.7, 11.6, 11.3 | 54, 54, 50 | 249, 249, 249 |
-| After | 6.5, 6.7, 7.1 | 11.5, 10.9, **529** | 20, 19, 530 | 10.4, 8.9, 997 | 50, 50, 3,257 | 249, 249, 234 |
-
-The third run had a stall of about 3 s without an election. Its cause was not recorded. A point read and a table with ranges gain nothing.
-
-The same command on a later build, alternating the writers. No commit was aborted or repeated, and the stall did not recur. The host was busy during the third pair.
-
-| Writers | `status_board` p50 | p99 | Batch p50 | p99 | 1,000 rows/s |
-|---|---|---|---|---|---|
-| Native | 4.7, 4.7, 5.8 | 11.1, 9.8, 17.8 | 3.5, 3.5, 5.0 | 10.7, 10.4, 16.7 | 250.0, 249.9, 250.0 |
-| SQL | 5.4, 5.5, 5.7 | 12.1, 11.5, 11.7 | 30, 30, 34 | 51, 51, 61 | 249.4, 249.3, 249.3 |
-| SQL, `--atomic-commit off` (two runs) | 4.8, 5.2 | 10.4, 9.8 | 15, 16 | 29, 28 | 249.5, 249.7 |
-
-A SQL batch is up to four statements in sequence. No run lasted the 5 minutes that the target names.
-
-| Removed | Directed test | Simulator seeds that fail |
-|---|---|---|
-| The leaders' last executed timestamp | Fails | 10 of 300 |
-| The wait for transactions of several tables | Passes | 5 of 300 |
-| The leader's wait until it has applied its committed entries | Passes | None of 3,000 |
-
-The last matters only if a follower has shown a write that its leader has not applied yet. No test covers it.
-
-## Delays of other clients
-
-`bench/transaction_delays.py` on an idle 32-core machine with 6 servers, three runs, in seconds:
-
-| Scenario | Duration | Slowest other write | Slowest other query | Target |
-|---|---|---|---|---|
-| A gateway is killed | | 0.72, 0.73, 0.73 | 0.72, 0.72, 0.01 | 1.5 |
-| A server is killed | | 0.013, 0.015, 0.017 | 0.015, 0.015, 0.016 | 1.5 |
-| Insert of 10 million rows | 7.5, 7.4, 7.1 | 0.41, 0.53, 0.41 | 0.33, 0.36, 0.32 | 1 |
-| Update of 10 million rows | 7.2, 6.4, 6.4 | 0.57, 0.68, 0.57 | 0.37, 0.34, 0.33 | 1 |
-| Insert of 100 million rows of two values | 32, 34, 35 | 4.6, 5.2, 4.9 | 3.4, 5.2, 5.1 | |
-| Insert of 10^12 rows, refused at 200 million (one run) | 30 | 0.02 | 0.02 | |
-
-The delay is linear in the rows of a tablet, since a tablet executes one thing at a time. Earlier figures of 1.3 to 2.3 s for 10 million rows came from a
-busy machine. On the idle one, the code before the next paragraph's change and the earlier snapshots delayed writes by 0.62 and 0.56 s for the insert and by 0.72 and 0.73 s for the
-update, and queries by 0.63 to 0.77 s. A killed server then delayed a query by 0.30 s. Those two runs did not alternate with the others.
-
-The dry run's search for repeated keys took 15% of the servers' CPU time, in a hash set. Under a small memory limit it also read all staged
-chunks once per partition of the hashes, which is quadratic. A Bloom filter would only have divided the passes by 20. A second pass
-now writes the partitions to a file, and two bitmaps leave about 6% of the keys for a hash table. With one tablet and a limit of 256 MiB, staging 5, 10 and
-20 million unordered keys and rejecting the last took the server 1.7, 2.7 and 5.0 s of CPU time.
-
-Checked rows on several tablets are slow when they are contended. 20 sessions that increment one row commit 2,400 times a second, and 180
-times if each statement increments the same 8 rows (one run): an increment can overflow, so each takes its turn through a reservation.

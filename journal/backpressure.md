@@ -51,25 +51,3 @@ deadline, which bounds the delay. Refusing every request whose delay exceeds its
 
 The monitor of the backlog, the throttle and the rules for peers and full disks, which were in four files, are now one `FlowController`. None
 of its causes was removed.
-
-## Queries under a write overload
-
-At three times the sustainable rate, queries fell seconds behind. The guess was a lack of CPU for scans, but they used only 1.2 of 8 cores. The slow-request
-log showed the chain: the event loops waited for a CPU half of the time, reads waited 44 ms (p99 713) for the writes before their snapshot, and then had to revert the
-writes since, at three times the usual cost per row. No backlog was large enough to throttle the writers in time.
-
-A wait of over 50 ms now counts as a follower's lag does, in the same integrator. The time that scans queue was not chosen as the signal, because too many
-queries would then throttle normal writers. For the same reason, writes that use less than an eighth of the threads are exempt.
-
-3 servers of 1 GiB, 3 million rows, 100 queries/s and 4 million rows/s offered for 40 s, on 8 cores that other jobs also used:
-
-| Three alternating runs | Before | After |
-|---|---|---|
-| `status_board` p50, s | 7.8, 12.1, 14.4 | 0.13, 0.23, 0.15 |
-| Its p99, s | 19.8, 21.0, 24.9 | 2.5, 5.8, 3.2 |
-| Its p99 in the last 10 s | 11.0, 12.4, 13.8 | 1.4, 1.1, 1.7 |
-| Scan CPU per row, ns | 20, 19, 20 | 8.2, 9.8, 8.6 |
-| Accepted writes, 1,000 rows/s | 840, 780, 685 | 733, 408, 540 |
-
-The delay no longer grows, at the cost of 13% to 48% of the writes. The first 10 s are the worst, because the throttle descends from 512 MB/s, and the tail
-probably stays high because the throttle oscillates around its threshold.

@@ -45,22 +45,7 @@ at 20 failures in 1,634 seeds, all with a lasting broken link. Those that were e
   did so three times as often, and no connection lived for the second that makes it count as failing. Closing a connection
   now counts as a failure too.
 
-## Rerouting in one second
-
-17 of 100,000 simulator seeds had a broken link as their only fault, and failed with a client timeout or a history window of 2 s. A route
-changed after 1.5 to 1.75 s. The master's commands, repeated after 0.2, 0.6, 1.4 and 3 s, just missed that.
-
-Ticks are now 125 ms. A search starts after 5 of them, and a relay is chosen 3 later. The ping that precedes a search is sent no
-sooner than before, after 250 ms at least. The master repeats a server's commands when its route changes. The two changes were measured only together:
-none of the 7,566 seeds of this kind from 400,000 to 699,999 failed.
-
-## The relay's memory
-
-A relay queued up to 64 MiB per connection and direction, and received responses of any size. It now stops reading from one end while more than 32 KiB
-wait for the other, and a client's frame stays in the share for requests until it has left. Without credentials every caller has the
-server role, so only the bound of one frame per connection and direction applies.
-
 ## Result
 
 `tests/master/broken_link_test.cc` has the cases. In virtual time, a client's first write and read after the break take under
-1.25 s together, and later ones under 100 ms.
+3 s together, and later ones under 100 ms.

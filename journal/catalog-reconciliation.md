@@ -81,9 +81,3 @@ Both sound designs split the schema version in two, because a tablet refuses a s
 direction. That changes the descriptor's format, and the checks of scans, writes and prepared transactions. The masters' pass and the
 routes that the caller fetches would still be linear. At 0.2 s for the 800th range, a table that gains a range a day does not repay that
 risk.
-
-A second look found more against the anchor range. A row stream relies on any tablet's answer to show that its routes were current
-when it chose the snapshot, so it would have to hold back its rows until the anchor has answered, as would each part of a split scan.
-Acknowledging before the placement would let consecutive calls share one version change, but readers that fetch routes wait for the
-placement, and would starve during a burst. Calls in one transaction already share the change: at a load of 50, one statement of 200
-calls took 1.4 s on an empty table and 1.7 s on one with 800 ranges, against 8.4 s and 48 s (at 600 ranges) for 200 statements.

@@ -31,10 +31,3 @@ Guesses that did not survive the design:
   step. Frames now carry the current time of a synchronized clock.
 - Counting every continuation as a step. A client that extrapolates at full rate pulls a slewing clock along, which would mark a step
   every 10 s, and an idle tablet's leases would never expire.
-
-**Clients could set the time.** A commit timestamp was adopted up to a minute ahead, and a read's up to 500 ms ahead, both measured from a
-clock that included the previous request's lead. So a series of requests, even with read-only credentials, moved cluster time without bound and expired
-history. The limit is now 500 ms from physical time, below the lead from which a clock continues. An honest timestamp beyond that is refused as
-transient, until a frame, a heartbeat or the transaction's recovery brings it from a server. A token bucket per server was rejected, because
-a clock that stands at a lead needs tokens at the rate of real time. Not covered: while servers' physical times differ by more than 500 ms, the slower one
-continues from a client's lead.

@@ -5,7 +5,7 @@ normal value. The spare bandwidth is unknown and changes.
 
 ## On separate machines
 
-**Method.** That of [results-scaling.md](results-scaling.md#repair): 15 servers on links of 400 Mbit/s, one of which is killed with
+**Method.** That of [docs/scaling.md](../docs/scaling.md#repair): 15 servers on links of 400 Mbit/s, one of which is killed with
 10.1 GB. Every run starts from the same disk images. *Share* is what the busiest source sent, over its link's spare
 bandwidth for the whole repair. *Normal* is the write p99 between the failover and the first copy. It varied from 22 to 141 ms on these shared
 hosts, so compare only the ratios, and trust no single run.
@@ -85,18 +85,3 @@ The second was worse than a fixed limit on both counts. The receiver had no fore
 and its chunks grew. One 2 MiB chunk holds this link for 17 ms however long the pause after it, so the source
 kept backing off to no effect. The burst matters as much as the rate. Now both ends bound a chunk to 2 ms at
 their own rate, and a back-off starts from the measured throughput.
-
-## The median round trip as the signal
-
-Commit latency has two faults that the runs above showed: it also rises for a queue on a follower's link, and a server that leads no written group has
-none. Frames now measure every link's round trip, and the median over the peers rises only for a queue on this server's own link. In the simulation, where the
-normal p99 is 3.5 ms:
-
-| Signal | Writes at 10 MB/s | At 50 MB/s | At 90 MB/s | p99 at 90 MB/s if the followers are sources too |
-|---|---|---|---|---|
-| Commit latency | 74%, 6.3 ms | 83%, 6.8 ms | 85%, 8.3 ms | 22.3 ms |
-| **Median round trip** | **62%, 4.6 ms** | **73%, 5.0 ms** | **74%, 4.7 ms** | **5.0 ms** |
-| The same, with twice the tolerance | 76%, 6.2 ms | 83%, 6.2 ms | 83%, 5.7 ms | 5.8 ms |
-
-The first row tolerates half the sum of both baselines, which is more than in the table above. The last row meets both goals here, but queues 6.5 ms in the model
-of `copy_throttle_test.cc`, whose limit is 5. With three sources, each used only 23% to 48% of its link (30% to 60% with commit latency), probably because the one receiver's limit binds.

@@ -57,22 +57,3 @@ In the resident case, one paired run gave 911 ns per write before and 953 after,
 Most of the 20 µs is reading and decoding whole key and guard pages for one cell. Unpacking is scalar and was 7 to 11%
 of a server's CPU time; SIMD, or reading one element of the encoded page, would be next. All runs had their files in
 the operating system's cache. On a disk, each of these loads is a random read.
-
-## Random text keys with deletes and reinserts
-
-Such writes had a p99 of 1.8 s. `bench/text_key_churn.py` reproduces that with 4 million rows on one server, but only when they exceed its memory: with a limit of
-8 GiB the p99 was 24 ms.
-
-The first guess was the last round of a merge, which blocks the writer. It took 0 to 146 ms. The stalls instead began during the *earlier* rounds, and the writers
-spent them decoding key pages and rebuilding key indexes. A round replays some ten thousand changed rows, and with random keys they touch every page of the outputs.
-Those pages could be neither flushed nor evicted until the merge ended, so they displaced every tablet's key pages, and then throttled the writers.
-
-The replay now defers its changes as a write does. The filter of a block's deferred rows also became exact, since a false match scans the whole log; that was not measured
-apart. With a limit of 1 GiB and 30,000 rows/s for 20 s, in three alternating runs on a busy machine:
-
-| | p50, ms | p99, ms |
-|---|---|---|
-| Before | 11, 16, 208 | 2,498, 1,638, 3,293 |
-| After | 13, 10, 11 | 410, 185, 119 |
-
-The remaining spikes were not examined. A tablet still cannot flush during its merge.

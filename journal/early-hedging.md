@@ -23,8 +23,6 @@ A hedge helps when a server's threads or its link to the client are slow. It can
 
 A hedge made the client avoid the server for 2 s, even if the original call won. Shared by all backends, that would send a gateway's scans to followers after each brief delay.
 Now only a lost race counts, for 250 ms at first, doubling to 4 s. The table is in PostgreSQL's shared memory, with one atomic end time per address.
-At high query rates the doubling did harm: 12 saturated servers lost races in turn, a query reached 9.8 of them on average, and the others did the rest
-without cache entries. The avoidance is now a fixed 30 ms, and a [lasting slow server](slow-servers.md) gives up its leaderships instead.
 Leaders need no sharing, since the round that chooses the snapshot names them.
 
 Each backend still has its own connections, so its first query pays for TCP and TLS handshakes with every server, in parallel. One process that holds the connections for all backends would
@@ -38,9 +36,6 @@ remove that, at the price of two more context switches per call. It was not buil
 | Leaders tell their followers which pages are hot | Replicas have different files |
 | Keep a list of frequent plans, and run them periodically | Needs a notion of equal plans with different parameters, and expiry |
 | **Repeat one scan in 32 on the server's own followers** | No state and no message. Frequent queries are repeated often, and single ones rarely |
-
-Sampling took the warmer's whole allowance, a sixth of a core, at high query rates, and could still miss a query with a tenth of the traffic for a minute on some of 60 servers. The list was built after all:
-pages depend only on a plan's columns, so those are its notion of equality.
 
 The repeated scan bypasses the scan cache. A hit would touch no page, and the tablets of a failed leader are few enough to scan.
 

@@ -64,7 +64,6 @@ The safeguards of the commit protocol were removed in a scratch copy, as above.
 | The fence | `commit_work` ignores `is_fenced` | Separate machines, 3 recorders, 70 s. Servers delay packets by 20 to 40 ms, and both gateways pause for 0.7 to 1.1 s, again and again | 170 `not_applied`, 64 `exactly_once`, 15 `snapshot`, 3 `atomicity`. None with the fence, in 100 s |
 | The prepare's sync | A replica counts a prepare as durable once the entries before it are | Simulator, seeds 1 to 2,000 | P6 in seeds 1065 and 1333, which pass with the sync |
 | | | Separate machines, 4 recorders, 4 power losses of all servers, 3 of 5 disks capped at 30 operations a second | **None** |
-| | | `test_prepare_durability.py`: two servers with one replica each. One server's WAL thread is stopped, and the server is killed after the commit | 7 or 13 of 20 rows committed, in both cases |
 
 **The fence needs a timed pause.** The coordinator's commit must arrive after the fence and before the abort, so the schedule
 ends each pause near the 0.7 s timeout and widens that interval with delays. `make test` has no such delays; there the simulator covers it.
@@ -82,32 +81,6 @@ The first patch failed 11 of 200 seeds, but only on an assertion that it had bro
 
 **Run time.** The outage tests also run the ledger, at no measurable cost: two of them took 66 s with it and 65 s without, on 2 cores of a
 loaded machine. The two tests with DDL in transactions add 60 s.
-
-## Pipelines, optimized queries and earlier snapshots
-
-**Problem.** The Python package awaits each write, so no history had a merged log entry. The tables were too small for the scan cache, an index or an
-exchange. And the ledger's scans covered three tables, so none took a snapshot before an undecided prepare.
-
-A C++ program now pipelines bursts of writes to 12 new keys, and the checker replays their outcomes. The optimized queries are compared with plain ones at the same
-snapshot, since the other checks already cover plain scans. Each safeguard was removed from e620cd2 in a scratch copy.
-
-| Removed | Run | Violations |
-|---|---|---|
-| A write's offset in the outcomes of a merged entry | `--pipelines`, 48 s | 1,752 `session_order` |
-| The cache's comparison of the last change | `--queries`, 50 s | 29 `query_result` |
-| An index lookup's search of the unflushed updates | `--queries`, with the index created before the load | **None** |
-| | With the index created after the load | 62 `query_result` |
-| The last visible timestamp, in the choice of a snapshot | A paused majority | **None** |
-| | Killed and paused gateways | 1 `linearizability` |
-| | Simulator | P2 in 12 of 400 seeds |
-| The last committed timestamp, there | A paused majority, and 400 seeds | **None** |
-| Both | A paused majority | **None** |
-| The last committed one, and without a pending transaction both | Simulator | P2 in 15 of 200 seeds |
-
-**An index without a flush is not used.** In a run of under two minutes nothing flushed the table, so both queries scanned it. `CREATE INDEX` on existing rows causes a flush.
-
-**An early snapshot is wrong only while one tablet is slow.** Another tablet must acknowledge a later write meanwhile, and a read must follow. A local sync ends
-sooner than a Python client can do both, so the simulator is the effective test.
 
 ## Merges
 
@@ -135,48 +108,3 @@ decommissioned right after another was added. Each fault has its own run again.
 All five are fixed. The other failures were the test's. Its DDL met documented behavior: a client with an outdated schema needs the masters, a
 gateway's catalog can be late, and `nyala check` fails on a table that is being truncated. And the recorder stopped early when
 its own machine's clock jumped, because `Event.wait` follows the wall clock in this build of Python.
-
-## Results for 0.3.0
-
-**Found.** In `history stress` with seed 105, an autocommit statement got 40001: its gateway's proxy workers were paused while another gateway swapped its table.
-The replay's recovery conflict stayed pending, and was raised between two attempts. Commit e25eed7 fixes that.
-
-Commit b0681b5 then had no violation, and `nyala check` passed after each run.
-
-| Run | Faults | Checked |
-|---|---|---|
-| Separate machines, 13 minutes, about 7 of them with faults | Power loss of one machine, of all servers, and of all servers and gateways; partitions, also one-way, of gateways and without a majority; packet loss and delay; two slow disks; paused servers and gateways; paused and killed proxy workers; a wiped and a restored disk, each with only a lagging peer; clocks wrong by hours, also across a power loss | 155,571 writes and 142,035 reads; 37,985 transactions, of which 26,744 were acknowledged; 1,340 DDL transactions and 22,313 probes; 938 catalog changes; 635,520 pipelined rows; 12,804 compared queries |
-| 6 of `history stress`, 6 or 7 minutes each | Random, with the seeds 107 and 201 to 205 | The same kinds |
-
-The first had 5 tablet servers and 3 masters on 5 virtual machines, 2 gateways on 2 more, and 4 recorders on another. No disk was full. The simulator
-[failed 3 of 100,000 seeds](simulation.md#100000-seeds-for-030).
-
-A rehearsal rebooted every server and restored one disk at the same time. The others then waited for `nyala trust-disk`, as designed, and nothing was lost after it.
-
-## Earlier results
-
-On separate machines, commit af9255b had no violation in 280 s, and `nyala check` passed afterwards. Two recorders ran with
-`--transactions`, one also with `--ddl-transactions --history-window 10`. There were 5 tablet servers and 3 masters on 5 virtual
-machines, 2 gateways on 2 more, and the clients on another.
-
-| Faults | Checked |
-|---|---|
-| Power loss of one machine, of all servers, and of all servers and gateways; wiped and restored disks of masters and tablet servers, also with only a lagging peer; partitions, also one-way and of a gateway from the masters or from all servers; paused gateways; a slow server with packet loss; clocks wrong by hours | 19,647 transactions, of which 14,572 were acknowledged; 671 DDL transactions and 11,582 probes; 39,705 writes and 34,139 reads of the main table |
-
-In 100,000 simulator seeds of commit 82a65d0, no write was lost and no read was wrong. 17 seeds failed with an error
-while a link was broken. In one more, a producer's retry after a clock jump of 12 days reported its applied rows as `kSkipped`
-([the journal](simulation.md#100000-seeds-with-atomic-commits)).
-
-These runs of commit a9f9742, before atomic commits, found no violation, and `nyala check` passed after each one on real
-processes.
-
-| Run | Faults | Checked |
-|---|---|---|
-| Simulator | All of its faults | 100,000 seeds from 5,000,000 |
-| 5 of `history stress`, 8 minutes each | Those above, in random order | 302,515 writes, and the reads among them |
-| Separate machines, 256 MiB per server, 340 s | Power loss of one machine and of all; partitions, also one-way and without a majority; wiped and restored disks of a master and of a tablet server; all disks full | 39,842 writes and 38,049 reads; 228 answers and 1.2 million rows of a concurrent `nyala bench` |
-| Separate machines, 96 MiB per server, 340 s | Power loss of one machine and of all; partitions; packet loss; clocks wrong by hours, also across power loss; a replaced machine | 73,544 writes and 61,294 reads |
-
-The last two had 5 tablet servers and 3 masters on 5 virtual machines, and 2 more with a gateway and clients. Both used
-`--change-catalog --history-window 10`, and also killed, paused and restarted servers at random. Their power loss drops
-unsynced writes but keeps `O_DIRECT` ones, so only the simulator and `wal_test` tear the WAL.

@@ -87,29 +87,6 @@ the rest, and otherwise the rate adapts slowly, because its effect shows up to a
 The two builds also differ by unrelated changes. The price: a backlog drains on about 3.5 of the 8 cores,
 where the servers used 5.2 without admission and with 25 connections.
 
-## Capacity on separate machines
-
-Past their capacity, 12 servers of `full` used about 2.1 of their 4 cores, and a query spent 450 ms in admission. A server that had once been overloaded
-admitted two queries a second until its queue was empty, and then raised a rate that it had just halved several times. With many servers, one nearly always was in that state.
-
-The rate is gone. Each scan that ends admits the next query, or two while few scans run, as acknowledgements clock TCP. That needs no estimate, and the
-delay of its effect does not matter. The slowest server of 12 then used 3.4 to 3.6 cores, and the median of 60 used 2.8. The ten-minute overload above was not repeated with it.
-
-| Further change | Measured | Kept |
-|---|---|---|
-| A scan moves to the low-priority pool after 400 ms of CPU time instead of 50 | On a saturated server, scans with 60 to 200 ms of work took 4 to 6 s there, some while they alone were allowed to build their plan's cache entries. 60 servers went from 234 to 292 queries/s, in runs of 30 and 42 s | Yes |
-| A scan adds workers only for idle threads | `top_customers` took 15.9 ms of CPU before and 10.4 to 13.6 after, in windows of 8 s; the others changed by about a tenth, as the noise does | Yes |
-| Tasks of 2, 4 or 8 blocks for `ORDER BY ... LIMIT`, so that its threshold falls sooner | `customer_open` read 10% to 15% fewer rows in the same CPU time | No |
-| Scan threads at niceness 4 | 413 against 390 queries/s, and no better write latency | No |
-| Clients read followers while a server reports 12 waiting tasks (commit 7879a75) | In alternating windows: 390 against 380 queries/s on 12 servers, and 303 against 295 on 60 | No |
-
-**The last was a wrong guess.** The slowest machine does limit the cluster, and machines differed by a factor of two. But followers have no cache entries, so a moved `all_time` cost
-65 ms instead of 5, and a follower still waits for the saturated leader to close the snapshot. Also, one neighbor follows all tablets of a leader and was always the first choice, so its load doubled. Reads now
-spread over both followers; the experiment was not repeated with that.
-
-What remains is CPU time. With 12 busy servers the mix cost 4.7 ms per scan, and they served 400 queries/s with a `status_board` p99 of 56 to 62 ms after the first 5 s. With 60 busy servers the
-same scans cost 3.7 to 11 ms, typically 8, presumably because the virtual machines share cores. Of that, `customer_open` and `status_board` took a quarter each, `late_by_hour` a fifth and `top_customers` a seventh.
-
 ## Limits
 
 Reads at a given timestamp and long scans need no admission, so enough of them can still overload a server in

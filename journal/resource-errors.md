@@ -30,19 +30,6 @@ not visible in five flags.
 After the change, 10,800 replicas were dropped on one server by `TRUNCATE`. Its anonymous memory grew by 2.9 MiB from the 1,200th
 to the 6,000th, and by 0.17 MiB over the last 4,800. Before, each kept 1.7 KB.
 
-## Failed allocations
-
-`std::bad_alloc` aborted a server, and so did a thread that could not start. zstd dereferenced a null context. The options were reasoned:
-
-| Option | Result |
-|---|---|
-| Catch the exception per request, and refuse that request | Unsound. Raft, apply and the caches allocate between changes that belong together, so a replica could diverge silently |
-| Free a reserve, and refuse new work | The allocator maps far more at a time than a small reserve covers, and another process takes what is freed |
-| **Wait in the new-handler, and execute the program again after 10 s** | Chosen. A pause and a crash are faults that every promise already survives, and the process ID stays, so no supervisor is needed |
-
-Requests are refused earlier, by the accounts of the memory limit. The restart has a thread of its own, because a program inherits
-the lowered priority of the pool thread that executes it.
-
 ## Starting on a full disk
 
 A start wrote a new WAL segment, the identity twice, and the other servers' witness files.
@@ -57,10 +44,3 @@ On btrfs, the second write to a preallocated block is a copy and needs space, wh
 attribute that disables copy-on-write. Four servers on one full 400 MiB btrfs volume then answered all 666 scans of 35 s,
 and all 148 after they were killed and restarted on it. On ext4 the counts were 668 and 148.
 ZFS has no such attribute: a full server there keeps retrying, but cannot extend its clock ceiling, and so cannot serve reads.
-A tablet is unreadable only while most of its replicas are in that state. These ways to serve it were considered, and none was built:
-
-| Option | Objection |
-|---|---|
-| Keep the ceiling only in the boot record | A power loss of a majority, with wall clocks that are behind, would reopen closed timestamps |
-| Serve only snapshots below the last durable ceiling | A snapshot that includes a writable tablet needs a later timestamp |
-| Record doubling extensions by deleting files that were created in advance | A restart would move cluster time ahead by as long as the disk was full. Votes and the entries that reads wait for would still need writes, and no ZFS was at hand to test it |

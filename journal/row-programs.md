@@ -73,10 +73,6 @@ The last applies to an upsert without `WHERE` whose `RETURNING` uses only the ke
 set to their `excluded` value. Insert and update then give the same result, so the statement stays blind.
 A floating-point key is excluded, because the stored key may be the other zero.
 
-With a `WHERE` or `DO NOTHING`, only the presence of each result is unknown. An autocommit statement computes them all, converts them
-before the commit, and removes those whose operation the commit reports as skipped. That is limited to plain columns and to clients with the server's
-encoding, since a skipped row must raise no error. Above 10 million rows, for which a commit reports no outcomes, the statement runs again with reads.
-
 ## The cost for writes without a program
 
 `tablet_stores --benchmark_filter=write_and_scan/wide_newest` applied a row in 2.48, 2.00 and 2.42 µs

@@ -79,31 +79,9 @@ about 325 queries/s without a collapse. Scans then used only 0.33 to 0.52 cores 
 - Entries of single blocks that change every few scans.
 - Sharing one pass among concurrent scans.
 
-## Distinct counts
+## Distinct counts are not cached
 
 The model of one server showed `depot_join` five times cheaper with the cache. On 60 machines with 3 billion rows it was slower: 89 to 115 ms
-against 38 to 65 ms without writes, and a p50 of 556 ms against 50 ms with writes. Such plans then bypassed the cache, on the guess that
-every entry holds most of the 90,000 trucks for its groups.
-
-That is true, but it is only 225 KB of bitmaps. Reading the code showed another cause: a merge adds a margin to the range of the bitmap that it reads,
-and wrote that margin out again, so each generation of combined entries was up to twice as wide as the last. Bitmaps are now written without
-margins, and cached again. On 12 servers `depot_join` then took 3.9 ms of CPU per server, against 21 to 27 ms uncached in the model. The old slowdown was not reproduced first.
-
-## Entries of several leaders
-
-An entry serves only scans of all its tablets. When clients avoided a server, its peers built and combined entries of their own tablets and its, which the next
-normal scan could not use. With frequent avoidance the caches of 12 servers grew from 10 to 50 MB to 80 to 390 MB, and the hit rate fell from 0.83 to between 0.65 and 0.81.
-Keeping each leader's tablets apart gave 100 to 170 MB and 0.75 to 0.82.
-
-## The order of the load
-
-Only blocks that are wholly inside the window and have no active row are cached. Concurrent loaders put rows of different ages into one block,
-so how far they drift apart decides the cost of each later query:
-
-| Load | Servers | Rows that `status_board` reads on a server, of 8.3 million | CPU, ms |
-|---|---|---|---|
-| Fixed parts of 1.5 million rows, 15 at a time, on machines that ended 25 s apart | 12 | 6.6 million | 15.6 |
-| Parts of 200,000 rows from one counter, 9 at a time | 12 | 0.76 million | 2.7 |
-| Parts of 600,000 rows from one counter, 42 at a time | 60 | 0.98 million | 3.8 |
-
-No merge repairs that, since fewer than half of a rowset's blocks overlap at any key. A lower threshold would rewrite every parallel load once, and was not tried.
+against 38 to 65 ms without writes, alternating `nyala.scan_cache` in one connection, and a p50 of 556 ms against 50 ms in runs with writes.
+The likely cause is that every entry holds most of the 90,000 trucks for its groups. That was not profiled, and why the model
+differs is not known. Such plans now bypass the cache.

@@ -8,7 +8,7 @@ was tunnelled, with a round trip of about 3 ms. The tunnel ran on each machine's
 tablet server) and delivered at most about 235 MB/s to one machine. Processor speeds can differ by a factor of 2,
 and some machines lost up to a third of their CPU time to other tenants. Each figure is from one run unless stated.
 
-[results-scaling.md](results-scaling.md) has the figures. [The second series](#the-second-series) says what they exposed;
+[docs/scaling.md](../docs/scaling.md) has the current figures. [The second series](#the-second-series) says what they exposed;
 the sections before it describe version 0.1.0.
 
 ## The `full` profile
@@ -187,7 +187,7 @@ together; they were not measured apart. The runs at 300 queries/s and with fault
   one ended. The reported answers hold event times up to 40 s later than expected, which fits that run's writes.
 - The floor of 0.2.0 on 60 servers, 28 / 98, was taken on the machine that sent all writes, and says little about the queries' path. The later ones were taken on a gateway's machine.
 - At 300 queries/s the cluster completed 136 to 219 a second while the writes ran, and up to 361 after them. Two sampled servers used 1.8 of their 4 cores, so the limit is not their average CPU.
-  It was not identified: query admission and the slowest server are suspects, and so are cached distinct counts, [since removed](scan-cache.md#distinct-counts).
+  It was not identified: query admission and the slowest server are suspects, and so are cached distinct counts, [since removed](scan-cache.md#distinct-counts-are-not-cached).
 
 One run of 150 s had default settings, a freshly loaded table and three faults, each on another server. Only these summaries remain of it: its files were lost before the check of its answers was read.
 The windows are short, so each query p99 is among the three slowest samples.
@@ -203,115 +203,6 @@ The windows are short, so each query p99 is among the three slowest samples.
 | 132 to 150 | That server is still down | 29 / 50 | 148 | 11 / 946 |
 
 No `status_board` query took more than 98 ms between seconds 7 and 50. The last row holds a write stall of 1.05 s at second 146, whose cause is unknown; queries were not affected.
-
-## The fourth series
-
-60 servers of 4 cores, 10 gateways of 4 cores, and 3 machines of 8 cores that ran the benchmark in turn. 0.2.0 loaded 3 billion rows in 17 minutes, in parts of 600,000 rows that 42
-processes took from one counter ([which matters](scan-cache.md#the-order-of-the-load)). Each run restarted every process on a copy of that state. One machine was lost halfway, so the later runs have 59 servers.
-
-**These machines were slower than those of the third series.** The floor was about 10 / 24 ms against 6 / 16, and in one run a quarter of them lost 0.4 to 1.2 cores to other tenants. None was replaced.
-
-### The main job
-
-```sh
-nyala bench --profile full --phase run --duration 45 --quiet-duration 0 --checked-answers 1 --no-table-check --latency-file F
-```
-
-The traffic is 250,000 upserts/s, 20 queries/s and the long scan. Times are p50 / p99 in ms, in the order of the runs. Each run recomputed 15 to 18 answers, and passed every check.
-
-| Run | Servers | `status_board` | Its p99 from 5 s on | `all_time` | `late_by_hour` | `top_customers` | `customer_open` | `depot_join` | `track` | Write batch | Floor |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| afd4783 | 60 | 54 / 241 | 105 | 57 / 199 | 73 / 202 | 71 / 394 | 56 / 162 | 69 / 117 | 19 / 38 | 34 / 195 | 11 / 29 |
-| 0.2.0 | 60 | 70 / 122 | 110 | 120 / 191 | 95 / 177 | 124 / 203 | 68 / 98 | 97 / 144 | 21 / 47 | 31 / 64 | 11 / 23 |
-| afd4783, no cache | 60 | 49 / 88 | 79 | 86 / 134 | 70 / 110 | 79 / 147 | 45 / 78 | 71 / 122 | 15 / 34 | 25 / 61 | 10 / 20 |
-| 0.2.0 | 60 | 65 / 129 | 103 | 115 / 196 | 89 / 163 | 122 / 221 | 63 / 105 | 95 / 142 | 16 / 38 | 25 / 57 | 11 / 19 |
-| afd4783 | 60 | 44 / 153 | 79 | 47 / 70 | 63 / 148 | 62 / 303 | 47 / 156 | 60 / 136 | 17 / 48 | 26 / 97 | 10 / 24 |
-| **04f1361, 300 s** | 59 | **43 / 103** | 100 | 47 / 103 | 57 / 169 | 59 / 127 | 45 / 112 | 56 / 170 | 15 / 40 | 25 / 60 | 10 / 24 |
-| 0.2.0 | 59 | 96 / 288 | 288 | 179 / 448 | 131 / 331 | 159 / 400 | 85 / 237 | 151 / 340 | 22 / 61 | 42 / 193 | 10 / 42 |
-| 0db4ddc, no cache | 59 | 67 / 147 | 147 | 106 / 224 | 113 / 232 | 99 / 262 | 67 / 138 | 108 / 208 | 29 / 73 | 48 / 211 | 8 / 52 |
-| 0db4ddc, no cache, 60 s, the last 15 with packet loss | 59 | 50 / 117 | 103 (to 45 s) | 79 / 136 | 71 / 141 | 82 / 157 | 46 / 98 | 69 / 136 | 16 / 33 | 25 / 97 | Not read |
-
-**The targets are missed**: 25 / 60 ms, a quarter of 0.2.0's p99, half of it without the cache, and half of its write p99. In the medians, p50 is 0.63 of 0.2.0's. The p99 is 1.2 times its,
-or 0.9 times from 5 s on, and 0.9 times without the cache. Commit 0998ec5, which takes work off a busy event loop, is in none of these runs.
-
-- The first writes after a restart stall for 230 to 570 ms in every version, and queries wait for them. In runs of 45 s that sets the p99. With the cache, the slowest `status_board` of those seconds took
-  192 to 366 ms, against 102 to 151 without it, probably because the writes invalidate the large entries that were combined while the table was static.
-- The rest is waiting for the slowest machine three times. Of a mean of 31.6 ms in 200 consecutive `EXPLAIN ANALYZE`, the choice of the snapshot took 7.2, the last server's wait for the writes below it 9.3,
-  its scan 6.0 and the network 7.2. Two machines that lost 0.5 and 0.7 cores were last in 37% of them. Scanning the unchanged blocks during that wait was not built.
-- The cache supplied 85% of the rows. With `--scatter-active` it supplied 2% to 3%, and `status_board` took 79 / 201 ms in the last 10 of 40 s. Before that, the writes were up to 14 s behind while they loaded their pages.
-  With a constant that never repeats, the cache changed the scan CPU time of five servers by -5% to +7%, in the second of two pairs of 4 s.
-- A new connection and one `count(*)` took 75 ms through the gateway's proxies, and 182 ms without them.
-- The peak resident size was 0.61 to 0.75 of the memory limit with `--scatter-active`, and 0.90 to 0.94 after the large queries below.
-
-### More queries
-
-Unchecked runs, one each. [read-overload.md](read-overload.md#capacity-on-separate-machines) has the changes, and where the CPU time goes.
-
-| Servers | Offered per second | Completed per second | `status_board` |
-|---|---|---|---|
-| 12, with only the newest 106 of 600 million rows; 20 s | 400 | 400 | 28 / 608; p99 56 to 62 from 5 s on |
-| 59, 25 s | 150 | 150 | 77 / 242 |
-| 59, 20 s | 600 | 262, and about 300 at the end | 11 s behind |
-| 59, no cache, 15 s | 150 | 79 | 6 s behind |
-
-Both targets, 600 a second and 150 without the cache, are **missed**. The rate did not fall while the overload lasted.
-
-### One impaired server
-
-Commit 45b2c65, 59 servers and 60 queries/s, in one checked run of 220 s. Each condition lasted 22 s, on another server. Times are p99 in ms.
-
-| Condition | All queries: the first 5 s; the next 17 s | Writes: the same | Found slow after |
-|---|---|---|---|
-| None, in six windows of 5 to 20 s | 99 to 149 | 51 to 106 | |
-| 16 busy processes | 229; 166 | 100; 127 | 4 s, and again after a recovery |
-| 100 disk operations/s | 258; 114 | 339; 63 | 2.8 s |
-| 50 ms of delay | 267; 126 | 229; 74 | 2.4 s |
-| 3% packet loss | 144; 145 | 91; 242 | Never |
-| The same with [faster retransmission](slow-servers.md#packet-loss), at the end of the main job's last run | 119, against 116 before it | 53, against 80 | |
-| Stopped for 300 ms of every second | 380; 112 | 387; 61 | 3.5 s |
-
-The healthy windows differ by more than the target of 20%. Against their medians of 106 and 62 ms, the busy processes **miss** it, and the others meet it.
-After `kill -9` the slowest query took 380 ms and the slowest write 124 ms; after a silent partition, 1,342 and 1,024 ms. Both meet their targets. The third series' write stall of 1.05 s, 24 s after
-a kill, did not recur in this run or in one other.
-
-### Upserts from 6 to 59 servers
-
-Batches of 1,000 rows, unchecked, from second 3 to 15 after a start. The 6 servers had 1 million rows each and 9 writers on 3 machines, and the 59 had `full`'s table and 78 writers on 13 machines.
-
-| Million rows/s | 6 servers | 59 servers | Of linear |
-|---|---|---|---|
-| 0.2.0 | 1.20 | 3.49 | 30% |
-| With [merged writes and work off the loop](one-row-entries.md), and on 59 servers no gateway | 1.94 | 5.31, 4.87 | 27% |
-| The same, with 10 gateways that had just started | | 1.31, 2.60 | |
-
-The target of 80% is **missed**. A sampled server was 40% idle. In the last row it was running scans although no query was sent: each gateway samples every large table for the planner when it starts,
-and that reads the key of every row. One shared sample, or a sample of blocks, would avoid it; neither was built.
-
-### Other queries
-
-On the 59 servers with 0db4ddc, during the main job on a table that an earlier run had changed. `status_board` had a p99 of 110 ms during the index lookups.
-
-| Query | Time | `status_board` p99 meanwhile |
-|---|---|---|
-| `CREATE INDEX` on `tracking_code` | Returns after 0.4 s; built after about 26 s | 355 |
-| One row by that column, 300 times | 49 / 124 ms; 5.0 s once without the index, on cold pages | |
-| A percentile for each of 4 groups | 3.7 s, then 0.9 s | 322 |
-| The latest row of each of 90,000 trucks | 14.0 s, 10.8 s | 794 |
-| The top 20 of 12 million groups | 8.6 s, 7.5 s | 184 |
-| `count(DISTINCT tracking_code)` | 17.1 s, 20.4 s | 197 |
-
-So a heavy query still delays the light ones.
-
-### Sustained load
-
-`bench/run_scenario.py` at full size, on 6 further servers of 4 cores without TLS, one run each. Every answer and every row was right. A ratio over quiet compares the p50 of `status_board`, and its bound is 1.5.
-
-| Scenario | Result |
-|---|---|
-| `few-active`, 150 s | 1.40 over quiet |
-| `steady-state`, 30 minutes | 2.21 over quiet: **missed**. 4 of 180 intervals had over three times the median write p99 of 41 ms, the worst 330 ms: **missed**, cause not found. No size or cost grew by over 2% |
-| `long-scans`, without its kills | Query p99 0.84 of that before; history grew to 1.2 times and returned |
-| 4.5 million rows/s offered for 90 s, with a memory limit of 1 GiB | 1.47 million written, at 0.89 of the limit and with no election. `status_board` 118 / 496 ms, 11 times quiet: **missed** |
 
 ## Faults
 
@@ -338,7 +229,6 @@ stopped with `OUTCOME_UNKNOWN`, since its retry was older than the retry records
 | aaf2a8b | 100,000 from 1,000,000 | 7: wrong history (1044315, 1048258), a refused leased snapshot (1003076, 1098288), no convergence (1054038, 1062589, 1067926) |
 | b64bdc4 | 100,500 from 2,000,000 | 1: a read refused as too far in the future (2017804) |
 | abf0de7 | 60,000 from 3,000,000 | 0 |
-| d24d6ba with the changes of 9e36b6b to afd4783 | 102,000 from 7,000,000 | 0 |
 
 The two wrong histories were one bug. A lost server counted toward the majority that fences a truncated tablet, but reports no
 clock. With a lagging master clock the truncation got a timestamp below writes that it removed. b64bdc4 fixes it.

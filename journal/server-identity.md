@@ -142,22 +142,8 @@ request. And the replicas of a dropped tablet waited for one that was already de
 On a full disk the clock ceiling advances in its own file while the WAL position stands still. An image from that time passed the boot
 record and reopened closed timestamps, so the record now holds that ceiling too.
 
-**Not covered.** An image from when its group had one voter has nobody to ask. It waits if the boot record contradicts it. After a reboot it looks
-like an honest disk, and waiting would stop every single-server cluster at each reboot. A record that names another directory is ignored, so that
-a copy of a cluster starts beside its original. A data directory that ran on a second machine, and then starts again from
+**Not covered.** An image from when its group had one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
 its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
-
-## Learners
-
-Both faults were found by reading, and then reproduced as scenarios.
-
-| Scenario | Fault | Change |
-|---|---|---|
-| `reboot_with_learner_ahead.txt` | A leader sends entries while it syncs them, so after a power loss of every machine a learner can have the longest log. The voters took it as their vote floor. The learner cannot campaign, so the group had no leader until `nyala trust-disk` | The log of a responder that takes itself for a learner sets no floor |
-| `old_image_before_promotion.txt` | One of two voters promoted a learner, and the two committed alone. That voter's image and the other voter both knew only a learner, did not wait for it, and overwrote the committed entries | With fewer than three voters, the learners must respond too. From three on, every majority after a promotion has two earlier voters |
-
-The first change alone would lose an entry that committed by the acknowledgement of a promoted member which did not yet have its promotion. So a leader
-commits nothing below its last configuration (`commit_during_promotion.txt`). The same majority gets that entry next, so the delay is one round at most.
 
 ## Clock offsets
 

@@ -68,7 +68,7 @@ one block, more keys and delete-heavy workloads raised that to 19.
 
 ## 100,000 seeds with atomic commits
 
-Commit 82a65d0, from seed 400,000: 18 failed.
+Commit 82a65d0, from seed 400,000: 18 failed, and none of them is fixed.
 
 | Seeds | Failure |
 |---|---|
@@ -80,24 +80,3 @@ Commit 82a65d0, from seed 400,000: 18 failed.
 A trace of seed 477521 shows that the write did apply, once, on both tablets in question. Its responses were lost, and cluster time then jumped 12 days, so the next write
 dropped its stored outcomes. The retry matched the producer's hash and was reported as delivered, with `kSkipped` rows. The checker accepts that only
 for an earlier process's attempt, and `was_already_delivered` is documented in the same way. A submission's own retry can produce it too.
-
-A tablet now keeps a client's last 256 unfinished results at any age. A retry that finds no result, and whose first attempt is outside the
-retry window, reports an unknown outcome. The other 17 seeds ended with [faster rerouting](broken-links.md#rerouting-in-one-second). The snapshot of
-seed 476410 presumably left its window before its lease could reach the tablet; that seed was not traced.
-
-One seed of an earlier build left every replica of a tablet waiting, and could not be replayed. Reading the protocol for ways to reach that state found
-[two faults with learners](server-identity.md#learners), which 100,000 seeds had not reached.
-
-## 100,000 seeds for 0.3.0
-
-Commit b0681b5, from seed 73,000,000: 3 failed, and **only 73046345 is fixed**. No seed reported a wrong read or a lost write. The causes below are inferred from the logs.
-
-| Seed | Failure | Cause |
-|---|---|---|
-| 73057286 | Three tablets stayed without a leader | A restored server took a new identity, which became a fourth voter. Its disk was restored again before the old identity was removed, so two of four voters remained |
-| 73046345 | The new tablet of a truncation never had a leader | Two of its three replicas were assigned to two identities of one server, whose disk was being wiped and restored repeatedly |
-| 73037897 | A leased snapshot was refused as too old | Not traced. The seed has repeated power losses, and clock jumps of days |
-
-In the first two, only one server ever lost its disk. Removing a replaced voter before promoting another should prevent the first.
-For the second, only the identity that reported last from an address is assignable, and placement adds no reserve candidate whose address it has already.
-Either change alone left the seed failing.

@@ -57,24 +57,7 @@ cores overloaded, so the figures are rough, and the windows last 3 to 7 s.
   waited for seconds in its sockets. Counting its missed ticks toward the verdict changed nothing (7,865 ms), and neither did withholding its entries
   (7,388 and 7,815 ms). Its outgoing frames have no backlog, so it now steps down, which needs no reply.
 
-## Busy processes
-
-On a machine of 4 cores, 16 busy processes left the round trip at 8 ms, so the server never found itself slow. But its event loop waited for a CPU 45% of the time, to run 12%, and its scans took 37 ms.
-That wait, from the kernel's `schedstat`, now counts as tick lag. On 12 servers at 60 queries/s, `status_board` p99 per 5 s was 63 to 84 ms before the fault, 123 to 168 during it, and
-58 to 86 once the server had given up its leaderships. That run counted half of the wait, and needed 7.6 s for the verdict, so the whole counts now.
-
-With 3 simulated servers, an unrelated change of timing made packet loss take more than 4.5 s to detect: the senders wait during a retransmission, so it delays few frames. Links are now
-probed as soon as they are late, and not only after the verdict.
-
-On 59 servers the verdict took 4 s. Without leaderships the loop was nearly idle and no longer waited, so the server recovered after 10 s and relapsed 4 s later, which doubles the next pause.
-
-## Packet loss
-
-On real machines a server that lost 3% of its packets was never an outlier: Linux repairs a loss within a round trip when more packets follow, as they do between peers. A response to a client
-is usually the last packet for a while, so its loss cost the minimum retransmission timeout of 200 ms. Sockets now set that to 20 ms, where the kernel has `TCP_RTO_MIN_US`.
-On 6 servers the write p99 under that loss went from 189 to 22 ms, in one run of each.
-
 ## Limits
 
-- Time that the hypervisor steals counts only through the round trips. Machines that lost a quarter of their CPU time were the last to answer, and were no outliers.
+- A server whose pool threads are slow while its event loop is not, is no outlier. Only the client's hedged scans avoid it.
 - The simulator models a lost packet as a 200 ms delay of its frame and of those behind it. Linux often recovers sooner.

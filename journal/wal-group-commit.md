@@ -67,34 +67,3 @@ run the device was 98% busy with 38,000 write requests a second, 30 of them in f
 against 0.5 ms on the idle disk, and a write waits for the sync in progress and then for its own. WAL threads also spent 0.9 ms
 per sync waiting for a CPU. Spacing the syncs of a server while they are slow might shorten that queue by a third, but would
 add as much to every write on a disk that is merely slow. It was not built.
-
-## A limit on the sync rate
-
-`wide` kept its disk at about 40,000 requests a second, with a third of the CPU idle. Two runs on different 32-core machines switched among these settings
-about every second, so each cell has 2,000 to 2,500 writes and 200 to 300 queries. The second machine lost more CPU time to other tenants. p50 / p99 in ms:
-
-| Setting | Run 1: write | Run 1: `status_board` | Run 2: write | Run 2: `status_board` |
-|---|---|---|---|---|
-| Unchanged | 18 / 42 | 19 / 38 | 29 / 79 | 32 / 69 |
-| 200 syncs/s per server | | | 27 / 63 | 29 / 60 |
-| **150 syncs/s** | | | 24 / 65 | 25 / 61 |
-| 125 syncs/s | 16 / 29 | 18 / 30 | 24 / 51 | 26 / 51 |
-| **No commit delay** | 19 / 34 | 20 / 32 | 23 / 55 | 24 / 45 |
-| No hedging to the deferred follower | 17 / 37 | 18 / 32 | 23 / 44 | 25 / 42 |
-| One call in flight per client and server | 19 / 41 | 17 / 34 | 28 / 55 | 21 / 40 |
-| Time slices of 0.3 ms for the loop and the WAL thread | 21 / 49 | 21 / 38 | 27 / 73 | 29 / 56 |
-| Pools under `SCHED_BATCH` | | | 24 / 55 | 25 / 51 |
-| The leader sends entries only between its syncs | 21 / 42 | 22 / 40 | | |
-
-In run 2, the rows from "No commit delay" on also had 150 syncs/s.
-
-The limit is a setting and not a feedback loop, because a server cannot tell a shared queue from a slow disk, where waiting only adds latency. A local
-cluster knows that its servers share a disk, and divides 9,000 syncs a second among 16 or more. That figure suits this disk and is only a default.
-
-The cost shows where the disk has no queue. Six servers with 75,000 upserts/s, a tenth of `wide` at its highest rate, held that rate with the limit in three runs.
-Their write p50 was 8.2 to 8.8 ms on 2.4 to 2.7 cores, against 3.7 to 4.3 ms on 3.0 to 3.5 cores for an earlier build without it or merged writes.
-
-The commit delay is deleted. Its removal did no harm here, nor in `dense`: 3.7 / 9.6 ms for writes without it, and 3.8 / 10.0 with it. Hedging stays, because
-it is what bounds a commit when the chosen follower stalls. Short time slices helped `dense` (3.4 / 7.3) and hurt `wide`.
-
-The target of 25 ms for `status_board` remains missed. A query waits for the writes before its snapshot on all 60 servers, so it takes about as long as a write.

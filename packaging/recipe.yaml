@@ -1,4 +1,4 @@
-# The conda package. docs/guide/installation.md has the command that builds it.
+# The conda package. docs/installation.md has the command that builds it.
 package:
   name: nyala
   version: 0.3.0
@@ -42,7 +42,6 @@ requirements:
     - postgresql 18.*
     - prometheus-cpp 1.3.*
     - python 3.12.*
-    - re2 2025.11.*
     - spdlog 1.17.*
     - xxhash
     - zstd

@@ -18,10 +18,6 @@ PYTHON_DIRECTORY = Path(os.environ.get("NYALA_PYTHON_BUILD", BUILD_DIRECTORY)) /
 SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|\w+\.\w+:\d+:\d+: runtime error: ")
 
 
-def has_sanitizer(process_id: int) -> bool:
-    return bool(re.search(r"lib[at]san", Path(f"/proc/{process_id}/maps").read_text()))
-
-
 def wait_until[T](condition: Callable[[], T], timeout: float = 120) -> T:
     """Returns the first truthy result of `condition`, or raises after `timeout` seconds."""
     deadline = time.monotonic() + timeout
@@ -110,11 +106,6 @@ class Cluster:
         """Kills the nodes and starts them again."""
         self.kill_nodes(*names)
         self.start_nodes(*names)
-
-    def configure_gateway(self, settings: str, name: str = "gateway-0") -> None:
-        """Restarts the gateway with `settings` as its custom.conf."""
-        (self.directory / name / "custom.conf").write_text(settings)
-        self.restart_nodes(name)
 
     def pause_nodes(self, *names: str) -> None:
         self._send_signal(names, signal.SIGSTOP)

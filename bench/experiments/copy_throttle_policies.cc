@@ -1,6 +1,6 @@
 // Fixed against adaptive limits on copy traffic; see journal/copy-throttling.md. Real replica hosts
 // run in simulation, behind links of a fixed bandwidth. Host 0 takes writes while host 3 copies
-// four other groups from it, and optionally from its followers. All reported times are virtual.
+// four other groups from it. All reported times are virtual.
 #include <benchmark/benchmark.h>
 #include <spdlog/spdlog.h>
 
@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kMegabyte = 1'000'000;
 constexpr uint64_t kLinkBytesPerSecond = 125 * kMegabyte;
-constexpr size_t kGroupsPerSource = 4;
+constexpr size_t kCopiedGroupCount = 4;
 constexpr size_t kCheckpointFileCount = 64;
 constexpr size_t kCheckpointFileBytes = 4 * kMegabyte;
 constexpr size_t kEntryBytes = 10'000;
@@ -106,8 +106,8 @@ struct CappedHost {
 class CopyExperiment {
  public:
   /// A `fixed_rate` of zero selects the default adaptive range.
-  CopyExperiment(uint64_t fixed_rate, uint64_t foreground_rate, size_t source_count)
-      : foreground_rate_(foreground_rate), source_count_(source_count) {
+  CopyExperiment(uint64_t fixed_rate, uint64_t foreground_rate)
+      : foreground_rate_(foreground_rate) {
     ReplicaHostOptions options{
         .directory = "/host", .max_segment_bytes = 4 << 20, .wal_target_bytes = 16 << 20};
     if (fixed_rate != 0)
@@ -117,14 +117,13 @@ class CopyExperiment {
       hosts_[index].emplace(machine.start_process([this, index] { hosts_[index].reset(); }), index,
                             options);
     }
-    for (uint64_t group = 0; group <= source_count_ * kGroupsPerSource; ++group) {
-      // A copied group has one member, which is therefore its source.
-      const Member leader = make_member(group % source_count);
-      Configuration configuration{.members = {leader}, .preferred_leader = leader.server_id};
+    for (uint64_t group = 0; group <= kCopiedGroupCount; ++group) {
+      // Host 0 is the only member of the copied groups, and so the only source.
+      Configuration configuration{.members = {make_member(0)}, .preferred_leader = {1}};
       if (group == 0) configuration.members = {make_member(0), make_member(1), make_member(2)};
-      for (const Member& member : configuration.members) {
-        hosts_[member.server_id.value - 1]->host->create_replica(
-            kWrittenTabletId + group, configuration, "", [](Result<void>) {});
+      for (size_t index = 0; index < configuration.members.size(); ++index) {
+        hosts_[index]->host->create_replica(kWrittenTabletId + group, configuration, "",
+                                            [](Result<void>) {});
       }
     }
     simulation_->run_for(3s);
@@ -149,8 +148,8 @@ class CopyExperiment {
   }
 
   void start_copies() {
-    for (uint64_t group = 1; group <= source_count_ * kGroupsPerSource; ++group) {
-      hosts_[group % source_count_]
+    for (uint64_t group = 1; group <= kCopiedGroupCount; ++group) {
+      hosts_[0]
           ->host->find_replica(kWrittenTabletId + group)
           ->change_configuration({ConfigurationChange::Kind::kAddLearner, make_member(3).server_id,
                                   make_member(3).address},
@@ -159,7 +158,7 @@ class CopyExperiment {
   }
 
   bool are_copies_complete() const {
-    return hosts_[3]->factory.installed_indexes.size() == source_count_ * kGroupsPerSource;
+    return hosts_[3]->factory.installed_indexes.size() == kCopiedGroupCount;
   }
   MonotonicTime get_time() const { return simulation_->get_time(); }
 
@@ -167,7 +166,6 @@ class CopyExperiment {
 
  private:
   const uint64_t foreground_rate_;
-  const size_t source_count_;
   const SharedBytes payload_{std::string(kEntryBytes, 'x')};
   std::vector<Duration> latencies_;
   std::array<std::optional<CappedHost>, 4> hosts_;
@@ -179,7 +177,7 @@ void copy_replicas(benchmark::State& state) {
   spdlog::set_level(spdlog::level::warn);
   const uint64_t foreground_rate = state.range(0) * kMegabyte;
   for (auto _ : state) {
-    CopyExperiment experiment(state.range(1) * kMegabyte, foreground_rate, state.range(2));
+    CopyExperiment experiment(state.range(1) * kMegabyte, foreground_rate);
     const MonotonicTime start_time = experiment.get_time() + 5s;
     state.counters["p99_before_ms"] =
         experiment.measure_writes([&] { return experiment.get_time() >= start_time; });
@@ -189,15 +187,15 @@ void copy_replicas(benchmark::State& state) {
     const double seconds = (experiment.get_time() - start_time) / 1.0s;
     state.counters["copy_seconds"] = seconds;
     state.counters["refused_writes"] = static_cast<double>(experiment.refused_write_count);
-    state.counters["spare_fraction"] = kGroupsPerSource * kCheckpointFileCount *
+    state.counters["spare_fraction"] = kCopiedGroupCount * kCheckpointFileCount *
                                        kCheckpointFileBytes / seconds /
                                        static_cast<double>(kLinkBytesPerSecond - foreground_rate);
   }
 }
 
 BENCHMARK(copy_replicas)
-    ->ArgNames({"foreground_mb_s", "fixed_mb_s", "sources"})
-    ->ArgsProduct({{10, 50, 90}, {0, 20, 60, 1000}, {1, 3}})
+    ->ArgNames({"foreground_mb_s", "fixed_mb_s"})
+    ->ArgsProduct({{10, 50, 90}, {0, 20, 60, 1000}})
     ->Iterations(1);
 
 }  // namespace

@@ -11,8 +11,8 @@
 #include "../micro/shipment_stores.h"
 #include "common/value_codec.h"
 #include "exec/scan_merger.h"
-#include "storage/format/column_layout.h"
-#include "storage/format/value_bounds.h"
+#include "storage/column_layout.h"
+#include "storage/value_bounds.h"
 
 namespace nyala {
 namespace {

@@ -7,7 +7,6 @@
 #include <numeric>
 #include <set>
 
-#include "common/heap_prefaulter.h"
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
 #include "shipment_stores.h"
@@ -262,8 +261,6 @@ class DashboardServer {
     NYALA_CHECK(finalize_rows(source, uncached_result) == expected);
   }
 
-  /// Puts the heap on huge pages, as in a server.
-  HeapPrefaulter prefaulter_{SIZE_MAX};
   ShipmentStores server_{kFullShape};
   size_t batch_index_ = 0;
   int64_t unique_weight_ = 1000;

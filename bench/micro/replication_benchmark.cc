@@ -32,6 +32,7 @@ struct Workload {
   /// Each confirms and closes every group.
   size_t reads_per_second;
   Duration hedge_delay = ReplicaHostOptions().hedge_delay;
+  Duration max_commit_delay = ReplicaHostOptions().max_commit_delay;
 };
 
 struct Measurements {
@@ -54,7 +55,8 @@ class BenchmarkHost {
                                         {.server_id = {host_index + 1},
                                          .address = addresses[host_index],
                                          .directory = fmt::format("{}/{}", directory, host_index),
-                                         .hedge_delay = workload.hedge_delay}));
+                                         .hedge_delay = workload.hedge_delay,
+                                         .max_commit_delay = workload.max_commit_delay}));
     host_->start_replication();
     for (size_t group = 0; group < workload.host_count * workload.groups_per_leader; ++group) {
       const size_t leader = group % workload.host_count;
@@ -214,11 +216,13 @@ void replicate_entries(benchmark::State& state, const Workload& workload) {
 
 BENCHMARK_CAPTURE(replicate_entries, wide_idle, {60, 50, 0, 0, 0, 0})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, wide, {60, 50, 250, 14, 120, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, wide_no_deferral, {60, 50, 250, 14, 120, 100, 0ms})
+BENCHMARK_CAPTURE(replicate_entries, wide_deferral_only, {60, 50, 250, 14, 120, 100, 10ms, 0ms})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(replicate_entries, wide_no_delays, {60, 50, 250, 14, 120, 100, 0ms, 0ms})
     ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, wide_peak, {60, 50, 900, 14, 120, 100})->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, dense, {6, 8, 250, 8, 1500, 100})->Iterations(1);
-BENCHMARK_CAPTURE(replicate_entries, dense_no_deferral, {6, 8, 250, 8, 1500, 100, 0ms})
+BENCHMARK_CAPTURE(replicate_entries, dense_no_delays, {6, 8, 250, 8, 1500, 100, 0ms, 0ms})
     ->Iterations(1);
 BENCHMARK_CAPTURE(replicate_entries, bulk, {3, 8, 200, 8, 64'000, 0})->Iterations(1);
 

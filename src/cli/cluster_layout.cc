@@ -22,10 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// With this many tablet servers, they divide a rate of WAL syncs that an SSD serves without a
-/// queue.
-constexpr size_t kMinSyncLimitedServerCount = 16;
-constexpr size_t kDiskSyncsPerSecond = 9000;
 constexpr int kLayoutFormatVersion = 1;
 constexpr char kLayoutFileName[] = "cluster.json";
 constexpr size_t kDefaultReplicationFactor = 3;
@@ -299,9 +295,6 @@ std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node
                               static_cast<double>(get_available_memory_bytes() / server_count));
     add_default_flag(arguments, flags, "--threads",
                      std::max<size_t>(2, (get_available_cpu_count() - 1) / server_count + 1));
-    if (server_count >= kMinSyncLimitedServerCount) {
-      add_default_flag(arguments, flags, "--max-sync-rate", kDiskSyncsPerSecond / server_count);
-    }
     add_default_flag(arguments, flags, "--memory-limit",
                      memory_limit_bytes_ != 0
                          ? memory_limit_bytes_

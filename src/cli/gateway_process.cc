@@ -60,7 +60,6 @@ max_parallel_maintenance_workers = 0
 max_parallel_workers_per_gather = 0
 max_wal_senders = 0
 max_wal_size = 64MB
-max_worker_processes = 24
 min_wal_size = 4MB
 shared_buffers = 64MB
 timezone = 'UTC'
@@ -351,7 +350,7 @@ Result<pid_t> start_gateway(const GatewayOptions& options) {
     return wait_until_ready(options.directory);
   });
   if (pid) return pid;
-  constexpr size_t kLogTailBytes = 2000;
+  constexpr size_t kLogTailBytes = 600;
   const fs::path log_file = options.directory / kLogFileName;
   const std::string log = read_whole_file(log_file);
   return make_error(pid.error().code, "cannot start the gateway: {}\nEnd of {}:\n{}",

@@ -224,10 +224,6 @@ std::unique_ptr<Scanner> BlockingClient::open_scanner(TableHandle table, ScanPla
   return get_async_client().open_scanner(std::move(table), std::move(plan), std::move(options));
 }
 
-std::unique_ptr<Scanner> BlockingClient::open_scanner(DistributedPlan plan, ScanOptions options) {
-  return get_async_client().open_scanner(std::move(plan), std::move(options));
-}
-
 Result<std::optional<ColumnBatch>> BlockingClient::read_batch(Scanner& scanner) {
   using client_internal::TableScanner;
   auto& table_scanner = static_cast<TableScanner&>(scanner);

@@ -64,7 +64,6 @@ class BlockingClient {
 
   Result<Snapshot> get_latest_snapshot(std::span<const SnapshotTarget> targets);
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
-  std::unique_ptr<Scanner> open_scanner(DistributedPlan plan, ScanOptions options);
   Result<std::optional<ColumnBatch>> read_batch(Scanner& scanner);
   Result<ScanResult> collect_rows(TableHandle table, ScanPlan plan, ScanOptions options = {});
   Result<ScanResult> get_rows(TableHandle table, const ColumnBatch& keys,

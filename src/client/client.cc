@@ -108,7 +108,6 @@ ClientStatistics Client::get_statistics() const {
   statistics.call_count = context_->servers.get_call_count();
   statistics.last_confirmed_call = context_->servers.get_last_confirmed_call().value;
   statistics.catalog_commit_time = context_->servers.get_catalog_commit_time();
-  statistics.tablet_removal_count = context_->router.get_tablet_removal_count();
   return statistics;
 }
 
@@ -204,8 +203,10 @@ OperationId Client::confirm_generation(const TableHandle& table, size_t tablet_i
     if (!routes->tablets.empty()) {
       tablets.tablets.push_back(routes->tablets[tablet_index % routes->tablets.size()].get());
     }
-    return std::make_shared<client_internal::SnapshotChoice>(
-        *context_, std::move(tablets), context_->options.default_timeout, std::move(on_done));
+    auto confirmation = std::make_shared<client_internal::LeaderConfirmation>(
+        *context_, std::move(tablets), context_->options.default_timeout);
+    confirmation->start_calls(std::move(on_done));
+    return confirmation;
   });
 }
 
@@ -225,11 +226,6 @@ std::unique_ptr<Scanner> Client::open_scanner(TableHandle table, ScanPlan plan,
                                               ScanOptions options) {
   return std::make_unique<client_internal::TableScanner>(*context_, std::move(table),
                                                          std::move(plan), std::move(options));
-}
-
-std::unique_ptr<Scanner> Client::open_scanner(DistributedPlan plan, ScanOptions options) {
-  return std::make_unique<client_internal::TableScanner>(*context_, std::move(plan),
-                                                         std::move(options));
 }
 
 OperationId Client::collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,

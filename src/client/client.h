@@ -25,7 +25,6 @@
 namespace nyala {
 
 class AvoidanceTable;
-struct DistributedPlan;
 
 struct ClientOptions {
   /// At least one.
@@ -59,10 +58,6 @@ struct ClientOptions {
   /// If set, the clients of one machine that share this table learn of a slow or failed server from
   /// each other. It must outlive the client.
   AvoidanceTable* avoidance_table = nullptr;
-  /// If set, the calls to tablet servers that take this long are logged with spdlog.
-  std::optional<Duration> slow_call_threshold;
-  /// If not empty, the socket of an RpcProxy whose connections to tablet servers the client uses.
-  std::string proxy_path;
 };
 
 /// Totals since the client was created.
@@ -74,8 +69,6 @@ struct ClientStatistics {
   uint64_t last_confirmed_call = 0;
   /// The latest commit timestamp of a transaction with DDL whose rows a read may have returned.
   Timestamp catalog_commit_time;
-  /// The times that a table was found to have been truncated, or to have lost a range.
-  uint64_t tablet_removal_count = 0;
   /// Writes to one tablet that had to be attempted again.
   uint64_t write_retry_count = 0;
   /// Attempts to commit a transaction that were aborted and repeated.
@@ -133,7 +126,7 @@ class Client {
   /// not confirm a range that the client has yet to learn of; see Snapshot::confirmed_tablets.
   OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                   Callback<Snapshot> on_result);
-  /// Has a majority of one tablet of `table` confirm the gateway's generation. `tablet_index` is
+  /// Has the leader of one tablet of `table` confirm the gateway's generation. `tablet_index` is
   /// taken modulo the number of tablets. Errors: kStaleCatalog, and those of a read.
   OperationId confirm_generation(const TableHandle& table, size_t tablet_index,
                                  Callback<void> on_result);
@@ -141,9 +134,6 @@ class Client {
   OperationId check_generation(const Address& address, Callback<void> on_result);
   /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});
-  /// The same for the gateway's joins and subqueries. It requires options.snapshot, and returns all
-  /// rows in one batch, of at most max_merge_bytes.
-  std::unique_ptr<Scanner> open_scanner(DistributedPlan plan, ScanOptions options);
   /// Runs a scan to its end and returns all rows.
   OperationId collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,
                            Callback<ScanResult> on_result);

@@ -86,8 +86,6 @@ struct Context {
         }),
         operations(environment.get_loop()) {
     servers.set_generation_source(options.get_gateway_generation);
-    if (options.slow_call_threshold) servers.log_slow_calls(*options.slow_call_threshold);
-    if (!options.proxy_path.empty()) servers.use_proxy(options.proxy_path);
   }
   ~Context() { is_closing = true; }
 

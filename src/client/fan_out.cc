@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "client/context.h"
-#include "common/random.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -26,19 +25,7 @@ constexpr Duration kSlowSmallCallLatency = 250ms;
 constexpr size_t kLargeResponseBytes = 16 << 10;
 constexpr size_t kMaxLargeReissueCount = 2;
 /// After this silence a server's calls are reissued whatever their size.
-constexpr Duration kLongIdleDuration = 5s;
-
-/// Rank 0 is the leader. The order of the followers differs between tablets, which spreads an
-/// avoided server's reads over all of them.
-RemoteServer& get_replica(const RemoteTablet& tablet, size_t rank) {
-  const size_t replica_count = tablet.replicas.size();
-  size_t index = std::ranges::find(tablet.replicas, tablet.leader) - tablet.replicas.begin();
-  if (rank != 0) {
-    const size_t follower_count = replica_count - 1;
-    index += 1 + (rank + Random(tablet.id.value).draw_below(follower_count)) % follower_count;
-  }
-  return *tablet.replicas[index % replica_count];
-}
+constexpr Duration kLongSilence = 5s;
 
 }  // namespace
 
@@ -73,16 +60,20 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
   }
   const size_t replica_count = tablet.replicas.size();
   const uint32_t attempt_count = progress_[position].attempt_count;
-  const size_t first_rank = attempt_count + (options_.routing == Routing::kFollowerFirst ? 1 : 0);
+  size_t first_index =
+      std::ranges::find(tablet.replicas, tablet.leader) - tablet.replicas.begin() + attempt_count;
+  if (options_.routing == Routing::kFollowerFirst && replica_count > 1) {
+    first_index += 1 + tablet.id.value % (replica_count - 1);
+  }
   for (size_t step = 0; step < replica_count; ++step) {
-    RemoteServer& candidate = get_replica(tablet, (first_rank + step) % replica_count);
+    RemoteServer& candidate = *tablet.replicas[(first_index + step) % replica_count];
     // Once every replica could have been tried, a recent failure is no reason to skip one.
     const bool is_skipped = attempt_count < replica_count
                                 ? context_.servers.is_avoided(candidate)
                                 : context_.servers.is_unresponsive(candidate);
     if (&candidate != excluded && !is_skipped) return candidate;
   }
-  return get_replica(tablet, first_rank % replica_count);
+  return *tablet.replicas[first_index % replica_count];
 }
 
 void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded,
@@ -299,8 +290,8 @@ bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
 Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
   RemoteServer& server = *call.server;
   if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
-  const bool is_timed_out = context_.servers.is_unresponsive(server);
-  if (!is_timed_out && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
+  const bool is_silent = context_.servers.is_unresponsive(server);
+  if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
   if (options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_hedge(server);
     context_.servers.record_slowness(server);
@@ -309,23 +300,23 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   }
 
   const bool may_reissue = !has_large_response_ || reissue_count_ < kMaxLargeReissueCount ||
-                           context_.servers.get_idle_duration(server) >= kLongIdleDuration;
+                           context_.servers.get_silence_duration(server) >= kLongSilence;
   std::vector<uint32_t> reissued_positions;
   for (const uint32_t position : call.positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served || progress.call_id != call_id) continue;
     RemoteTablet& tablet = *tablets_.tablets[position];
-    if (is_timed_out &&
+    if (is_silent &&
         now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
-        context_.servers.get_idle_duration(server) * 2 >= options_.retry_timeout) {
+        context_.servers.get_silence_duration(server) * 2 >= options_.retry_timeout) {
       return make_error(ErrorCode::kTimedOut,
                         "tablet {} is unavailable: server {} does not respond", tablet.id,
                         server.address);
     }
-    if (is_timed_out && tablet.leader == &server) context_.router.probe_leader(tablet);
+    if (is_silent && tablet.leader == &server) context_.router.probe_leader(tablet);
     if (!may_reissue) continue;
     // A tablet that is slow on a second replica too has more work, which a third would not change.
-    if (!is_timed_out && std::exchange(progress.is_hedged, true)) continue;
+    if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
     const RemoteServer& alternative = choose_server(position, &server);
     // Overloaded servers are silent in turns, and would otherwise get the same tablet many times.
     if (!context_.servers.is_unresponsive(alternative) &&
@@ -337,7 +328,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   context_.servers.record_hedge(server);
   ++reissue_count_;
   context_.statistics.hedged_tablet_count += reissued_positions.size();
-  send_calls(reissued_positions, &server, is_timed_out ? 0 : call_id);
+  send_calls(reissued_positions, &server, is_silent ? 0 : call_id);
   return {};
 }
 

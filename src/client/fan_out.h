@@ -70,8 +70,6 @@ class FanOut {
   Result<bool> claim_tablets(std::span<const TabletId> ids);
   /// Requires a tablet that the current call has claimed.
   uint32_t get_position(TabletId id) { return *find_position(id); }
-  /// Makes the tablet's next failure count as its first, for the backoff and for retry_timeout.
-  void reset_backoff(uint32_t position) { progress_[position].first_failure_time.reset(); }
   std::span<const uint32_t> get_current_positions() const { return current_call_->positions; }
   const Address& get_current_address() const { return current_call_->server->address; }
   /// Both count from start_calls.

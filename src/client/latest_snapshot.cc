@@ -44,7 +44,7 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
       tablets_(std::move(tablets)),
       retry_timeout_(retry_timeout),
       on_done_(std::move(on_done)),
-      quorum_(context, tablets_, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
+      quorum_(context, tablets_.tablets, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
 
 void SnapshotChoice::handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets) {
   if (!remaining_tablets || remaining_tablets->empty()) {

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include "common/blocked_signals.h"
+#include <csignal>
 
 namespace nyala::client_internal {
 
@@ -29,8 +29,13 @@ class LeaseThread::Handle : public SnapshotLease {
 
 LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientOptions& options)
     : environment_(std::move(environment)) {
-  const BlockedSignals blocked_signals;
+  // The thread inherits the mask. A host such as PostgreSQL requires its signals on its own thread.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   thread_ = std::thread([this, options] { run_loop(options); });
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 LeaseThread::~LeaseThread() {

@@ -77,8 +77,6 @@ const RoutesHandle& Router::resolve_table(const TableHandle& table) {
 void Router::install_routes(RemoteTable& remote_table, const TableHandle& table) {
   absl::flat_hash_map<TabletId, std::shared_ptr<RemoteTablet>> old_tablets;
   if (remote_table.routes) {
-    tablet_removal_count_ +=
-        table->earliest_snapshot > remote_table.routes->table->earliest_snapshot;
     for (const auto& tablet : remote_table.routes->tablets) {
       tablet->is_deleted = true;
       old_tablets[tablet->id] = tablet;
@@ -232,7 +230,7 @@ void Router::probe_leader(RemoteTablet& tablet) {
   const MonotonicTime now = scheduler_.get_time();
   if (now < tablet.next_probe_time) return;
   tablet.next_probe_time = now + kProbeInterval;
-  if (servers_.get_idle_duration(*tablet.leader) > kFailureRefreshInterval) {
+  if (servers_.get_silence_duration(*tablet.leader) > kFailureRefreshInterval) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
   }
   if (tablets_to_probe_.empty()) {

@@ -102,16 +102,13 @@ class Router {
   /// Asks the other replicas whether they have replaced the silent leader. Rate-limited and
   /// batched.
   void probe_leader(RemoteTablet& tablet);
-  /// Requires an address.
-  void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void set_leader(RemoteTablet& tablet, RemoteServer& server);
   /// Refreshes the routes if `index` shows that the replicas of `tablet` may have changed.
   void observe_configuration(RemoteTablet& tablet, LogIndex index);
-  /// See ClientStatistics.
-  uint64_t get_tablet_removal_count() const { return tablet_removal_count_; }
 
  private:
   void install_routes(RemoteTable& remote_table, const TableHandle& table);
+  void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void rotate_leader(RemoteTablet& tablet);
   void send_probes();
   void handle_probe_response(RemoteServer& server,
@@ -123,7 +120,6 @@ class Router {
   MasterClient& master_;
   std::map<TableId, RemoteTable> tables_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
-  uint64_t tablet_removal_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -11,7 +11,6 @@
 #include "client/operation.h"
 #include "client/table.h"
 #include "common/column_batch.h"
-#include "common/request_timing.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {
@@ -48,25 +47,12 @@ struct ScanOptions {
   /// The consumer may stay idle for long, as a cursor does. The scan then reads ahead only about as
   /// many bytes as it has delivered, which costs a long scan a few more round trips.
   bool is_incremental = false;
-  /// With more groups or distinct values than this on a server, the servers exchange them by hash
-  /// and merge them, instead of the client.
-  uint32_t exchange_threshold = 1 << 17;
-};
-
-/// The stages that the servers have run for a scan, in all attempts. See
-/// docs/internals/exchange.md.
-struct ExchangeSummary {
-  uint64_t stage_count = 0;
-  /// What they have retained for later stages.
-  uint64_t output_bytes = 0;
-  Duration duration{};
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.
 struct ScanTiming {
   Duration get_total_time() const {
-    return exchange.duration + snapshot_choice + retry_delay + server.get_total_time() +
-           response_wait + network_time;
+    return snapshot_choice + retry_delay + snapshot_wait + queue_wait + scan_time + network_time;
   }
 
   /// Zero if the snapshot was given, or if the only leader chose it.
@@ -75,13 +61,11 @@ struct ScanTiming {
   Address last_server;
   /// The time of earlier attempts, for a call that was retried or hedged.
   Duration retry_delay{};
-  ReadTiming server;
-  /// From the end of the scan until the server's event loop sent the response.
-  Duration response_wait{};
+  Duration snapshot_wait{};
+  Duration queue_wait{};
+  Duration scan_time{};
   /// The rest of the call, which includes the time that the response waited for the client.
   Duration network_time{};
-  /// With stages, there is no last_server.
-  ExchangeSummary exchange;
 };
 
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan

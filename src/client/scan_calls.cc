@@ -68,12 +68,12 @@ Result<std::vector<TabletError>> MergedRead::handle_response(const Result<Shared
 void MergedRead::record_timing(const ScanResponse& response) {
   timing_.last_server = get_current_address();
   timing_.retry_delay = get_current_call_start();
-  timing_.server = response.timing;
-  const Duration server_time =
-      std::max(context_.servers.get_server_time(), response.timing.get_total_time());
-  timing_.response_wait = server_time - response.timing.get_total_time();
-  timing_.network_time =
-      std::max(get_elapsed_time() - timing_.retry_delay - server_time, Duration());
+  timing_.snapshot_wait = response.snapshot_wait;
+  timing_.queue_wait = response.queue_wait;
+  timing_.scan_time = response.scan_time;
+  timing_.network_time = std::max(get_elapsed_time() - timing_.retry_delay - timing_.snapshot_wait -
+                                      timing_.queue_wait - timing_.scan_time,
+                                  Duration());
 }
 
 ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,

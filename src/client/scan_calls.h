@@ -47,7 +47,6 @@ class MergedRead : public ReadFanOut {
   std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const {
     return merger_.plan_next_round(plan);
   }
-  StateOverflow get_overflow() const { return merger_.get_overflow(); }
   Result<ColumnBatch> take_result() { return merger_.take_result(); }
   const ScanTiming& get_timing() const { return timing_; }
 

@@ -9,9 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFailureDuration = 2s;
-/// About the time in which a backlog drains. A longer avoidance leaves the server idle while its
-/// peers do its work. See journal/read-overload.md.
-constexpr Duration kSlownessDuration = 30ms;
+constexpr Duration kMinSlownessDuration = 250ms;
+constexpr Duration kMaxSlownessDuration = 4s;
+/// Slowness within this time after an avoidance has the same cause.
+constexpr Duration kRecurrenceInterval = 2s;
 
 static_assert(std::atomic<MonotonicTime>::is_always_lock_free);
 
@@ -19,7 +20,9 @@ static_assert(std::atomic<MonotonicTime>::is_always_lock_free);
 
 void ServerAvoidance::expire_avoidance(MonotonicTime now) {
   MonotonicTime end_time = end_time_;
-  if (end_time <= now) end_time_.compare_exchange_strong(end_time, MonotonicTime::min());
+  if (end_time < now - kRecurrenceInterval) {
+    end_time_.compare_exchange_strong(end_time, MonotonicTime::min());
+  }
 }
 
 void ServerAvoidance::record_failure(MonotonicTime now) {
@@ -27,7 +30,12 @@ void ServerAvoidance::record_failure(MonotonicTime now) {
 }
 
 void ServerAvoidance::record_slowness(MonotonicTime now) {
-  end_time_ = std::max(end_time_.load(), now + kSlownessDuration);
+  if (is_avoided(now)) return;
+  const Duration doubled =
+      end_time_.load() < now - kRecurrenceInterval ? 0s : 2 * slowness_duration_.load();
+  const Duration duration = std::clamp(doubled, kMinSlownessDuration, kMaxSlownessDuration);
+  slowness_duration_ = duration;
+  end_time_ = now + duration;
 }
 
 ServerAvoidance* AvoidanceTable::find_or_add_server(std::string_view address) {

@@ -15,16 +15,17 @@ class ServerAvoidance {
   bool is_avoided(MonotonicTime now) const { return now < end_time_.load(); }
   /// False if is_avoided is false at any time. It spares the caller a clock reading.
   bool may_be_avoided() const { return end_time_.load() != MonotonicTime::min(); }
-  /// Resets may_be_avoided once the avoidance has ended.
+  /// Resets may_be_avoided once an avoidance can no longer lengthen the next one.
   void expire_avoidance(MonotonicTime now);
   /// For a server that has failed a call or is silent.
   void record_failure(MonotonicTime now);
-  /// For a server that has a backlog, or that other replicas have overtaken. The avoidance is
-  /// short, because a server that stays slow gives up its leaderships.
+  /// For a server that other replicas have overtaken. Most delays are brief, so the avoidance is
+  /// short at first, and doubles while the server is slow again soon after its end.
   void record_slowness(MonotonicTime now);
 
  private:
   std::atomic<MonotonicTime> end_time_ = MonotonicTime::min();
+  std::atomic<Duration> slowness_duration_{};
 };
 
 /// Has no pointers, so it can be constructed in shared memory.

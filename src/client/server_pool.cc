@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/exchange_protocol.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala::client_internal {
@@ -10,9 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kUnresponsiveIdleDuration = 150ms;
+constexpr Duration kUnresponsiveSilence = 150ms;
 /// Long enough for the largest request to pass a slow link ahead of the ping.
-constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kMaxSilence = 10s;
 
 }  // namespace
 
@@ -42,8 +41,7 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 RpcFence ServerPool::make_fence(RpcMethod method) const {
   if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod) return {};
   return {get_generation_(), method == kLatestSnapshotMethod || method == kVoterStateMethod ||
-                                 method == kScanMethod || method == kReadChunkMethod ||
-                                 method == kStageMethod};
+                                 method == kScanMethod || method == kReadChunkMethod};
 }
 
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
@@ -52,9 +50,8 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
   const RpcFence fence = make_fence(method);
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
-      [this, &server, fence, method, start_time = scheduler_.get_time(),
+      [this, &server, fence,
        on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
-        if (slow_call_log_) log_call(server, method, start_time, response);
         if (response) {
           server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
@@ -68,55 +65,39 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
       fence);
 }
 
-void ServerPool::log_call(const RemoteServer& server, RpcMethod method, MonotonicTime start_time,
-                          const Result<SharedBytes>& response) {
-  const Duration total_time = scheduler_.get_time() - start_time;
-  if (!slow_call_log_->admit_event(total_time, scheduler_.get_loop().get_monotonic_time())) return;
-  const std::string fields = fmt::format("method={} server={}", method, server.address);
-  if (!response) {
-    return slow_call_log_->log_event(
-        total_time, {}, nullptr,
-        fmt::format("{} error={}", fields, get_error_name(response.error().code)));
-  }
-  const Duration server_time = std::min(get_server_time(), total_time);
-  slow_call_log_->log_event(total_time,
-                            {{"server", server_time}, {"network", total_time - server_time}},
-                            nullptr, fields);
-}
-
 void ServerPool::check_server(RemoteServer& server) {
   const MonotonicTime now = scheduler_.get_time();
   if (server.ping_time || now - server.last_response_time < kCheckDelay) return;
   server.ping_time = now;
-  enforce_idle_timeout(server);
+  enforce_silence_limit(server);
   send_call(server, kLatestSnapshotMethod,
-            encode_message(LatestSnapshotRequest{.timeout = kIdleTimeout}),
+            encode_message(LatestSnapshotRequest{.timeout = kMaxSilence}),
             [&server](const Result<SharedBytes>&) {
               server.ping_time.reset();
               server.ping_timer.cancel_timer();
             });
 }
 
-void ServerPool::enforce_idle_timeout(RemoteServer& server) {
-  const Duration remaining = kIdleTimeout - get_idle_duration(server);
+void ServerPool::enforce_silence_limit(RemoteServer& server) {
+  const Duration remaining = kMaxSilence - get_silence_duration(server);
   if (remaining <= 0s) return rpc_client_.close_connection(server.address);
-  server.ping_timer.start_timer(remaining, [this, &server] { enforce_idle_timeout(server); });
+  server.ping_timer.start_timer(remaining, [this, &server] { enforce_silence_limit(server); });
 }
 
-Duration ServerPool::get_idle_duration(const RemoteServer& server) const {
+Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
   if (!server.ping_time) return {};
   return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
 }
 
 bool ServerPool::is_unresponsive(const RemoteServer& server) const {
-  return get_idle_duration(server) > kUnresponsiveIdleDuration;
+  return get_silence_duration(server) > kUnresponsiveSilence;
 }
 
 void ServerPool::record_hedge(RemoteServer& server) {
   if (is_unresponsive(server)) {
     server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
   } else {
-    spent_hedge_tokens_ += kFanOutsPerHedge;
+    hedge_debt_ += kFanOutsPerHedge;
   }
 }
 

@@ -11,7 +11,6 @@
 #include "client/scheduler.h"
 #include "client/server_avoidance.h"
 #include "io/rpc.h"
-#include "io/slow_event_log.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala::client_internal {
@@ -63,17 +62,10 @@ class ServerPool {
 
   RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                       RpcCallback on_response);
-  void send_message(const RemoteServer& server, RpcMethod method, std::string_view message) {
-    rpc_client_.send_message(server.address, method, message);
-  }
   /// See RpcClient::cancel_call.
   void cancel_call(const RemoteServer& server, RpcCallId call_id) {
     rpc_client_.cancel_call(server.address, call_id);
   }
-  /// See RpcClient::get_server_time.
-  Duration get_server_time() const { return rpc_client_.get_server_time(); }
-  void use_proxy(std::string path) { rpc_client_.use_proxy(std::move(path)); }
-  void log_slow_calls(Duration threshold) { slow_call_log_.emplace("call", threshold); }
   /// Decodes a response and observes its clock.
   template <class Response>
   Result<Response> decode_response(const Result<SharedBytes>& bytes) {
@@ -90,17 +82,17 @@ class ServerPool {
   /// Pings `server` if it has been silent. A long silence fails its calls with kConnectionLost.
   void check_server(RemoteServer& server);
   /// The time for which a ping has been unanswered without any other response.
-  Duration get_idle_duration(const RemoteServer& server) const;
+  Duration get_silence_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
 
   // When every server is overloaded, every call looks slow, and hedging them all would double the
   // load. So after a first few, only one fan-out in kFanOutsPerHedge may hedge a slow call.
 
-  void extend_hedge_budget() { spent_hedge_tokens_ = std::max(spent_hedge_tokens_ - 1, 0); }
-  bool has_hedge_budget() const { return spent_hedge_tokens_ < kMaxHedgeBurst * kFanOutsPerHedge; }
+  void extend_hedge_budget() { hedge_debt_ = std::max(hedge_debt_ - 1, 0); }
+  bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
   /// A hedge around a server that is unresponsive is free, and makes other replicas preferable.
   void record_hedge(RemoteServer& server);
-  /// Makes other replicas preferable for a short time.
+  /// Makes other replicas preferable, because they have overtaken `server`.
   void record_slowness(RemoteServer& server);
   bool is_avoided(const RemoteServer& server) const;
 
@@ -109,9 +101,7 @@ class ServerPool {
   static constexpr int kMaxHedgeBurst = 8;
 
   RpcFence make_fence(RpcMethod method) const;
-  void log_call(const RemoteServer& server, RpcMethod method, MonotonicTime start_time,
-                const Result<SharedBytes>& response);
-  void enforce_idle_timeout(RemoteServer& server);
+  void enforce_silence_limit(RemoteServer& server);
 
   Scheduler& scheduler_;
   ClusterClock& clock_;
@@ -122,8 +112,7 @@ class ServerPool {
   Timestamp catalog_commit_time_;
   std::function<uint64_t()> get_generation_;
   RpcCallId last_confirmed_call_;
-  int spent_hedge_tokens_ = 0;
-  std::optional<SlowEventLog> slow_call_log_;
+  int hedge_debt_ = 0;
   RpcClient rpc_client_;
 };
 

@@ -19,7 +19,7 @@ TEST(ServerPool, stops_avoiding_a_server_while_the_application_is_idle) {
 
   servers.record_slowness(server);
   scheduler.suspend_time();
-  simulation->run_for(20ms);
+  simulation->run_for(200ms);
   EXPECT_TRUE(servers.is_avoided(server));
   simulation->run_for(100ms);
   scheduler.resume_time();

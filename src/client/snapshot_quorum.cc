@@ -10,21 +10,6 @@ namespace {
 
 /// A server answers within the second for which it waits for decisions.
 constexpr Duration kMaxRoundDuration = std::chrono::seconds(2);
-/// A snapshot begins with at most this part of the history window used up.
-constexpr int kHistoryWindowDivisor = 16;
-/// To precede uncommitted entries, a round waits at most this long for at most this many servers.
-constexpr Duration kMaxLeaderWait = std::chrono::milliseconds(1);
-constexpr size_t kMaxAwaitedLeaderCount = 3;
-
-/// A table with ranges may have tablets that the routes lack.
-bool covers_whole_tables(const TabletSet& set) {
-  size_t tablet_count = 0;
-  for (const RoutesHandle& routes : set.owners) {
-    if (routes->table->partition_schema.range_key_index) return false;
-    tablet_count += routes->tablets.size();
-  }
-  return tablet_count == set.tablets.size();
-}
 
 }  // namespace
 
@@ -41,31 +26,20 @@ void VoterTally::add_voter(const TabletVoter& voter) {
   decided_count_ += voter.role == VoterRole::kFollower;
 }
 
-void VoterTally::add_late_voter(const TabletVoter& voter) {
-  if (voter.role == VoterRole::kLeader && voter.configuration_index == configuration_index_) {
-    add_voter(voter);
-  }
-}
-
 bool VoterTally::has_quorum() const {
-  return 2 * (has_leader() ? response_count_ : decided_count_) > voter_count_;
+  const bool has_leader = leader_term_ && leader_term_ == greatest_term_;
+  return 2 * (has_leader ? response_count_ : decided_count_) > voter_count_;
 }
 
-SnapshotQuorum::SnapshotQuorum(Context& context, const TabletSet& tablets,
+SnapshotQuorum::SnapshotQuorum(Context& context, std::span<RemoteTablet* const> tablets,
                                Callback<std::vector<RemoteTablet*>> on_done)
     : context_(context),
-      tablets_(tablets.tablets),
-      covers_whole_tables_(covers_whole_tables(tablets)),
-      tallies_(tablets_.size()),
-      uncovered_count_(tablets_.size()),
+      tablets_(tablets),
+      tallies_(tablets.size()),
+      uncovered_count_(tablets.size()),
       calls_(context.servers.get_server_count()),
-      leader_timer_(context.scheduler),
       start_time_(context.scheduler.get_time()),
       on_done_(std::move(on_done)) {
-  for (const RoutesHandle& routes : tablets.owners) {
-    max_snapshot_age_ =
-        std::min(max_snapshot_age_, routes->table->history_window / kHistoryWindowDivisor);
-  }
   send_calls();
   if (pending_call_count_ > 0) {
     ticker_.emplace(context_.scheduler, [this] { check_calls(); });
@@ -75,35 +49,8 @@ SnapshotQuorum::SnapshotQuorum(Context& context, const TabletSet& tablets,
       lifetime_.guard_callback([this] { finish_round(list_remaining_tablets()); }));
 }
 
-bool SnapshotQuorum::can_precede_entry() const {
-  return covers_whole_tables_ && first_uncommitted_time_ <= greatest_clock_;
-}
-
-bool SnapshotQuorum::can_precede_transaction() const {
-  return covers_whole_tables_ && first_unexecuted_time_ <= greatest_clock_;
-}
-
-bool SnapshotQuorum::has_all_leaders() const {
-  return std::ranges::all_of(tallies_, &VoterTally::has_leader);
-}
-
-// A commit that any client knows of has executed on some participant, whose leader reports it. So
-// with all leaders' answers, the snapshot can precede the transactions that are still undecided.
-// Likewise, a write that any client knows of is committed on its leader.
-Timestamp SnapshotQuorum::get_timestamp() const {
-  if (!(can_precede_transaction() || can_precede_entry()) || uncovered_count_ != 0 ||
-      !has_all_leaders()) {
-    return greatest_clock_;
-  }
-  const Timestamp without_sync = std::max(last_committed_time_, first_uncommitted_time_ - 1);
-  const Timestamp without_wait = std::min(without_sync, first_unexecuted_time_ - 1);
-  return std::min(greatest_clock_, std::max({last_visible_time_, without_wait,
-                                             add_duration(greatest_clock_, -max_snapshot_age_)}));
-}
-
 void SnapshotQuorum::send_calls() {
-  std::vector<VoterStateRequest> requests(calls_.size(),
-                                          {.covers_whole_tables = covers_whole_tables_});
+  std::vector<VoterStateRequest> requests(calls_.size());
   for (const auto& [position, tablet] : std::views::enumerate(tablets_)) {
     for (RemoteServer* server : tablet->replicas) {
       Call& call = calls_[server->index];
@@ -143,22 +90,7 @@ void SnapshotQuorum::finish_call(Call& call, const Result<SharedBytes>& bytes) {
       count_voters(call, rpc_id, *response);
     }
   }
-  if (pending_call_count_ == 0 || (uncovered_count_ == 0 && !should_wait_for_leaders())) {
-    finish_round(list_remaining_tablets());
-  }
-}
-
-bool SnapshotQuorum::should_wait_for_leaders() {
-  if (can_precede_transaction()) return !has_all_leaders();
-  if (!can_precede_entry() || pending_call_count_ > kMaxAwaitedLeaderCount || has_all_leaders()) {
-    return false;
-  }
-  if (!leader_timer_.is_pending()) {
-    leader_timer_.start_timer(kMaxLeaderWait, [this] {
-      if (!can_precede_transaction()) finish_round(list_remaining_tablets());
-    });
-  }
-  return true;
+  if (uncovered_count_ == 0 || pending_call_count_ == 0) finish_round(list_remaining_tablets());
 }
 
 void SnapshotQuorum::count_voters(const Call& call, RpcCallId rpc_id,
@@ -169,21 +101,13 @@ void SnapshotQuorum::count_voters(const Call& call, RpcCallId rpc_id,
     if (voter.role == VoterRole::kLeader && voter.term >= tally.get_greatest_term()) {
       context_.router.set_leader(*tablets_[position], *call.server);
     }
-    if (voter.role == VoterRole::kAbstaining) continue;
-    if (tally.has_quorum()) {
-      tally.add_late_voter(voter);
-      continue;
-    }
-    greatest_clock_ = std::max(greatest_clock_, response.server_clock);
+    if (voter.role == VoterRole::kAbstaining || tally.has_quorum()) continue;
+    timestamp_ = std::max(timestamp_, response.server_clock);
     tally.add_voter(voter);
     if (!tally.has_quorum()) continue;
     --uncovered_count_;
     context_.router.observe_configuration(*tablets_[position], tally.get_configuration_index());
   }
-  last_visible_time_ = std::max(last_visible_time_, response.last_visible_time);
-  first_unexecuted_time_ = std::min(first_unexecuted_time_, response.first_unexecuted_time);
-  last_committed_time_ = std::max(last_committed_time_, response.last_committed_time);
-  first_uncommitted_time_ = std::min(first_uncommitted_time_, response.first_uncommitted_time);
   if (uncovered_count_ != previous_uncovered_count) context_.servers.record_confirmed_call(rpc_id);
 }
 
@@ -221,7 +145,6 @@ void SnapshotQuorum::cancel_calls() {
 void SnapshotQuorum::finish_round(Result<std::vector<RemoteTablet*>> result) {
   cancel_calls();
   ticker_.reset();
-  leader_timer_.cancel_timer();
   std::exchange(on_done_, nullptr)(std::move(result));
 }
 

@@ -1,5 +1,5 @@
 // Chooses the latest snapshot in one round trip, without waiting for the slowest server.
-// docs/internals/replication.md has the argument, and journal/quorum-snapshots.md the alternatives.
+// docs/replication.md has the argument, and journal/quorum-snapshots.md the alternatives.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "client/fan_out.h"
+#include "client/router.h"
 
 namespace nyala::client_internal {
 
@@ -19,10 +19,6 @@ class VoterTally {
  public:
   /// Counts only the voters with the latest configuration that any has reported.
   void add_voter(const TabletVoter& voter);
-  /// After the quorum, only the leader's answer still matters.
-  void add_late_voter(const TabletVoter& voter);
-  /// True if a leader has answered whose term no other voter exceeds.
-  bool has_leader() const { return leader_term_ && leader_term_ == greatest_term_; }
   /// True if the greatest clock of the voters covers every commit that preceded their requests.
   /// A majority has every committed entry, but a commit timestamp can be above the participant's
   /// prepare. So either none of that majority has an undecided prepare, or one is a leader that has
@@ -46,12 +42,12 @@ class SnapshotQuorum {
   /// `on_done` gets the tablets that still need a LeaderConfirmation: those without a quorum, and
   /// those whose leader delays new queries. It never runs inside this call, and may destroy the
   /// object. `tablets` must outlive the object.
-  SnapshotQuorum(Context& context, const TabletSet& tablets,
+  SnapshotQuorum(Context& context, std::span<RemoteTablet* const> tablets,
                  Callback<std::vector<RemoteTablet*>> on_done);
   ~SnapshotQuorum() { cancel_calls(); }
 
   /// Covers every earlier acknowledged write to the tablets that have a quorum.
-  Timestamp get_timestamp() const;
+  Timestamp get_timestamp() const { return timestamp_; }
 
  private:
   struct Call {
@@ -62,16 +58,9 @@ class SnapshotQuorum {
     bool is_overloaded = false;
   };
 
-  /// True if a scan at greatest_clock_ would wait for a transaction, and an earlier one may not.
-  bool can_precede_transaction() const;
-  /// The same for a log entry that has yet to commit.
-  bool can_precede_entry() const;
-  bool has_all_leaders() const;
   void send_calls();
   void finish_call(Call& call, const Result<SharedBytes>& bytes);
   void count_voters(const Call& call, RpcCallId rpc_id, const VoterStateResponse& response);
-  /// Requires that every tablet has a quorum. May start leader_timer_.
-  bool should_wait_for_leaders();
   void check_calls();
   std::vector<RemoteTablet*> list_remaining_tablets() const;
   void cancel_calls();
@@ -79,9 +68,6 @@ class SnapshotQuorum {
 
   Context& context_;
   const std::span<RemoteTablet* const> tablets_;
-  const bool covers_whole_tables_;
-  /// How far the snapshot may be behind the clocks.
-  Duration max_snapshot_age_ = Duration::max();
   std::vector<VoterTally> tallies_;
   size_t uncovered_count_;
   /// Indexed by RemoteServer::index.
@@ -90,13 +76,7 @@ class SnapshotQuorum {
   /// Two addresses may name one server.
   absl::flat_hash_set<ServerId> counted_server_ids_;
   bool has_overloaded_server_ = false;
-  Timestamp greatest_clock_;
-  /// See VoterStateResponse.
-  Timestamp last_visible_time_;
-  Timestamp first_unexecuted_time_ = kMaxTimestamp;
-  Timestamp last_committed_time_;
-  Timestamp first_uncommitted_time_ = kMaxTimestamp;
-  Timer leader_timer_;
+  Timestamp timestamp_;
   const MonotonicTime start_time_;
   std::optional<Ticker> ticker_;
   Callback<std::vector<RemoteTablet*>> on_done_;

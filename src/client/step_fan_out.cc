@@ -5,14 +5,6 @@
 #include "client/context.h"
 
 namespace nyala::client_internal {
-namespace {
-
-/// Below the duration of a commit, so that a waiter asks again before its turn.
-constexpr Duration kDelayPerPredecessor = std::chrono::milliseconds(2);
-/// Each repetition also keeps the reservation from expiring.
-constexpr Duration kMaxQueueDelay = kCoordinatorTimeout / 4;
-
-}  // namespace
 
 StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
     : FanOut(context, std::move(tablets),
@@ -44,17 +36,6 @@ Result<bool> StepFanOut::handle_reply(uint32_t position, TransactionReply& reply
   return is_final;
 }
 
-TabletError StepFanOut::make_repetition_error(uint32_t position, uint32_t queue_position) {
-  if (std::exchange(queue_positions_[position], queue_position) != queue_position) {
-    reset_backoff(position);
-  }
-  last_error_ = Error{ErrorCode::kResourceExhausted, "concurrent work uses the same rows"};
-  const uint32_t predecessor_count = std::max(queue_position, 1U) - 1;
-  return {.tablet_id = get_tablet_set().tablets[position]->id,
-          .error = *last_error_,
-          .retry_delay = std::min(kDelayPerPredecessor * predecessor_count, kMaxQueueDelay)};
-}
-
 Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<SharedBytes>& bytes) {
   --pending_call_count_;
   const std::vector<RemoteTablet*>& tablets = get_tablet_set().tablets;
@@ -81,9 +62,11 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
     RemoteTablet& tablet = *tablets[position];
     if (response && reply_index < response->tablets.size() &&
         response->tablets[reply_index] == tablet.id) {
-      TransactionReply& reply = response->replies[reply_index++];
-      ASSIGN_OR_RETURN(const bool is_final, handle_reply(position, reply));
-      if (!is_final) errors.push_back(make_repetition_error(position, reply.queue_position));
+      ASSIGN_OR_RETURN(const bool is_final,
+                       handle_reply(position, response->replies[reply_index++]));
+      if (is_final) continue;
+      last_error_ = Error{ErrorCode::kResourceExhausted, "concurrent work uses the same rows"};
+      errors.push_back({tablet.id, *last_error_});
     } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
       const Error& error = errors[error_index++].error;
       const bool carries_rows = has_operations(step_options_.header.step);

@@ -1,8 +1,6 @@
 // Sends one step of a transaction to the leaders of its tablets, until each has replied.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <optional>
 
@@ -37,14 +35,9 @@ class StepFanOut : public FanOut {
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
   /// Returns false if the step must be repeated.
   Result<bool> handle_reply(uint32_t position, TransactionReply& reply);
-  /// Returns the error with which the step is repeated. The backoff grows only while
-  /// `queue_position` is constant, or each waiter's delay would lengthen the wait of all others.
-  TabletError make_repetition_error(uint32_t position, uint32_t queue_position);
 
   const StepOptions step_options_;
   std::vector<bool> is_accepted_;
-  /// The latest TransactionReply::queue_position of the tablets that have repeated the step.
-  absl::flat_hash_map<uint32_t, uint32_t> queue_positions_;
   size_t pending_call_count_ = 0;
   bool has_ambiguous_call_ = false;
   std::optional<Error> last_error_;

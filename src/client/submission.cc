@@ -21,10 +21,6 @@ size_t get_nominal_size(std::span<const WriteBatch> batches) {
 
 }  // namespace
 
-Result<void> Submission::check_sql_rules(const TableRoutes& version) const {
-  return refuse_affected_writes(version.table->sql_rules, version.table->schema, checked_specs);
-}
-
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
   const size_t bucket = client_id.value % (routes.bucket_offsets.size() - 1);
   return **std::ranges::min_element(routes.tablets.begin() + routes.bucket_offsets[bucket],

@@ -19,16 +19,14 @@ inline constexpr uint64_t kMaxPartCount = 1 << 16;
 
 enum class WriteState : uint8_t {
   kWaiting,        ///< Behind a failed write of its session and tablet, or failed itself.
-  kQueued,         ///< In a server's queue, until its next flush.
+  kQueued,         ///< In a server's queue, until the end of the loop iteration.
   kFetchingClock,  ///< Waits for the call call_id, which reads a clock for first_attempt.
   kInFlight,       ///< In the call call_id.
   kFinished,
 };
 
-/// The rows of one submission for one tablet, or a part of them.
+/// One log entry's worth of rows.
 struct PendingWrite {
-  uint64_t get_sequence() const;
-
   Submission* submission = nullptr;
   RemoteTablet* tablet = nullptr;
   /// The session's neighboring unfinished writes to the tablet.
@@ -40,10 +38,6 @@ struct PendingWrite {
   /// The position in Submission::row_indexes.
   uint32_t first_row = 0;
   uint32_t row_count = 0;
-  /// The position among the rows of the first attempt, which may have merged several writes, and
-  /// their total. Zero before that attempt.
-  uint32_t first_merged_row = 0;
-  uint32_t merged_row_count = 0;
   /// Added to Submission::first_sequence.
   uint16_t part_index = 0;
   WriteState state = WriteState::kWaiting;
@@ -59,8 +53,6 @@ struct Submission : std::enable_shared_from_this<Submission> {
   std::string_view get_operations(const PendingWrite& write) const {
     return operations.get_view().substr(write.operations_offset, write.operations_size);
   }
-  /// Returns the result of refuse_affected_writes for that version of the table.
-  Result<void> check_sql_rules(const TableRoutes& version) const;
 
   OperationId id;
   std::shared_ptr<SessionState> session;
@@ -77,8 +69,6 @@ struct Submission : std::enable_shared_from_this<Submission> {
   std::shared_ptr<Submission> binding;
   /// The writes are in no queue yet, because this binding or an earlier one is unfinished.
   bool is_held = false;
-  /// The number of the last flush at which a write waited for a saturated server.
-  uint64_t last_delaying_flush = 0;
   /// The submission's row numbers, grouped by write.
   std::vector<uint32_t> row_indexes;
   /// The parts for one tablet are consecutive and in order.
@@ -89,10 +79,6 @@ struct Submission : std::enable_shared_from_this<Submission> {
   WriteCallback on_result;
   Timer timeout_timer;
 };
-
-inline uint64_t PendingWrite::get_sequence() const {
-  return submission->first_sequence + part_index;
-}
 
 /// Returns the tablet that holds the producer's bindings: the oldest one of its hash bucket.
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id);

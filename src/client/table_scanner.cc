@@ -3,10 +3,9 @@
 #include <algorithm>
 
 #include "client/context.h"
-#include "client/exchange/distributed_read.h"
-#include "exec/aggregate/top_groups.h"
-#include "exec/plan/key_selection.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/key_selection.h"
+#include "exec/plan_validation.h"
+#include "exec/top_groups.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -48,11 +47,10 @@ bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan) {
 }  // namespace
 
 TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan,
-                           ScanOptions options, ReadFactory create_read)
+                           ScanOptions options)
     : context_(context),
       table_(std::move(table)),
       options_(std::move(options)),
-      create_read_(std::move(create_read)),
       lease_timer_(context.scheduler),
       timeout_timer_(context.scheduler) {
   if (!plan) {
@@ -63,30 +61,12 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
   const TableRoutes& routes = *context_.router.resolve_table(table_);
   list_filtered_keys(plan_, routes.table->schema);
   uses_stream_ = needs_stream(plan_);
-  set_exchange_threshold(plan_, options_.exchange_threshold);
   if (routes.tablets.empty()) {
     verify_empty_table();
   } else {
     start_scan();
   }
 }
-
-TableScanner::TableScanner(Context& context, DistributedPlan plan, ScanOptions options)
-    : context_(context),
-      options_(std::move(options)),
-      lease_timer_(context.scheduler),
-      timeout_timer_(context.scheduler) {
-  const std::vector<TableHandle> tables = list_tables(plan);
-  if (tables.empty() || !options_.snapshot) {
-    error_ = {ErrorCode::kInvalidArgument, "a distributed plan needs a table and options.snapshot"};
-    return;
-  }
-  table_ = tables[0];
-  timestamp_ = options_.snapshot->timestamp;
-  start_distributed_read(std::move(plan), StateOverflow::kNone);
-}
-
-TableScanner::~TableScanner() = default;
 
 Duration TableScanner::get_retry_timeout() const {
   return options_.timeout.value_or(context_.options.default_timeout);
@@ -199,12 +179,6 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
     lease_timer_.start_timer(describe_lease(context_, {table_}, timestamp).delay,
                              [this] { schedule_lease(); });
   }
-  if (create_read_) {
-    custom_read_ = create_read_(tablets_, settings);
-    return custom_read_->start_calls([this](const Result<void>& result) {
-      result ? finish_scan({}) : handle_read_failure(result.error());
-    });
-  }
   if (uses_stream_ && !tablets_.empty()) {
     stream_ = std::make_unique<RowStream>(
         context_, settings, tablets_, options_.is_incremental,
@@ -219,48 +193,10 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
-  if (const StateOverflow overflow = merged_read_->get_overflow();
-      overflow != StateOverflow::kNone) {
-    return start_exchange(overflow);
-  }
   if (const std::optional<ScanPlan> next_plan = merged_read_->plan_next_round(plan_)) {
     return start_next_round(*next_plan);
   }
-  finish_scan(merged_read_->take_result());
-}
-
-// If the exchange fails too, the scan is repeated without a threshold, and the client merges.
-void TableScanner::start_exchange(StateOverflow overflow) {
-  plan_.exchange_threshold.reset();
-  start_distributed_read({.table = bound_plan_->get_routes()->table, .plan = plan_}, overflow);
-}
-
-void TableScanner::start_distributed_read(DistributedPlan plan, StateOverflow overflow) {
-  merged_read_.reset();
-  if (!lease_ && !options_.is_snapshot_leased) {
-    const std::vector<TableHandle> tables = list_tables(plan);
-    lease_timer_.start_timer(describe_lease(context_, tables, timestamp_).delay, [this, tables] {
-      lease_ = context_.start_lease(describe_lease(context_, tables, timestamp_));
-    });
-  }
-  ScanOptions options = options_;
-  if (!options.snapshot) options.snapshot = Snapshot{timestamp_};
-  distributed_read_ = std::make_unique<DistributedRead>(
-      context_, std::move(plan), std::move(options), overflow,
-      [this, start_time = context_.scheduler.get_time()](Result<ColumnBatch> rows) {
-        timing_ = {.snapshot_choice = timing_.snapshot_choice,
-                   .retry_delay = timing_.get_total_time() - timing_.snapshot_choice,
-                   .exchange = distributed_read_->get_summary()};
-        timing_.exchange.duration = context_.scheduler.get_time() - start_time;
-        if (rows || bound_plan_ == nullptr) return finish_scan(std::move(rows));
-        if (rows.error().code == ErrorCode::kLimitExceeded) return start_scan();
-        if (rows.error().code == ErrorCode::kSnapshotTooOld)
-          return handle_read_failure(rows.error());
-        fail_scan(std::move(rows).error());
-      });
-}
-
-void TableScanner::finish_scan(Result<ColumnBatch> rows) {
+  Result<ColumnBatch> rows = merged_read_->take_result();
   if (!rows) return fail_scan(std::move(rows).error());
   if (rows->row_count > 0) merged_result_ = *std::move(rows);
   stop_reading();
@@ -285,13 +221,7 @@ void TableScanner::handle_stream_progress(const Result<void>& result) {
 
 void TableScanner::handle_read_failure(const Error& error) {
   if (error.code == ErrorCode::kSnapshotNotConfirmed) return start_choice();
-  if (error.code == ErrorCode::kLimitExceeded && plan_.exchange_threshold) {
-    if (!timestamp_) return start_choice();
-    return start_exchange(plan_.projections.empty() ? StateOverflow::kDistinctValues
-                                                    : StateOverflow::kGroups);
-  }
-  if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && !create_read_ &&
-      is_streaming_plan(plan_)) {
+  if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     uses_stream_ = true;  // The rows are too large for one response.
     return start_scan();
   }
@@ -328,8 +258,6 @@ void TableScanner::stop_reading() {
   choice_.reset();
   merged_read_.reset();
   stream_.reset();
-  custom_read_.reset();
-  distributed_read_.reset();
   lease_.reset();
   lease_timer_.cancel_timer();
 }
@@ -340,8 +268,7 @@ void TableScanner::fail_scan(Error error) {
   }
   stop_reading();
   merged_result_.reset();
-  error_ = create_read_ ? error
-                        : add_context(error, fmt::format("scan of table {}", table_->name)).error();
+  error_ = add_context(error, fmt::format("scan of table {}", table_->name)).error();
   deliver_batch();
 }
 

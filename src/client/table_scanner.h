@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "client/distributed_plan.h"
 #include "client/latest_snapshot.h"
 #include "client/row_stream.h"
 #include "client/scan.h"
@@ -13,24 +12,15 @@
 
 namespace nyala::client_internal {
 
-class DistributedRead;
-
 /// If one server leads all tablets, it chooses the latest snapshot as part of the read. Otherwise,
 /// or if that fails, a SnapshotChoice precedes the read, which any replica can then serve. A top N
-/// of groups may need a second round at the same timestamp, and many groups a DistributedRead.
+/// of groups may need a second round at the same timestamp.
 class TableScanner : public Scanner {
  public:
   using BatchResult = Result<std::optional<ColumnBatch>>;
-  /// It is called again if the scan restarts under another version of the table.
-  using ReadFactory = std::function<std::unique_ptr<ReadFanOut>(const std::vector<RemoteTablet*>&,
-                                                                const ReadSettings&)>;
 
-  /// An error in `plan` becomes the result of read_batch. With create_read, the scanner runs that
-  /// read on the tablets of `plan`, and returns no rows.
-  TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options,
-               ReadFactory create_read = {});
-  TableScanner(Context& context, DistributedPlan plan, ScanOptions options);
-  ~TableScanner() override;
+  /// An error in `plan` becomes the result of read_batch.
+  TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options);
 
   void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
   Timestamp get_timestamp() const override { return timestamp_; }
@@ -39,9 +29,7 @@ class TableScanner : public Scanner {
   /// Returns what read_batch would deliver, if that needs no waiting.
   std::optional<BatchResult> poll_batch();
   /// True once the scan sends no more requests.
-  bool has_finished_reading() const {
-    return !stream_ && !merged_read_ && !custom_read_ && !distributed_read_ && !is_preparing_;
-  }
+  bool has_finished_reading() const { return !stream_ && !merged_read_ && !is_preparing_; }
   /// Ends the scan. A pending read_batch gets `error`.
   void fail_scan(Error error);
 
@@ -56,9 +44,6 @@ class TableScanner : public Scanner {
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
   void start_next_round(const ScanPlan& plan);
-  void start_exchange(StateOverflow overflow);
-  void start_distributed_read(DistributedPlan plan, StateOverflow overflow);
-  void finish_scan(Result<ColumnBatch> rows);
   void handle_stream_progress(const Result<void>& result);
   void handle_read_failure(const Error& error);
   std::optional<BatchResult> poll_stream();
@@ -71,7 +56,6 @@ class TableScanner : public Scanner {
   TableHandle table_;
   ScanPlan plan_;
   ScanOptions options_;
-  ReadFactory create_read_;
   std::shared_ptr<const BoundPlan> bound_plan_;
   std::vector<RemoteTablet*> tablets_;
   bool uses_stream_ = false;
@@ -84,8 +68,6 @@ class TableScanner : public Scanner {
   std::unique_ptr<SnapshotChoice> choice_;
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;
-  std::unique_ptr<ReadFanOut> custom_read_;
-  std::unique_ptr<DistributedRead> distributed_read_;
   std::unique_ptr<SnapshotLease> lease_;
   Timer lease_timer_;
 

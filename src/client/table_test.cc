@@ -51,7 +51,7 @@ TEST(TableTest, splits_only_plans_whose_parts_need_no_merge) {
   EXPECT_EQ(split_scan(table, {.limit = 1}, {}, 2).error().code, ErrorCode::kUnsupported);
 }
 
-TEST(TableTest, survives_corrupt_scan_parts) {
+TEST(TableTest, survives_damaged_scan_parts) {
   const Table table = make_table();
   const std::string encoded =
       check_ok(split_scan(table, check_ok(make_projection_plan(table.schema, {})), {{99}}, 1))[0];
@@ -60,11 +60,11 @@ TEST(TableTest, survives_corrupt_scan_parts) {
   }
   Random random(1);
   for (int iteration = 0; iteration < 20'000; ++iteration) {
-    std::string corrupt = encoded;
+    std::string damaged = encoded;
     for (int count = 0; count < 2; ++count) {
-      corrupt[random.draw_below(corrupt.size())] = static_cast<char>(random.draw_uint64());
+      damaged[random.draw_below(damaged.size())] = static_cast<char>(random.draw_uint64());
     }
-    if (const Result<ScanPart> part = decode_scan_part(corrupt)) {
+    if (const Result<ScanPart> part = decode_scan_part(damaged)) {
       EXPECT_TRUE(decode_table(encode_table(*part->table)));
     }
   }

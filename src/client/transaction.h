@@ -88,9 +88,6 @@ class Transaction {
   /// Makes the commit close the tablets that `table` lists, as a truncation does: from the commit
   /// timestamp on, they serve no snapshot and take no write. Requires decide_in_catalog.
   virtual void remove_tablets(const TableHandle& table) = 0;
-  /// Lets the later calls of add_writes use the columns of `schema`, which the catalog change gives
-  /// to `table`. That change must set skips_version. Requires the table's current version.
-  virtual void change_columns(const TableHandle& table, const Schema& schema) = 0;
 
   /// True once so many bytes are buffered that stage_writes should precede the next add_writes.
   virtual bool needs_staging() const = 0;

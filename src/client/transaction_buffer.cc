@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "client/context.h"
-#include "client/sql_values.h"
-#include "protocol/interim_schema.h"
 #include "protocol/key_footprint.h"
+
+#include "client/sql_values.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -29,7 +29,7 @@ SharedBytes BufferedTablet::get_last_chunk() const {
 
 std::string BufferedTablet::encode_footprint() const {
   KeyFootprint footprint;
-  if (changes_tablet(scope) || staged_chunk_count != 0) {
+  if (is_removed || staged_chunk_count != 0) {
     footprint.add_all_keys(locks_all_keys());
   } else {
     footprint.add_groups(get_last_chunk().get_view());
@@ -42,22 +42,13 @@ BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes
   const auto [entry, is_new] = positions_.try_emplace(tablet.id, tablets_.size());
   if (!is_new) return tablets_[entry->second];
   if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
-  const Schema& schema = routes->table->schema;
-  BufferedTablet& added = tablets_.emplace_back(&tablet, schema.version);
-  if (interim_routes_.contains(routes->table->id)) {
-    --added.schema_version;
-    added.scope = CommitScope::kSchemaChange;
-    added.interim_schema = SharedBytes(encode_schema(schema));
-  }
-  return added;
+  return tablets_.emplace_back(&tablet, routes->table->schema.version);
 }
 
 Result<void> TransactionBuffer::add_writes(const TableHandle& table, const WriteBatch& batch,
                                            OutcomeSet allowed_outcomes) {
   Submission submission(context_.scheduler);
-  const auto interim = interim_routes_.find(table->id);
-  submission.routes =
-      interim != interim_routes_.end() ? interim->second : context_.router.resolve_table(table);
+  submission.routes = context_.router.resolve_table(table);
   const Table& newest = *submission.routes->table;
   if (!context_.options.ignores_sql_rules) {
     RETURN_IF_ERROR(refuse_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
@@ -111,25 +102,14 @@ void TransactionBuffer::remove_tablets(const TableHandle& table) {
   absl::flat_hash_set<TabletId> removed_ids;
   for (const TabletRoute& route : table->tablets) removed_ids.insert(route.id);
   for (const auto& tablet : routes->tablets) {
-    if (removed_ids.contains(tablet->id)) {
-      find_or_add_tablet(routes, *tablet).scope = CommitScope::kTabletRemoval;
-    }
+    if (removed_ids.contains(tablet->id)) find_or_add_tablet(routes, *tablet).is_removed = true;
   }
-}
-
-void TransactionBuffer::change_columns(const TableHandle& table, const Schema& schema) {
-  auto routes = std::make_shared<TableRoutes>(*context_.router.resolve_table(table));
-  auto changed = std::make_shared<Table>(*routes->table);
-  changed->schema = make_interim_schema(table->schema, schema);
-  routes->table = std::move(changed);
-  interim_routes_[table->id] = std::move(routes);
 }
 
 void TransactionBuffer::clear_rows() {
   tablets_.clear();
   positions_.clear();
   owners_.clear();
-  interim_routes_.clear();
   batch_count_ = 0;
   row_count_ = total_bytes_ = buffered_bytes_ = 0;
 }

@@ -22,15 +22,13 @@ struct BufferedTablet {
   std::deque<std::string> chunks;
   uint32_t staged_chunk_count = 0;
   bool has_checked_rows = false;
-  /// See TabletStep. Never kOneTable.
-  CommitScope scope{};
-  SharedBytes interim_schema;
+  bool is_removed = false;
   /// The transaction's row numbers, while there are at most kMaxReportedRowCount.
   std::vector<uint32_t> row_indexes;
 
   /// True if the tablet's vote locks all of its keys.
   bool locks_all_keys() const {
-    return changes_tablet(scope) || (has_checked_rows && staged_chunk_count != 0);
+    return is_removed || (has_checked_rows && staged_chunk_count != 0);
   }
   /// Requires at most one chunk.
   SharedBytes get_last_chunk() const;
@@ -46,7 +44,6 @@ class TransactionBuffer {
   Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                           OutcomeSet allowed_outcomes);
   void remove_tablets(const TableHandle& table);
-  void change_columns(const TableHandle& table, const Schema& schema);
   void clear_rows();
 
   /// Records that the first chunk of a tablet has been staged.
@@ -57,8 +54,6 @@ class TransactionBuffer {
   /// Returns the ParticipantList of the first `count` tablets.
   SharedBytes encode_participants(size_t count) const;
 
-  /// True if all tablets are from one version of one table's routes.
-  bool has_one_table() const { return owners_.size() == 1; }
   uint64_t get_row_count() const { return row_count_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
   bool has_staged_chunks() const { return total_bytes_ != buffered_bytes_; }
@@ -71,8 +66,6 @@ class TransactionBuffer {
   Context& context_;
   SubmissionEncoder encoder_;
   std::vector<RoutesHandle> owners_;
-  /// Copies of routes with an interim schema.
-  absl::flat_hash_map<TableId, RoutesHandle> interim_routes_;
   std::vector<BufferedTablet> tablets_;
   absl::flat_hash_map<TabletId, uint32_t> positions_;
   uint32_t batch_count_ = 0;

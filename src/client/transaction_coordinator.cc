@@ -209,8 +209,7 @@ void TransactionCoordinator::read_clock(Task on_done) {
 void TransactionCoordinator::stage_chunks() {
   if (call_->is_commit ? !buffer_.has_chunks_to_stage() : buffer_.get_buffered_bytes() == 0) {
     if (!call_->is_commit) return finish_call({});
-    // attempt_time_ may be an old observation, with which this would pass earlier reservations.
-    if (!age_) age_ = std::max(attempt_time_, context_.clock.estimate_time());
+    if (!age_) age_ = attempt_time_;
     // Under a stream of writes, a vote on all keys would always meet held work.
     const bool needs_reservation =
         (buffer_.get_tablets().size() > 1 || call_->options.decide_in_catalog) &&
@@ -256,10 +255,7 @@ void TransactionCoordinator::fill_operations(uint32_t position, TabletStep& step
   step.schema_version = tablet.schema_version;
   step.staged_chunk_count = tablet.staged_chunk_count;
   step.operations = tablet.get_last_chunk();
-  const bool is_one_table = buffer_.has_one_table() && !call_->options.decide_in_catalog;
-  step.scope =
-      is_one_table && !changes_tablet(tablet.scope) ? CommitScope::kOneTable : tablet.scope;
-  step.interim_schema = tablet.interim_schema;
+  step.is_removed_by_commit = tablet.is_removed;
 }
 
 Result<bool> TransactionCoordinator::accept_reply(uint32_t position, TransactionReply& reply,
@@ -446,7 +442,7 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
       step.operations = SharedBytes(buffer_.get_tablets()[position].encode_footprint());
     };
     options.accept_reply = [](uint32_t, TransactionReply& reply) -> Result<bool> {
-      return reply.queue_position == 0;
+      return !reply.is_contended;
     };
   }
   send_step(buffer_.make_tablet_set(), std::move(options),

@@ -1,4 +1,4 @@
-// The client's side of an atomic commit. docs/internals/transactions.md describes the protocol.
+// The client's side of an atomic commit. docs/transactions.md describes the protocol.
 #pragma once
 
 #include <memory>
@@ -18,9 +18,6 @@ class TransactionCoordinator final : public Transaction {
   Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                           OutcomeSet allowed_outcomes) override;
   void remove_tablets(const TableHandle& table) override { buffer_.remove_tablets(table); }
-  void change_columns(const TableHandle& table, const Schema& schema) override {
-    buffer_.change_columns(table, schema);
-  }
   bool needs_staging() const override;
   OperationId stage_writes(Callback<void> on_result) override;
   OperationId commit_writes(CommitOptions options, Callback<CommitResult> on_result) override;

@@ -14,7 +14,6 @@ using namespace client_internal;
 using enum TransactionState;
 
 constexpr Duration kStepTimeout = std::chrono::seconds(3);
-constexpr size_t kMaxLocationCount = 50'000;
 
 }  // namespace
 
@@ -25,7 +24,7 @@ class TransactionRecovery::Run {
         context_(*owner.context_),
         request_(std::move(request)),
         on_done_(std::move(on_done)) {
-    own_tablet_ = {add_tablet(request_.tablet_id, {})};
+    own_tablet_ = {add_tablet(request_.table_id, request_.tablet_id, {})};
   }
 
   void start_recovery() {
@@ -33,16 +32,12 @@ class TransactionRecovery::Run {
     // The leader has validated the list.
     const auto list = check_ok(decode_message<ParticipantList>(request_.participants));
     for (const Participant& participant : list.participants) {
-      if (participant.tablet_id == request_.tablet_id ||
-          owner_.absent_participants_.contains({request_.id, participant.tablet_id})) {
-        continue;
-      }
+      if (participant.tablet_id == request_.tablet_id) continue;
       std::vector<Address> addresses;
       for (const uint32_t index : participant.replica_indexes) {
-        const Address& address = list.addresses[index];
-        if (owner_.options_.is_server_address(address)) addresses.push_back(address);
+        addresses.push_back(list.addresses[index]);
       }
-      other_tablets_.push_back(add_tablet(participant.tablet_id, addresses));
+      other_tablets_.push_back(add_tablet(participant.table_id, participant.tablet_id, addresses));
     }
     if (list.participants[0].tablet_id == request_.tablet_id) return fence_home();
     ask_home();
@@ -51,22 +46,29 @@ class TransactionRecovery::Run {
  private:
   using ReplyCallback = std::function<void(const TransactionReply&)>;
 
-  RemoteTablet* add_tablet(TabletId tablet_id, std::vector<Address> hinted_addresses) {
-    const auto located = owner_.located_addresses_.find(tablet_id);
-    std::vector<Address> addresses;
-    if (tablet_id != request_.tablet_id && located != owner_.located_addresses_.end()) {
-      addresses = located->second;
+  RemoteTablet* add_tablet(TableId table_id, TabletId tablet_id, std::vector<Address> addresses) {
+    if (tablet_id != request_.tablet_id) {
+      table_ids_.insert(table_id);
+      addresses.insert_range(addresses.begin(), find_fetched_addresses(table_id, tablet_id));
     }
     // This server knows whether the tablet has been deleted, even if all its replicas are gone.
-    hinted_addresses.push_back(owner_.options_.own_address);
-    for (Address& address : hinted_addresses) {
-      if (!std::ranges::contains(addresses, address)) addresses.push_back(std::move(address));
-    }
+    addresses.push_back(owner_.own_address_);
     const auto& tablet = tablets_.emplace_back(std::make_shared<RemoteTablet>());
     tablet->id = tablet_id;
     tablet->table = owner_.unlisted_table_.get();
-    context_.router.assign_replicas(*tablet, addresses);
+    for (const Address& address : addresses) {
+      RemoteServer* server = &context_.servers.get_server(address);
+      if (!std::ranges::contains(tablet->replicas, server)) tablet->replicas.push_back(server);
+    }
+    tablet->leader = tablet->replicas.front();
     return tablet.get();
+  }
+
+  std::span<const Address> find_fetched_addresses(TableId table_id, TabletId tablet_id) const {
+    const auto table = owner_.fetched_tables_.find(table_id);
+    if (table == owner_.fetched_tables_.end()) return {};
+    const auto route = std::ranges::find(table->second->tablets, tablet_id, &TabletRoute::id);
+    return route == table->second->tablets.end() ? std::span<const Address>() : route->replicas;
   }
 
   /// Passes the first reply other than kPrepared to `on_reply`, if there is one. With
@@ -96,11 +98,22 @@ class TransactionRecovery::Run {
           if (sent || (stops_at_decision && decision_.state != kPrepared)) {
             return on_reply(TransactionReply(decision_));
           }
-          owner_.locate_participants(request_.id, other_tablets_ |
-                                                      std::views::transform(&RemoteTablet::id) |
-                                                      std::ranges::to<std::vector>());
+          refresh_routes();
           finish_recovery(std::move(sent));
         });
+  }
+
+  void refresh_routes() {
+    for (const TableId table_id : table_ids_) {
+      if (!owner_.fetching_ids_.insert(table_id).second) continue;
+      pb::GetTableRequest lookup;
+      lookup.set_table_id(table_id.value);
+      context_.router.fetch_table(lookup, kStepTimeout,
+                                  [&owner = owner_, table_id](const Result<TableHandle>& table) {
+                                    owner.fetching_ids_.erase(table_id);
+                                    if (table) owner.fetched_tables_[table_id] = *table;
+                                  });
+    }
   }
 
   /// Any state but kCommitted is sent as an abort.
@@ -125,14 +138,11 @@ class TransactionRecovery::Run {
   }
 
   void ask_home() {
-    const auto on_reply = [this](const TransactionReply& reply) {
+    send_step(other_tablets_, TransactionStep::kFence, {}, true, [this](const auto& reply) {
       if (reply.state == kPrepared) return finish_recovery({});
       if (request_.is_committed) return forget_commit();
       send_decision(own_tablet_, reply, make_finisher());
-    };
-    // A home is deleted only after every participant has its commits.
-    if (other_tablets_.empty()) return on_reply({.state = kUnknown});
-    send_step(other_tablets_, TransactionStep::kFence, {}, true, on_reply);
+    });
   }
 
   void fence_home() {
@@ -177,39 +187,14 @@ class TransactionRecovery::Run {
   Lifetime lifetime_;
 };
 
-TransactionRecovery::TransactionRecovery(Environment& environment, RecoveryOptions options)
+TransactionRecovery::TransactionRecovery(Environment& environment,
+                                         std::vector<Address> master_addresses, Address own_address)
     : unlisted_table_(std::make_unique<RemoteTable>(RemoteTable{.is_dropped = true})),
       context_(std::make_unique<Context>(
-          environment, ClientOptions{.master_addresses = options.master_addresses})),
-      options_(std::move(options)) {}
+          environment, ClientOptions{.master_addresses = std::move(master_addresses)})),
+      own_address_(std::move(own_address)) {}
 
 TransactionRecovery::~TransactionRecovery() = default;
-
-void TransactionRecovery::locate_participants(TransactionId id,
-                                              const std::vector<TabletId>& tablet_ids) {
-  pb::LocateTabletsRequest request;
-  for (const TabletId tablet_id : tablet_ids) {
-    if (locating_ids_.insert(tablet_id).second) request.add_tablet_ids(tablet_id.value);
-  }
-  if (request.tablet_ids().empty()) return;
-  auto on_response = [this, id, request](const Result<pb::LocateTabletsResponse>& response) {
-    for (const uint64_t tablet_id : request.tablet_ids()) locating_ids_.erase({tablet_id});
-    if (!response) return;
-    if (located_addresses_.size() + absent_participants_.size() > kMaxLocationCount) {
-      located_addresses_.clear();
-      absent_participants_.clear();
-    }
-    for (const uint64_t tablet_id : request.tablet_ids())
-      absent_participants_.insert({id, {tablet_id}});
-    for (const pb::TabletLocation& location : response->tablets()) {
-      const TabletId tablet_id{location.tablet_id()};
-      absent_participants_.erase({id, tablet_id});
-      located_addresses_[tablet_id].assign_range(location.replicas() |
-                                                 std::views::transform(&pb::Member::address));
-    }
-  };
-  context_->master.send_call(kLocateTabletsMethod, request, kStepTimeout, std::move(on_response));
-}
 
 void TransactionRecovery::recover_transaction(RecoveryRequest request, Callback<void> on_done) {
   context_->operations.start_operation(std::move(on_done), [&](Callback<void> on_result) {

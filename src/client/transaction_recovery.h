@@ -22,19 +22,11 @@ struct RemoteTable;
 struct RecoveryRequest {
   TransactionId id;
   Timestamp attempt_time;
+  TableId table_id;
   TabletId tablet_id;
   /// See TabletStep::participants.
   SharedBytes participants;
   bool is_committed = false;
-};
-
-/// How a server reaches the rest of its cluster.
-struct RecoveryOptions {
-  std::vector<Address> master_addresses;
-  Address own_address;
-  /// True for the addresses of tablet servers that the masters have named. A client supplies the
-  /// addresses of the participants, so no others among those are used.
-  std::function<bool(const Address&)> is_server_address;
 };
 
 /// The home fences itself and then the others. The transaction commits if one of them has the
@@ -43,7 +35,8 @@ struct RecoveryOptions {
 /// only asks the home. Thread ownership: the event loop.
 class TransactionRecovery {
  public:
-  TransactionRecovery(Environment& environment, RecoveryOptions options);
+  TransactionRecovery(Environment& environment, std::vector<Address> master_addresses,
+                      Address own_address);
   ~TransactionRecovery();
 
   /// Takes a few seconds at most. The transaction may still be unresolved after a success.
@@ -52,19 +45,14 @@ class TransactionRecovery {
  private:
   class Run;
 
-  /// Asks the masters in the background, for the next recovery of the transaction.
-  void locate_participants(TransactionId id, const std::vector<TabletId>& tablet_ids);
-
   /// Stands for every participant's table, and is never refreshed: the catalog does not list a
   /// tablet that is being deleted, but that one must still be asked.
   const std::unique_ptr<client_internal::RemoteTable> unlisted_table_;
-  /// What the masters have reported after a failure.
-  std::map<TabletId, std::vector<Address>> located_addresses_;
-  /// The participants that do not exist. Such an ID may be allocated before another transaction.
-  std::set<std::pair<TransactionId, TabletId>> absent_participants_;
-  std::set<TabletId> locating_ids_;
+  /// The tables that were fetched after a failure, in case their tablets have moved.
+  std::map<TableId, TableHandle> fetched_tables_;
+  std::set<TableId> fetching_ids_;
   const std::unique_ptr<client_internal::Context> context_;
-  const RecoveryOptions options_;
+  const Address own_address_;
 };
 
 }  // namespace nyala

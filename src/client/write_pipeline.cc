@@ -12,6 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr size_t kMaxRequestBytes = 4 << 20;
 /// The longest that a newly stalled tablet delays the others in its request. Under overload it is a
 /// multiple of the latency instead, since every timeout sends a write again.
 constexpr Duration kHealthyCallTimeout = 250ms;
@@ -23,12 +24,6 @@ constexpr Duration kMaxFlushInterval = 4ms;
 /// A shorter delay would cost more in timer system calls than it saves.
 constexpr Duration kMinFlushDelay = 200us;
 constexpr int kLatencySmoothingFactor = 16;
-/// With this many calls in flight, further writes to the server accumulate and merge, up to a size
-/// and a delay. A saturated server thus gets fewer and larger log entries. See
-/// journal/one-row-entries.md.
-constexpr size_t kMaxCallsPerServer = 4;
-constexpr size_t kMaxOutboxBytes = 128 << 10;
-constexpr Duration kMaxOutboxDelay = 200ms;
 /// Enough to try every replica and follow a hint.
 constexpr uint32_t kImmediateRetryCount = 2;
 
@@ -55,8 +50,23 @@ class Session : public WriteSession {
   std::shared_ptr<SessionState> state_;
 };
 
+uint64_t get_sequence(const PendingWrite& write) {
+  return write.submission->first_sequence + write.part_index;
+}
+
 WriteQueue& get_queue(const PendingWrite& write) {
   return write.submission->session->queues.find(write.tablet->lineage_id)->second;
+}
+
+bool is_in_call(const PendingWrite& write, uint64_t call_id) {
+  return write.call_id == call_id &&
+         (write.state == WriteState::kInFlight || write.state == WriteState::kFetchingClock);
+}
+
+/// A binding has no timeout of its own.
+MonotonicTime get_deadline(const Submission& submission) {
+  return submission.timeout_timer.is_pending() ? submission.timeout_timer.get_deadline()
+                                               : MonotonicTime::max();
 }
 
 size_t get_buffered_bytes(const Submission& submission) {
@@ -72,18 +82,54 @@ void set_outcomes(PendingWrite& write, RowOutcome outcome) {
   for (const uint32_t row : get_rows(write)) write.submission->result.outcomes[row] = outcome;
 }
 
-/// `commit` is the result of `write` alone, or of its merged attempt.
 void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
   WriteResult& result = write.submission->result;
-  size_t index = commit.outcomes.size() == write.row_count ? 0 : write.first_merged_row;
-  for (const uint32_t row : get_rows(write)) {
+  for (size_t index = 0; const uint32_t row : get_rows(write)) {
     result.outcomes[row] = commit.outcomes[index++];
     result.commit_timestamps[row] = commit.commit_timestamp;
   }
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, commit.commit_timestamp);
 }
 
+Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
+  return refuse_affected_writes(routes.table->sql_rules, routes.table->schema,
+                                submission.checked_specs);
+}
+
+/// Returns the newest version, unless its SQL rules refuse the write. The tablet then answers the
+/// submission's own version with kSchemaMismatch, which ends the write.
+uint32_t choose_schema_version(const PendingWrite& write) {
+  const TableRoutes& submitted = *write.submission->routes;
+  const TableRoutes& newest = *write.tablet->table->routes;
+  const bool is_refused = &newest != &submitted && !check_sql_rules(*write.submission, newest);
+  return (is_refused ? submitted : newest).table->schema.version;
+}
+
+TabletWrite make_tablet_write(const PendingWrite& write) {
+  const Submission& submission = *write.submission;
+  const SessionState& session = *submission.session;
+  return {.tablet_id = write.tablet->id,
+          .identity = {.client_id = session.client_id,
+                       .sequence = get_sequence(write),
+                       .lowest_unfinished_sequence = session.submissions.begin()->first,
+                       .predecessor_sequence = write.previous ? get_sequence(*write.previous) : 0,
+                       .first_attempt = write.first_attempt,
+                       .is_restartable = session.is_restartable,
+                       .is_binding = session.is_binding,
+                       .fingerprint = submission.fingerprint},
+          .schema_version = choose_schema_version(write),
+          // Without an owner: the request is encoded while the call holds the submission.
+          .operations = SharedBytes(nullptr, submission.get_operations(write))};
+}
+
 }  // namespace
+
+void WritePipeline::WriteList::add_write(PendingWrite& write) {
+  writes.push_back(&write);
+  if (owners.empty() || owners.back().get() != write.submission) {
+    owners.push_back(write.submission->shared_from_this());
+  }
+}
 
 WritePipeline::WritePipeline(Context& context)
     : context_(context), flush_timer_(context.scheduler), retry_timer_(context.scheduler) {}
@@ -136,7 +182,7 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   submission->routes = context_.router.resolve_table(table);
   if (!context_.options.ignores_sql_rules) {
     submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
-    RETURN_IF_ERROR(submission->check_sql_rules(*submission->routes));
+    RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
   }
   std::vector<WriteBatch> normalized_batches;
   if (!context_.options.trusts_sql_values) {
@@ -239,7 +285,7 @@ void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
   WriteQueue& queue = write.submission->session->queues[write.tablet->lineage_id];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
-  if (queue.state == QueueState::kPipelining) dispatch_write(write, queue, now);
+  if (!queue.is_recovering) dispatch_write(write, queue, now);
 }
 
 void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now) {
@@ -250,20 +296,16 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   Outbox& outbox = outboxes_[server.index];
   if (outbox.server == nullptr) {
     outbox.server = &server;
-    outbox.first_write_time = now;
-    outbox.size_bytes = 0;
+    if (used_outboxes_.empty()) schedule_flush(now);
     used_outboxes_.push_back(server.index);
   }
-  outbox.size_bytes += write.operations_size;
   const bool is_isolated = now < write.tablet->isolation_end_time;
   (is_isolated ? outbox.isolated : outbox.healthy).add_write(write);
-  schedule_flush(now);
 }
 
 // While calls are in flight, flushes are spaced by a fraction of their latency. Submissions then
 // share requests under load, and an idle client waits for nothing.
 void WritePipeline::schedule_flush(MonotonicTime now) {
-  if (used_outboxes_.empty() || std::exchange(is_flush_scheduled_, true)) return;
   const Duration interval = std::min(call_latency_ / kFlushesPerLatency, kMaxFlushInterval);
   const Duration delay = last_flush_time_ + interval - now;
   if (calls_.empty() || delay < kMinFlushDelay) {
@@ -275,60 +317,43 @@ void WritePipeline::schedule_flush(MonotonicTime now) {
 }
 
 void WritePipeline::flush_outboxes() {
-  is_flush_scheduled_ = false;
-  ++flush_count_;
   last_flush_time_ = context_.scheduler.get_time();
-  const auto may_wait = [&](const Outbox& outbox) {
-    // Only the writes of a call move to another leader when their server is unresponsive.
-    return outbox.size_bytes < kMaxOutboxBytes &&
-           last_flush_time_ - outbox.first_write_time < kMaxOutboxDelay &&
-           !context_.servers.is_unresponsive(*outbox.server);
-  };
-  bool has_saturated_server = false;
   for (const size_t index : used_outboxes_) {
     Outbox& outbox = outboxes_[index];
-    send_writes(*outbox.server, outbox.isolated, true);
-    outbox.is_saturated = outbox.healthy_call_count >= kMaxCallsPerServer && may_wait(outbox);
-    has_saturated_server |= outbox.is_saturated;
+    RemoteServer& server = *std::exchange(outbox.server, nullptr);
+    send_writes(server, outbox.isolated, true);
+    send_writes(server, outbox.healthy, false);
   }
-  // A submission ends with its last write, so its other writes wait too. They then merge as well,
-  // which relieves the saturated server as their follower.
-  const auto is_delayed = [&](const auto& owner) { return awaits_saturated_server(*owner); };
-  std::erase_if(used_outboxes_, [&](size_t index) {
-    Outbox& outbox = outboxes_[index];
-    if (outbox.is_saturated || (has_saturated_server && may_wait(outbox) &&
-                                std::ranges::all_of(outbox.healthy.owners, is_delayed))) {
-      return false;
-    }
-    send_writes(*std::exchange(outbox.server, nullptr), outbox.healthy, false);
-    return true;
-  });
-}
-
-bool WritePipeline::awaits_saturated_server(Submission& submission) const {
-  const auto is_delayed = [&](const PendingWrite& write) {
-    const size_t index = write.tablet->leader->index;
-    return write.state == WriteState::kQueued && index < outboxes_.size() &&
-           outboxes_[index].is_saturated;
-  };
-  if (submission.last_delaying_flush != flush_count_ &&
-      std::ranges::none_of(submission.writes, is_delayed)) {
-    return false;
-  }
-  submission.last_delaying_flush = flush_count_;
-  return true;
+  used_outboxes_.clear();
 }
 
 void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
-  if (list.writes.empty()) return;
+  const std::vector<PendingWrite*>& writes = list.writes;
+  if (writes.empty()) return;
   const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
   request_.timeout =
       std::clamp(call_latency_ * kTimeoutLatencyFactor,
                  is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
-  for (std::span<PendingWrite* const> writes = list.writes; !writes.empty();) {
-    WriteCall call{last_call_id_ + 1, &server, context_.scheduler.get_time(), is_isolated};
-    writes = writes.subspan(call.add_writes(writes, clock, request_));
+  for (size_t index = 0; index < writes.size();) {
+    Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
+    call.list.writes.reserve(writes.size() - index);
+    request_.writes.clear();
+    MonotonicTime deadline = call.start_time;
+    for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
+      PendingWrite& write = *writes[index];
+      if (write.state != WriteState::kQueued) continue;
+      write.call_id = last_call_id_ + 1;
+      call.list.add_write(write);
+      write.state = clock ? WriteState::kInFlight : WriteState::kFetchingClock;
+      if (!clock) continue;
+      // A retry record is needed only from the first attempt that may have had an effect.
+      if (!write.is_ambiguous) write.first_attempt = *clock;
+      request_.writes.push_back(make_tablet_write(write));
+      deadline = std::max(deadline, get_deadline(*write.submission));
+      size_bytes += write.operations_size + sizeof(WriteIdentity);
+    }
     if (call.list.writes.empty()) break;
+    request_.max_delay = std::min(deadline - call.start_time, ServerPool::kMaxCallDuration);
     start_call(std::move(call), clock ? encode_message(request_)
                                       : encode_message(LatestSnapshotRequest{request_.timeout}));
   }
@@ -336,59 +361,50 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
   list.owners.clear();
 }
 
-void WritePipeline::start_call(WriteCall call, const std::string& request) {
-  const uint64_t call_id = last_call_id_ = call.id;
+void WritePipeline::start_call(Call call, const std::string& request) {
+  const uint64_t call_id = ++last_call_id_;
   context_.servers.send_call(
       *call.server, call.is_clock_request ? kLatestSnapshotMethod : kWriteMethod, request,
       [this, call_id](const Result<SharedBytes>& bytes) { finish_call(call_id, bytes); });
-  if (!call.is_isolated) ++outboxes_[call.server->index].healthy_call_count;
   calls_.emplace_hint(calls_.end(), call_id, std::move(call));
   if (!ticker_) ticker_.emplace(context_.scheduler, [this] { check_calls(); });
 }
 
 void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& bytes) {
-  const WriteCall call = std::move(calls_.extract(call_id).mapped());
-  const MonotonicTime now = context_.scheduler.get_time();
-  if (!call.is_isolated) --outboxes_[call.server->index].healthy_call_count;
-  schedule_flush(now);
-  if (call.is_clock_request) return finish_clock_request(call, bytes);
+  const Call call = std::move(calls_.extract(call_id).mapped());
+  if (call.is_clock_request) return finish_clock_request(call_id, call, bytes);
   Result<WriteResponse> response = context_.servers.decode_response<WriteResponse>(bytes);
-  if (bytes && (!response || response->results.size() != call.merged_write_counts.size())) {
+  if (bytes && (!response || response->results.size() != call.list.writes.size())) {
     response = make_error(ErrorCode::kOutcomeUnknown, "malformed write response: server={}",
                           call.server->address);
   }
+  const MonotonicTime now = context_.scheduler.get_time();
   if (response && !call.is_isolated) {
     call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
   }
   const bool is_slow = call.is_isolated && now - call.start_time > kHealthyCallTimeout / 2;
-  auto next_write = call.list.writes.begin();
-  for (const auto [index, write_count] : std::views::enumerate(call.merged_write_counts)) {
-    for (uint32_t remaining_count = write_count; remaining_count > 0; --remaining_count) {
-      PendingWrite& write = **next_write++;
-      if (!call.has_write(write)) continue;
-      if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
-      if (!response) {
-        handle_failure(write, *call.server, {.error = response.error()});
-        continue;
-      }
-      const TabletWriteResult& result = response->results[index];
-      if (result.status == WriteStatus::kExpired)
+  for (size_t index = 0; index < call.list.writes.size(); ++index) {
+    PendingWrite& write = *call.list.writes[index];
+    if (!is_in_call(write, call_id)) continue;
+    if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
+    if (response) {
+      if (response->results[index].status == WriteStatus::kExpired) {
         context_.clock.reset_clock(response->server_clock);
-      if (write_count > 1 && result.failure && !is_transient(result.failure->error.code)) {
-        retry_write(write, 0s);  // The error may be that of another merged write.
-      } else {
-        handle_result(write, *call.server, result);
       }
+      handle_result(write, *call.server, response->results[index]);
+    } else {
+      handle_failure(write, *call.server, {.error = response.error()});
     }
   }
 }
 
-void WritePipeline::finish_clock_request(const WriteCall& call, const Result<SharedBytes>& bytes) {
+void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
+                                         const Result<SharedBytes>& bytes) {
   const auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
   const MonotonicTime now = context_.scheduler.get_time();
   for (PendingWrite* const pointer : call.list.writes) {
     PendingWrite& write = *pointer;
-    if (!call.has_write(write)) continue;
+    if (!is_in_call(write, call_id)) continue;
     if (!response) {
       handle_failure(write, *call.server, {.error = response.error()});
     } else {
@@ -403,8 +419,7 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
                                   const TabletWriteResult& result) {
   switch (result.status) {
     case WriteStatus::kApplied:
-      if (result.outcomes.size() != write.row_count &&
-          result.outcomes.size() != write.merged_row_count) {
+      if (result.outcomes.size() != write.row_count) {
         write.is_ambiguous = true;
         return abandon_write(write, {ErrorCode::kOutcomeUnknown,
                                      "the number of outcomes differs from the number of rows"});
@@ -420,14 +435,14 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       return abandon_write(
           write, {ErrorCode::kInvalidArgument,
                   fmt::format("the sequence number was used before for other rows: sequence={}",
-                              write.get_sequence() / kMaxPartCount)});
+                              get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kForgotten:
       write.is_ambiguous = true;
       return abandon_write(
           write, {ErrorCode::kOutcomeUnknown,
                   fmt::format("the resend is older than the sequence numbers that the tablet "
                               "remembers, and was not applied again: sequence={}",
-                              write.get_sequence() / kMaxPartCount)});
+                              get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kFenced:
       write.is_ambiguous = false;
       return abandon_write(write, {ErrorCode::kConflict,
@@ -461,7 +476,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
     const Result<size_t> row_count =
         validate_operations(tablet.table->get_schema(), write.submission->get_operations(write));
     if (!row_count) return abandon_write(write, {code, row_count.error().message});
-    const Result<void> is_allowed = write.submission->check_sql_rules(*tablet.table->routes);
+    const Result<void> is_allowed = check_sql_rules(*write.submission, *tablet.table->routes);
     if (!is_allowed) return abandon_write(write, is_allowed.error());
   }
   const MonotonicTime now = context_.scheduler.get_time();
@@ -477,18 +492,17 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
 void WritePipeline::check_calls() {
   if (calls_.empty()) return ticker_.reset();
   const MonotonicTime now = context_.scheduler.get_time();
-  schedule_flush(now);
   for (const auto& [call_id, call] : calls_) {
     RemoteServer& server = *call.server;
     if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
     if (!context_.servers.is_unresponsive(server)) continue;
     for (PendingWrite* const pointer : call.list.writes) {
       PendingWrite& write = *pointer;
-      if (!call.has_write(write)) continue;
+      if (!is_in_call(write, call_id)) continue;
       if (write.tablet->leader == &server && !write.tablet->is_deleted) {
         context_.router.probe_leader(*write.tablet);
       } else {
-        get_queue(write).state = QueueState::kRedirected;
+        get_queue(write).is_leader_known = true;
         handle_failure(write, server,
                        {.error = {ErrorCode::kConnectionLost, server.address + " is silent"}});
       }
@@ -502,9 +516,9 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
   ++context_.statistics.write_retry_count;
   write.state = WriteState::kWaiting;
   --queue.active_count;
-  if (queue.state == QueueState::kPipelining || queue.state == QueueState::kProbing) {
-    queue.state = QueueState::kFailed;
-    if (queue.failure_count++ == 0) queue.first_failure_time = now;
+  queue.is_recovering = true;
+  if (!std::exchange(queue.has_failed, true) && queue.failure_count++ == 0) {
+    queue.first_failure_time = now;
   }
   const Duration backoff = queue.failure_count <= kImmediateRetryCount
                                ? 0s
@@ -513,24 +527,22 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
   advance_queue(write.submission->session, write.tablet->lineage_id);
 }
 
-// Requires a queue that is neither empty nor kPipelining. No write is resent while another is in a
-// call. Otherwise a merged attempt could be answered with the result of its first write's retry.
+// Requires a recovering queue that is not empty.
 void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
                                   TabletId lineage_id) {
   WriteQueue& queue = session->queues.find(lineage_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
-  if (queue.state == QueueState::kRedirected || queue.state == QueueState::kProbing) {
-    queue.state = QueueState::kPipelining;
+  if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
+    queue.is_recovering = queue.has_failed = false;
     queue.failure_count = 0;
     for (PendingWrite* write = queue.first; write; write = write->next) {
       dispatch_write(*write, queue, now);
     }
   } else if (queue.retry_time <= now) {
-    queue.state = QueueState::kProbing;
+    queue.has_failed = false;
     dispatch_write(*queue.first, queue, now);
-  } else if (queue.state == QueueState::kFailed) {
-    queue.state = QueueState::kRetryScheduled;
+  } else if (!std::exchange(queue.is_retry_scheduled, true)) {
     retries_.emplace(queue.retry_time, std::pair(session, lineage_id));
     if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
       retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
@@ -543,8 +555,8 @@ void WritePipeline::run_retries() {
   while (!retries_.empty() && retries_.begin()->first <= now) {
     const auto [session, lineage_id] = std::move(retries_.extract(retries_.begin()).mapped());
     const auto queue = session->queues.find(lineage_id);
-    if (queue != session->queues.end() && queue->second.state == QueueState::kRetryScheduled) {
-      queue->second.state = QueueState::kFailed;
+    if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
+        queue->second.is_recovering) {
       advance_queue(session, lineage_id);
     }
   }
@@ -586,7 +598,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   (write.next ? write.next->previous : queue.last) = write.previous;
   if (queue.first == nullptr) {
     queues.erase(entry);
-  } else if (queue.state != QueueState::kPipelining) {
+  } else if (queue.is_recovering) {
     advance_queue(submission.session, write.tablet->lineage_id);
   }
   if (--submission.unfinished_write_count == 0) finish_submission(submission);

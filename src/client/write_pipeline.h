@@ -4,12 +4,11 @@
 // flight at once, each naming its predecessor. After a failure the queue waits for its attempts to
 // end, retries only its first write, and sends the rest once that has finished.
 //
-// Neighbors in a queue that leave in one request merge into one log entry.
-//
 // A restartable session first binds each submission's sequence number to a fingerprint of its rows,
 // through a session of its own, and holds the rows until then.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -17,12 +16,46 @@
 #include <optional>
 #include <vector>
 
-#include "client/write_call.h"
-#include "client/write_session_state.h"
+#include "client/submission.h"
 
 namespace nyala::client_internal {
 
 struct Context;
+
+struct WriteQueue {
+  PendingWrite* first = nullptr;
+  PendingWrite* last = nullptr;
+  /// The writes that are not kWaiting.
+  uint32_t active_count = 0;
+  /// The failed rounds since a write last applied.
+  uint32_t failure_count = 0;
+  /// New writes wait.
+  bool is_recovering = false;
+  /// An attempt of the current round has failed.
+  bool has_failed = false;
+  bool is_retry_scheduled = false;
+  /// A probe has found the leader, so the next round need not test it with the first write alone.
+  bool is_leader_known = false;
+  MonotonicTime first_failure_time;
+  MonotonicTime retry_time;
+};
+
+struct SessionState {
+  ClientId client_id;
+  bool is_restartable = false;
+  bool is_binding = false;
+  /// Set if is_restartable and not is_binding.
+  std::shared_ptr<SessionState> binding_session;
+  /// The submissions with is_held, by first sequence number.
+  absl::btree_map<uint64_t, Submission*> held_submissions;
+  /// The lowest sequence number that the next submission may have on the wire.
+  uint64_t next_sequence = 1;
+  /// The submissions with unfinished writes, by first sequence number.
+  absl::btree_map<uint64_t, Submission*> submissions;
+  size_t unreported_count = 0;
+  /// By RemoteTablet::lineage_id, so that writes keep their order across a truncation.
+  absl::flat_hash_map<TabletId, WriteQueue> queues;
+};
 
 class WritePipeline {
  public:
@@ -38,18 +71,28 @@ class WritePipeline {
   size_t get_submission_count() const { return submissions_.size(); }
 
  private:
+  /// Writes, and the submissions that keep them alive even after they have finished.
+  struct WriteList {
+    void add_write(PendingWrite& write);
+
+    std::vector<PendingWrite*> writes;
+    std::vector<std::shared_ptr<Submission>> owners;
+  };
+
   struct Outbox {
-    /// Null while the outbox is empty.
     RemoteServer* server = nullptr;
-    MonotonicTime first_write_time;
-    size_t size_bytes = 0;
-    /// The calls in flight that are not isolated.
-    size_t healthy_call_count = 0;
-    /// The last flush kept the healthy writes because of healthy_call_count.
-    bool is_saturated = false;
     WriteList healthy;
     /// To tablets that were slow recently. A request ends with its slowest write.
     WriteList isolated;
+  };
+
+  struct Call {
+    RemoteServer* server = nullptr;
+    MonotonicTime start_time;
+    bool is_isolated = false;
+    /// The call only fetches the server's clock, which its writes need before their first attempt.
+    bool is_clock_request = false;
+    WriteList list;
   };
 
   Result<uint64_t> choose_sequence(const SessionState& session, const WriteOptions& options) const;
@@ -64,13 +107,11 @@ class WritePipeline {
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
-  /// True if the submission has a queued write for a server whose outbox is_saturated.
-  bool awaits_saturated_server(Submission& submission) const;
   void send_writes(RemoteServer& server, WriteList& list, bool is_isolated);
-  void start_call(WriteCall call, const std::string& request);
+  void start_call(Call call, const std::string& request);
 
   void finish_call(uint64_t call_id, const Result<SharedBytes>& bytes);
-  void finish_clock_request(const WriteCall& call, const Result<SharedBytes>& bytes);
+  void finish_clock_request(uint64_t call_id, const Call& call, const Result<SharedBytes>& bytes);
   void handle_result(PendingWrite& write, RemoteServer& server, const TabletWriteResult& result);
   void handle_failure(PendingWrite& write, RemoteServer& server, const TabletError& failure);
   void check_calls();
@@ -92,14 +133,12 @@ class WritePipeline {
   /// Indexed by RemoteServer::index.
   std::vector<Outbox> outboxes_;
   std::vector<size_t> used_outboxes_;
-  uint64_t flush_count_ = 0;
-  bool is_flush_scheduled_ = false;
   Timer flush_timer_;
   MonotonicTime last_flush_time_;
   /// A moving average over the calls to healthy tablets.
   Duration call_latency_{};
   WriteRequest request_;
-  std::map<uint64_t, WriteCall> calls_;
+  std::map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   std::optional<Ticker> ticker_;
 

@@ -73,32 +73,9 @@ enum class ExpressionKind : uint8_t {
   kTrimSpaces,  ///< A text without its trailing spaces.
   /// The member of a printed jsonb object whose quoted name is values[0], or "" if there is none.
   kJsonMember,
-  /// The characters of a printed jsonb string, or NULL for "" and null. Other values stay as they
-  /// are.
-  kUnquoteJson,
-  kHashBytes,   ///< A hash of a text, bytea or UUID below 2^31, for sampling. It may change.
-  kRegexMatch,  ///< True if a part of a text matches values[0], which has RE2's syntax.
-  kPosition,    ///< The position of the text values[0] in a text, from 1, or 0 if it is absent.
-  kSplitPart,   ///< Field values[1], from 1, of a text with the delimiter values[0], or "".
-  kTrim,  ///< Removes leading characters that are in values[0], and trailing ones in values[1].
-  kReplaceText,  ///< Replaces each occurrence of values[0] by values[1].
-  /// The MathFunction values[0] of doubles. Except in kRound, an argument or a result that is not
-  /// finite is a kNumericOverflow error, as is an underflow.
-  kMathFunction,
+  kUnquoteJson,  ///< The characters of a printed jsonb string. Any other value stays as it is.
+  kHashBytes,    ///< A hash of a text, bytea or UUID below 2^31, for sampling. It may change.
 };
-
-/// Only kPower has two arguments. The values are part of the wire format: append only.
-enum class MathFunction : uint8_t {
-  kRound = 1,  ///< To the nearest integer, with ties to even.
-  kSquareRoot,
-  kNaturalLogarithm,
-  kDecimalLogarithm,
-  kExponential,
-  kPower,
-};
-
-/// The replacement of a kReplaceText has at most this many bytes per replaced byte.
-inline constexpr size_t kMaxReplacementGrowth = 4;
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;

@@ -26,7 +26,7 @@
 //   kMonthBin          a timestamp operand and 1 to 12,000 months
 //   kAddMonths         a timestamp operand and a 32-bit month count
 //   Text functions     text or varchar operands, and a text result; kLength returns an integer of
-//                      at least 32 bits, as do kPosition, kQuotientScale, kCopyIndex and kHashBytes
+//                      at least 32 bits, as do kQuotientScale, kCopyIndex and kHashBytes
 //
 // A decimal result with more digits than its type's precision is a kNumericOverflow error.
 #pragma once

@@ -5,12 +5,12 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <csignal>
 #include <fstream>
 #include <memory>
 #include <sstream>
 #include <vector>
 
-#include "common/blocked_signals.h"
 #include "common/machine_resources.h"
 
 namespace nyala {
@@ -65,6 +65,9 @@ std::vector<uintptr_t> find_next_free_pages(size_t block_count) {
 }
 
 void prefault_heap(std::stop_token stop_token, size_t limit_bytes) {
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
   pthread_setname_np(pthread_self(), "prefault");
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -89,9 +92,6 @@ void prefault_heap(std::stop_token stop_token, size_t limit_bytes) {
 
 }  // namespace
 
-HeapPrefaulter::HeapPrefaulter(size_t limit_bytes) {
-  const BlockedSignals blocked_signals;
-  thread_ = std::jthread(prefault_heap, limit_bytes);
-}
+HeapPrefaulter::HeapPrefaulter(size_t limit_bytes) : thread_(prefault_heap, limit_bytes) {}
 
 }  // namespace nyala

@@ -1,5 +1,5 @@
 // The expressions that an operation evaluates on an existing row. They are part of the log format,
-// which docs/internals/formats/common.md specifies.
+// which docs/formats/common.md specifies.
 #pragma once
 
 #include <memory>

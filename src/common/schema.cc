@@ -9,9 +9,7 @@
 namespace nyala {
 namespace {
 
-/// A schema without an index keeps version 1, because callers compare encoded schemas.
-constexpr uint8_t kUnindexedFormatVersion = 1;
-constexpr uint8_t kSchemaFormatVersion = 2;
+constexpr uint8_t kSchemaFormatVersion = 1;
 
 Result<void> validate_column(const ColumnSchema& column) {
   if (!column.id || column.name.empty() || !validate_value({TypeKind::kText}, column.name)) {
@@ -84,8 +82,7 @@ Result<void> validate_schema(const Schema& schema) {
 std::string encode_schema(const Schema& schema) {
   std::string encoded;
   ByteWriter writer(encoded);
-  const bool has_index = std::ranges::any_of(schema.columns, &ColumnSchema::is_indexed);
-  writer.write_fixed(has_index ? kSchemaFormatVersion : kUnindexedFormatVersion);
+  writer.write_fixed(kSchemaFormatVersion);
   writer.write_fixed(schema.version);
   writer.write_varint(schema.columns.size());
   for (const ColumnSchema& column : schema.columns) {
@@ -94,7 +91,6 @@ std::string encode_schema(const Schema& schema) {
     write_type(writer, column.type);
     writer.write_fixed<uint8_t>(column.is_nullable);
     write_value(writer, view_value(column.default_value));
-    if (has_index) writer.write_fixed<uint8_t>(column.is_indexed);
   }
   writer.write_varint(schema.key_columns.size());
   writer.write_array<ColumnId>(schema.key_columns);
@@ -103,8 +99,7 @@ std::string encode_schema(const Schema& schema) {
 
 Result<Schema> decode_schema(std::string_view encoded) {
   ByteReader reader(encoded);
-  const auto version = reader.read_fixed<uint8_t>();
-  if (version > kSchemaFormatVersion) {
+  if (const auto version = reader.read_fixed<uint8_t>(); version > kSchemaFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "decode_schema: format_version={} maximum={}",
                       version, kSchemaFormatVersion);
   }
@@ -115,8 +110,6 @@ Result<Schema> decode_schema(std::string_view encoded) {
                               .type = read_type(reader),
                               .is_nullable = reader.read_fixed<uint8_t>() != 0,
                               .default_value = read_value(reader)});
-    if (version > kUnindexedFormatVersion)
-      schema.columns.back().is_indexed = reader.read_fixed<uint8_t>() != 0;
   }
   for (size_t count = reader.read_count(); count > 0; --count) {
     schema.key_columns.push_back(reader.read_fixed<ColumnId>());

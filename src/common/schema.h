@@ -19,8 +19,6 @@ struct ColumnSchema {
   /// Stored when an insert omits the column, and read from rows older than the column.
   /// It never changes after the column is created.
   Value default_value;
-  /// The tablets keep a secondary index, by which equalities with the column skip blocks.
-  bool is_indexed = false;
 
   friend bool operator==(const ColumnSchema&, const ColumnSchema&) = default;
 };

@@ -176,18 +176,12 @@ Result<size_t> validate_operations(
   // Most entries of a table with many tablets hold one row, so allocation would dominate.
   thread_local OperationReader reader;
   thread_local std::vector<ValueValidator> validators;
-  thread_local WriteSpec resolved_spec;
   reader.reset_input(encoded);
   size_t row_count = 0;
-  ColumnList columns;
   while (reader.advance_run()) {
-    // The runs of a merged write are short, and most have the same specification.
-    if (columns.empty() || reader.get_spec() != resolved_spec) {
-      resolved_spec = reader.get_spec();
-      ASSIGN_OR_RETURN(columns, resolve_columns(schema, resolved_spec));
-      validators.clear();
-      for (const ValueColumn& column : columns) validators.emplace_back(column.type);
-    }
+    ASSIGN_OR_RETURN(const ColumnList columns, resolve_columns(schema, reader.get_spec()));
+    validators.clear();
+    for (const ValueColumn& column : columns) validators.emplace_back(column.type);
     while (reader.advance_row()) {
       RETURN_IF_ERROR(validate_row(reader, columns, validators, row_count++));
       if (validate_key) RETURN_IF_ERROR(validate_key(reader.get_key()));

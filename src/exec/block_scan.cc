@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 
 namespace nyala {
 namespace {
@@ -24,6 +24,11 @@ constexpr uint64_t kRebuildsBeforeCombining = 8;
 constexpr size_t kMaxCombinedEntryCount = 8;
 /// A small entry is not combined with a much larger one, which its next change would invalidate.
 constexpr uint64_t kMaxCombinedSizeRatio = 4;
+
+/// Entries would each hold most of the distinct values, and merging them costs more than a scan.
+bool has_distinct_aggregate(const ScanPlan& plan) {
+  return std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind);
+}
 
 uint64_t estimate_merge_cost(const CacheEntry& entry) {
   return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
@@ -46,7 +51,6 @@ CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entr
       chosen.clear();
       row_count = 0;
     }
-    if (!chosen.empty() && chosen.front()->leader_id != entry->leader_id) continue;
     chosen.push_back(entry);
     row_count += entry->row_count;
     if (row_count >= target_row_count || chosen.size() == kMaxCombinedEntryCount) break;
@@ -82,7 +86,8 @@ std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> 
                                                  const BlockScanOptions& options) {
   const ScanPlan& source = plan_->source;
   if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
-      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
+      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount ||
+      has_distinct_aggregate(source)) {
     return std::nullopt;
   }
   const ConjunctSet conjuncts = choose_entry_conjuncts(ranges);
@@ -130,10 +135,7 @@ void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& option
   for (const MissedRange& missed : match.missed_ranges) {
     if (built_row_count < allowed_row_count.value_or(0)) {
       built_row_count += missed.row_count;
-      const ServerId leader_id = options.leader_ids.empty()
-                                     ? ServerId{}
-                                     : options.leader_ids[missed.range.directory_index];
-      tasks_.push_back({.kind = Task::Kind::kBuild, .blocks = missed, .leader_id = leader_id});
+      tasks_.push_back({.kind = Task::Kind::kBuild, .blocks = missed});
     } else {
       scanned_ranges.push_back(missed.range);
     }
@@ -151,13 +153,12 @@ void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_co
     const auto can_extend = [&](const Task& task) {
       const SelectedRange& last = task.blocks.range;
       return task.kind == Task::Kind::kScan && last.directory_index == range.directory_index &&
-             last.undecided_conjuncts == range.undecided_conjuncts &&
              last.blocks.rowset_index == range.blocks.rowset_index &&
              last.blocks.end_block == block && last.blocks.get_block_count() < max_block_count;
     };
     if (tasks_.empty() || !can_extend(tasks_.back())) {
-      tasks_.push_back({.blocks = {range}});
-      tasks_.back().blocks.range.blocks.first_block = block;
+      tasks_.push_back(
+          {.blocks = {{range.directory_index, {range.blocks.rowset_index, block, block}}}});
     }
     BlockRange& blocks = tasks_.back().blocks.range.blocks;
     block = blocks.end_block =
@@ -175,9 +176,8 @@ void BlockScan::order_tasks(bool is_descending) {
     const Task& previous = tasks_[index - 1];
     if (get_group(previous) == get_group(tasks_[index])) tasks_[index].rank = previous.rank + 1;
   }
-  std::ranges::stable_sort(tasks_, {}, [](const Task& task) {
-    return std::tuple(task.kind, task.leader_id, task.rank);
-  });
+  std::ranges::stable_sort(tasks_, {},
+                           [](const Task& task) { return std::pair(task.kind, task.rank); });
   uint64_t total_cost = 0;
   for (Task& task : tasks_) {
     total_cost += task.entry != nullptr
@@ -216,10 +216,6 @@ void BlockScan::combine_entries() {
 Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_block_count) {
   const uint64_t max_cost = max_block_count * kMaxBlockRows;
   for (uint64_t cost = 0; cost < max_cost;) {
-    if (executor.get_overflow() != StateOverflow::kNone) {
-      scan_.next_task_index_ = scan_.tasks_.size();
-      return true;
-    }
     Result<uint64_t> added_cost = 0;
     if (cursor_ != nullptr) {
       added_cost = read_blocks(executor, (max_cost - cost + kMaxBlockRows - 1) / kMaxBlockRows);
@@ -251,13 +247,9 @@ Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
   }
   is_cursor_building_ = may_build && task.kind == Task::Kind::kBuild;
   if (is_cursor_building_) {
-    if (builder_ && built_tasks_.back()->leader_id != task.leader_id) {
-      RETURN_IF_ERROR(finish_entry(executor));
-    }
     if (!builder_) builder_.emplace(scan_.build_plan_, scan_.get_max_builder_bytes());
     built_tasks_.push_back(&task);
   }
-  true_conjuncts_ = is_cursor_building_ ? 0 : ~task.blocks.range.undecided_conjuncts;
   directory_index_ = task.blocks.range.directory_index;
   cursor_ = scan_.directories_[directory_index_]->open_cursor(
       task.blocks.range.blocks, /*reads_all_keys=*/is_cursor_building_);
@@ -267,8 +259,7 @@ Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
 Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t max_block_count) {
   ScanExecutor& consumer = is_cursor_building_ ? *builder_ : executor;
   const ScanCounters before = consumer.get_counters();
-  Result<ScanProgress> progress =
-      consumer.consume_blocks(*cursor_, max_block_count, true_conjuncts_);
+  Result<ScanProgress> progress = consumer.consume_blocks(*cursor_, max_block_count);
   const ScanCounters after = consumer.get_counters();
   const uint64_t cost = kMaxBlockRows * (after.scanned_block_count - before.scanned_block_count) +
                         kMaxBlockRows / 16 * (after.pruned_block_count - before.pruned_block_count);
@@ -296,7 +287,6 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
     return {};
   }
   const std::shared_ptr<CacheEntry> entry = *std::move(built);
-  entry->leader_id = built_tasks_.back()->leader_id;
   entry->segments.reserve(built_tasks_.size());
   for (const Task* task : std::exchange(built_tasks_, {})) {
     const SelectedRange& range = task->blocks.range;

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "exec/cache/cache_matching.h"
-#include "exec/cache/entry_plan.h"
-#include "exec/cache/scan_cache.h"
+#include "exec/cache_matching.h"
+#include "exec/entry_plan.h"
+#include "exec/scan_cache.h"
 #include "exec/scan_executor.h"
 
 namespace nyala {
@@ -21,9 +21,6 @@ struct BlockScanOptions {
   /// As the directories' cursors have it.
   bool is_descending = false;
   uint32_t max_task_block_count = 32;
-  /// By directory, or empty. An entry holds tablets of one leader only, since it serves only scans
-  /// of all its tablets, and scans come to a follower while its leader is avoided.
-  std::vector<ServerId> leader_ids;
 };
 
 /// Prunes ranges of blocks, merges the cache entries that are valid, and reads the other blocks.
@@ -56,8 +53,6 @@ class BlockScan {
     Kind kind = Kind::kScan;
     /// For kScan, only its `range`.
     exec::MissedRange blocks;
-    /// For kBuild.
-    ServerId leader_id;
     /// For kMerge.
     const exec::CacheEntry* entry = nullptr;
     /// The position among its tablet's tasks of one kind, in the order of claiming.
@@ -124,8 +119,6 @@ class BlockScan::Worker {
   BlockScan& scan_;
   std::unique_ptr<BlockCursor> cursor_;
   size_t directory_index_ = 0;
-  /// They hold in every row of cursor_.
-  exec::ConjunctSet true_conjuncts_ = 0;
   /// cursor_ belongs to the last of built_tasks_.
   bool is_cursor_building_ = false;
   std::optional<ScanExecutor> builder_;

@@ -110,15 +110,6 @@ TEST_F(BlockScanTest, rebuilds_an_entry_after_a_change_without_the_recent_block)
   EXPECT_EQ(kRowCount, count_cached_rows(plan));
 }
 
-TEST_F(BlockScanTest, hits_without_the_followers_that_the_building_scan_read) {
-  fill_cache(make_plan());
-  for (int round = 0; round < 20; ++round) count_cached_rows(make_plan());
-  ScanCounters counters;
-  check_ok(run_scan(make_plan(), table_,
-                    {.block_scan = {{&layout_, &*cache_, &counters, /*skips_followers=*/true}}}));
-  EXPECT_EQ(kRowCount / 2, counters.cached_row_count);
-}
-
 TEST_F(BlockScanTest, does_not_serve_a_snapshot_before_the_last_change) {
   const ScanPlan plan = make_plan();
   const Table old_table = table_;
@@ -170,12 +161,12 @@ TEST_F(BlockScanTest, stores_nothing_for_plans_that_do_not_repeat_or_opt_out) {
   EXPECT_EQ(0, cache_->get_size_bytes());
 }
 
-TEST_F(BlockScanTest, hits_for_distinct_counts) {
+TEST_F(BlockScanTest, stores_nothing_for_distinct_counts) {
   ScanPlan plan = make_plan();
   plan.aggregates.push_back(
       {.kind = AggregateKind::kCountDistinct, .argument = get_column(kAmount)});
-  fill_cache(plan);
-  EXPECT_EQ(kRowCount, count_cached_rows(plan));
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(0, count_cached_rows(plan));
+  EXPECT_EQ(0, cache_->get_size_bytes());
 }
 
 TEST_F(BlockScanTest, stays_within_its_limit_and_evicts_only_idle_plans) {

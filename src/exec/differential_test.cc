@@ -11,8 +11,8 @@
 #include <utility>
 
 #include "common/type_categories.h"
-#include "exec/expression/comparison_kinds.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/comparison_kinds.h"
+#include "exec/plan_validation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
 #include "exec/testing/scan_driver.h"

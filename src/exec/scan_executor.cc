@@ -1,14 +1,13 @@
 #include "exec/scan_executor.h"
 
 #include "common/check.h"
-#include "exec/aggregate/aggregation_state.h"
-#include "exec/expression/batch_evaluator.h"
-#include "exec/plan/block_pruning.h"
-#include "exec/plan/compiled_plan.h"
-#include "exec/plan/plan_validation.h"
-#include "exec/result/row_buffer.h"
-#include "exec/result/row_sink.h"
-#include "exec/result/top_rows.h"
+#include "exec/aggregation_state.h"
+#include "exec/batch_evaluator.h"
+#include "exec/block_pruning.h"
+#include "exec/compiled_plan.h"
+#include "exec/plan_validation.h"
+#include "exec/row_buffer.h"
+#include "exec/top_rows.h"
 
 namespace nyala {
 
@@ -35,15 +34,14 @@ class ScanExecutor::Implementation {
     }
   }
 
-  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count,
-                                      uint64_t true_conjuncts) {
+  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count) {
     constexpr size_t kPrunedBlocksPerBlock = 16;
     for (size_t cost = 0; !get_state().is_limit_reached();) {
       if (cost / kPrunedBlocksPerBlock >= max_block_count) return ScanProgress::kPaused;
       ASSIGN_OR_RETURN(const size_t row_count, cursor.advance_block());
       if (row_count == 0) return ScanProgress::kCursorEnded;
       NYALA_CHECK(row_count <= kMaxBlockRows, "row_count={}", row_count);
-      if (can_block_match(cursor, true_conjuncts)) {
+      if (can_block_match(cursor)) {
         RETURN_IF_ERROR(consume_block(cursor, row_count));
         cost += kPrunedBlocksPerBlock;
       } else {
@@ -60,18 +58,8 @@ class ScanExecutor::Implementation {
     counters_.pruned_block_count += other.counters_.pruned_block_count;
     counters_.scanned_row_count += other.counters_.scanned_row_count;
     counters_.matched_row_count += other.counters_.matched_row_count;
-    return merge_partial_result(other.get_state().take_partial_result());
+    return get_state().merge_partial_result(other.get_state().take_partial_result());
   }
-
-  Result<void> merge_partial_result(std::string_view partial_result) {
-    has_merged_rows_ = true;
-    RETURN_IF_ERROR(get_state().merge_partial_result(partial_result));
-    if (aggregation_) aggregation_->detect_overflow(std::nullopt);
-    return {};
-  }
-  Result<std::string> take_counted_result() { return aggregation_->take_counted_result(); }
-  void expect_sparse_keys(size_t group_count) { aggregation_->expect_sparse_keys(group_count); }
-  void set_row_sink(RowSink& sink) { row_sink_ = &sink; }
 
   void prune_groups(PruningMode mode) {
     if (plan_->source.allows_group_pruning) aggregation_->prune_groups(mode);
@@ -81,12 +69,7 @@ class ScanExecutor::Implementation {
   Result<std::vector<PartialSlice>> take_slices(size_t slice_key_count, size_t max_slice_count) {
     return aggregation_->take_slices(plan_->source, slice_key_count, max_slice_count);
   }
-  Result<void> merge_slice(const PartialSlice& slice) {
-    has_merged_rows_ = true;
-    RETURN_IF_ERROR(aggregation_->merge_slice(slice));
-    aggregation_->detect_overflow(std::nullopt);
-    return {};
-  }
+  Result<void> merge_slice(const PartialSlice& slice) { return aggregation_->merge_slice(slice); }
 
   ColumnBatch take_rows() {
     NYALA_CHECK(is_streaming_plan(plan_->source));
@@ -105,7 +88,7 @@ class ScanExecutor::Implementation {
   }
 
   /// Also lists the conjuncts that are not true for the whole block.
-  bool can_block_match(BlockCursor& cursor, uint64_t true_conjuncts) {
+  bool can_block_match(BlockCursor& cursor) {
     std::optional<Outcomes> known_outcomes;
     if (pruning_conjunct_) {
       known_outcomes = derive_outcomes(*plan_, *pruning_conjunct_, make_statistics_reader(cursor));
@@ -113,7 +96,6 @@ class ScanExecutor::Implementation {
     }
     block_conjuncts_.clear();
     for (const NodeIndex conjunct : plan_->conjuncts) {
-      if (std::exchange(true_conjuncts, true_conjuncts >> 1) % 2 == 1) continue;
       const Outcomes outcomes =
           conjunct == pruning_conjunct_
               ? *known_outcomes
@@ -200,8 +182,6 @@ class ScanExecutor::Implementation {
       RETURN_IF_ERROR(evaluate_input(aggregate, input));
       RETURN_IF_ERROR(aggregation_->add_input(index, input, rows, evaluator_.get_arena()));
     }
-    aggregation_->detect_overflow(has_merged_rows_ ? std::nullopt
-                                                   : std::optional(counters_.matched_row_count));
     return aggregation_->finish_batch();
   }
 
@@ -221,9 +201,7 @@ class ScanExecutor::Implementation {
     if (evaluator_.get_selected_count() == 0) return {};
     evaluator_.compact_batch();
     RETURN_IF_ERROR(evaluate_outputs());
-    const size_t row_count = evaluator_.get_selected_count();
-    return row_sink_ != nullptr ? row_sink_->add_batch(outputs_, row_count, evaluator_.get_arena())
-                                : row_buffer_->add_batch(outputs_, row_count);
+    return row_buffer_->add_batch(outputs_, evaluator_.get_selected_count());
   }
 
   const std::shared_ptr<const CompiledPlan> plan_;
@@ -231,10 +209,7 @@ class ScanExecutor::Implementation {
   /// Exactly one of these two is set.
   std::optional<AggregationState> aggregation_;
   std::optional<RowBuffer> row_buffer_;
-  RowSink* row_sink_ = nullptr;
   ScanCounters counters_;
-  /// The state may have rows that counters_ lacks.
-  bool has_merged_rows_ = false;
   /// The conjunct that last pruned a block. It is tried first, since it usually prunes the next
   /// too.
   std::optional<NodeIndex> pruning_conjunct_;
@@ -262,36 +237,13 @@ ScanExecutor::ScanExecutor(ScanExecutor&&) noexcept = default;
 ScanExecutor& ScanExecutor::operator=(ScanExecutor&&) noexcept = default;
 ScanExecutor::~ScanExecutor() = default;
 
-Result<ScanProgress> ScanExecutor::consume_blocks(BlockCursor& cursor, size_t max_block_count,
-                                                  uint64_t true_conjuncts) {
-  return implementation_->consume_blocks(cursor, max_block_count, true_conjuncts);
+Result<ScanProgress> ScanExecutor::consume_blocks(BlockCursor& cursor, size_t max_block_count) {
+  return implementation_->consume_blocks(cursor, max_block_count);
 }
 
 Result<void> ScanExecutor::merge_executor(ScanExecutor other) {
   return implementation_->merge_executor(*other.implementation_);
 }
-
-Result<void> ScanExecutor::merge_partial_result(std::string_view partial_result) {
-  return implementation_->merge_partial_result(partial_result);
-}
-
-Result<ColumnBatch> ScanExecutor::take_result() {
-  return implementation_->get_state().take_result();
-}
-
-StateOverflow ScanExecutor::get_overflow() const {
-  return implementation_->get_state().get_overflow();
-}
-
-Result<std::string> ScanExecutor::take_counted_result() {
-  return implementation_->take_counted_result();
-}
-
-void ScanExecutor::expect_sparse_keys(size_t group_count) {
-  implementation_->expect_sparse_keys(group_count);
-}
-
-void ScanExecutor::set_row_sink(RowSink& sink) { implementation_->set_row_sink(sink); }
 
 void ScanExecutor::prune_groups(PruningMode mode) { implementation_->prune_groups(mode); }
 

@@ -9,19 +9,15 @@
 #include "common/column_batch.h"
 #include "common/result.h"
 #include "common/schema.h"
-#include "exec/aggregate/group_pruning.h"
 #include "exec/block_cursor.h"
-#include "exec/result/partial_slice.h"
+#include "exec/group_pruning.h"
+#include "exec/partial_slice.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {
 
 /// Immutable, and shared by the executors of one request.
 struct CompiledPlan;
-
-namespace exec {
-class RowSink;
-}
 
 /// Validates an untrusted plan against `schema` and compiles it. The result also serves tablets
 /// with another schema version, provided that they have the referenced columns.
@@ -63,22 +59,11 @@ class ScanExecutor {
   ScanExecutor& operator=(ScanExecutor&&) noexcept;
   ~ScanExecutor();
 
-  /// Announces about group_count groups whose keys were selected by hash. Requires an aggregation.
-  void expect_sparse_keys(size_t group_count);
-  /// Makes a streaming plan without a limit pass its rows to `sink`, which it borrows.
-  void set_row_sink(exec::RowSink& sink);
-
-  /// Advances `cursor` by at most max_block_count blocks. A pruned block counts as 1/16. Bit i
-  /// of `true_conjuncts` says that the compiled plan's conjunct i holds in every row of `cursor`.
-  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count = kUnlimited,
-                                      uint64_t true_conjuncts = 0);
+  /// Advances `cursor` by at most max_block_count blocks. A pruned block counts as 1/16.
+  Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count = kUnlimited);
 
   /// Adds the state and the counters of `other`, which must have the same compiled plan.
   Result<void> merge_executor(ScanExecutor other);
-  /// These two are as in ScanMerger.
-  Result<void> merge_partial_result(std::string_view partial_result);
-  Result<ColumnBatch> take_result();
-  StateOverflow get_overflow() const;
 
   /// If the plan has allows_group_pruning, may drop groups that are unlikely to be in the result.
   void prune_groups(exec::PruningMode mode);
@@ -89,9 +74,6 @@ class ScanExecutor {
   /// Returns the input of ScanMerger::add_partial_result, for a plan of any kind, and empties the
   /// state. Rows already returned still count toward the limit of a streaming plan.
   std::string take_partial_result();
-
-  /// The same for replace_distinct_counts of the plan. Requires an aggregation.
-  Result<std::string> take_counted_result();
 
   /// The same as decoded rows. Requires is_streaming_plan.
   ColumnBatch take_rows();

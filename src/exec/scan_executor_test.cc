@@ -156,22 +156,6 @@ TEST(ScanExecutorTest, counts_distinct_values_while_the_set_changes_its_form) {
   expect_reference_result(plan, table);
 }
 
-TEST(ScanExecutorTest, keeps_the_size_of_distinct_values_across_repeated_merges) {
-  const Table table = make_sequence(100'000);
-  const ScanPlan plan{.aggregates = {{AggregateKind::kCountDistinct, make_column(table, 0)}},
-                      .is_aggregation = true};
-  ScanExecutor executor(compile_scan_plan(plan, table.schema).value());
-  RandomCursor cursor(table.schema, table.rows, 1, true);
-  ASSERT_TRUE(executor.consume_blocks(cursor));
-  exec::PartialSlice slice{.partial_result = executor.take_partial_result()};
-  const size_t first_size = slice.partial_result.size();
-  for (int round = 0; round < 10; ++round) {
-    ASSERT_TRUE(executor.merge_slice(slice));
-    slice.partial_result = executor.take_partial_result();
-  }
-  EXPECT_EQ(slice.partial_result.size(), first_size);
-}
-
 TEST(ScanExecutorTest, refuses_a_state_above_its_limits) {
   const Table table = make_sequence(100'000);
   ScanPlan plan{.projections = {make_column(table, 0)}, .is_aggregation = true};

@@ -1,9 +1,9 @@
 #include "exec/scan_merger.h"
 
-#include "exec/aggregate/aggregation_state.h"
-#include "exec/aggregate/top_groups.h"
-#include "exec/plan/plan_validation.h"
-#include "exec/result/row_buffer.h"
+#include "exec/aggregation_state.h"
+#include "exec/plan_validation.h"
+#include "exec/row_buffer.h"
+#include "exec/top_groups.h"
 
 namespace nyala {
 
@@ -24,8 +24,6 @@ Result<void> ScanMerger::add_partial_result(std::string_view partial_result) {
 }
 
 bool ScanMerger::is_limit_reached() const { return state_->is_limit_reached(); }
-
-StateOverflow ScanMerger::get_overflow() const { return state_->get_overflow(); }
 
 std::optional<ScanPlan> ScanMerger::plan_next_round(const ScanPlan& plan) const {
   std::optional<ColumnBatch> candidate_keys;

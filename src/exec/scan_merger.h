@@ -32,8 +32,6 @@ class ScanMerger {
 
   /// True if no further partial result can change the result.
   bool is_limit_reached() const;
-  /// Unless it is kNone, a server has stopped at ScanPlan::exchange_threshold: there is no result.
-  StateOverflow get_overflow() const;
 
   /// Call it after the last partial result, with the merger's plan. Returns nothing if take_result
   /// is exact, as it always is without allows_group_pruning. Otherwise the result is that of the

@@ -37,9 +37,6 @@ struct SortKey {
   bool has_nulls_first = false;
 };
 
-/// What has exceeded ScanPlan::exchange_threshold. The greater of two values applies.
-enum class StateOverflow : uint8_t { kNone, kDistinctValues, kGroups };
-
 inline constexpr uint32_t kMaxCopyCount = 32;
 
 /// Evaluation order: filter, projection or aggregation, group filter, sort, limit. The client
@@ -69,9 +66,6 @@ struct ScanPlan {
   uint32_t copy_count = 1;
   /// If false, the servers read every row, and neither use nor fill their scan caches.
   bool allows_scan_cache = true;
-  /// An executor that has, or expects, more groups or distinct values stops, and its partial result
-  /// is only a StateOverflow. The client library sets it by itself, and then uses an exchange.
-  std::optional<uint64_t> exchange_threshold;
 };
 
 }  // namespace nyala

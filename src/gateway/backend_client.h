@@ -18,7 +18,4 @@ void preload_client_libraries();
 /// PostgreSQL's own error. Requires C++ mode.
 BlockingClient& get_backend_client();
 
-/// Returns the empty string for a gateway without credentials.
-std::string find_credentials_directory();
-
 }  // namespace nyala

@@ -10,11 +10,10 @@ extern "C" {
 namespace nyala {
 
 void register_background_worker(const char* name, const char* function_name,
-                                int restart_delay_seconds, int argument) {
+                                int restart_delay_seconds) {
   BackgroundWorker worker{.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
                           .bgw_start_time = BgWorkerStart_RecoveryFinished,
-                          .bgw_restart_time = restart_delay_seconds,
-                          .bgw_main_arg = Int32GetDatum(argument)};
+                          .bgw_restart_time = restart_delay_seconds};
   strlcpy(worker.bgw_name, name, BGW_MAXLEN);
   strlcpy(worker.bgw_type, name, BGW_MAXLEN);
   strlcpy(worker.bgw_function_name, function_name, BGW_MAXLEN);

@@ -5,6 +5,6 @@ namespace nyala {
 /// Registers a worker of this extension that can connect to the database. `function_name` is its
 /// exported entry point. Requires PostgreSQL mode.
 void register_background_worker(const char* name, const char* function_name,
-                                int restart_delay_seconds, int argument = 0);
+                                int restart_delay_seconds);
 
 }  // namespace nyala

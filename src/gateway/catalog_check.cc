@@ -64,7 +64,8 @@ ClientStatistics get_statistics() {
 
 [[noreturn]] void refuse_statement(std::string detail) {
   // With this SQLSTATE, libpq tries the next host of a connection string.
-  throw SqlError{.sqlstate = ERRCODE_CANNOT_CONNECT_NOW,
+  throw SqlError{.sqlstate = ClientAuthInProgress ? ERRCODE_CANNOT_CONNECT_NOW
+                                                  : ERRCODE_T_R_SERIALIZATION_FAILURE,
                  .message = "this gateway cannot show that it has applied all DDL",
                  .detail = std::move(detail),
                  .hint = "Retry, or use another gateway. If this persists, see gateway.log."};

@@ -13,8 +13,6 @@ inline constexpr char kPassword[] = "nyala_password";
 inline constexpr char kReadyMarker[] = "nyala_ready";
 /// The schemas and routes of tables, shared by all backends.
 inline constexpr char kTableCacheDirectory[] = "nyala_tables";
-/// Followed by the index of a proxy worker.
-inline constexpr char kProxySocketPrefix[] = "nyala_proxy_";
 
 }  // namespace nyala::gateway_files
 

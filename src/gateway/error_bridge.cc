@@ -42,9 +42,8 @@ int get_sqlstate(ErrorCode code) {
     case ErrorCode::kSnapshotNotConfirmed:
     case ErrorCode::kConflict:
     case ErrorCode::kTransactionFenced:
-      return ERRCODE_T_R_SERIALIZATION_FAILURE;
     case ErrorCode::kStaleCatalog:
-      return ERRCODE_CANNOT_CONNECT_NOW;
+      return ERRCODE_T_R_SERIALIZATION_FAILURE;
     case ErrorCode::kSnapshotTooOld:
       return MAKE_SQLSTATE('7', '2', '0', '0', '0');
     case ErrorCode::kNumericOverflow:

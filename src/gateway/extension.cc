@@ -5,10 +5,8 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/utility_hook.h"
 #include "gateway/local_features.h"
-#include "gateway/proxy_workers.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
-#include "gateway/statistics_worker.h"
 #include "gateway/status_worker.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -35,9 +33,7 @@ void _PG_init() {
   nyala::register_catalog_worker();
   nyala::install_catalog_check_hooks();
   nyala::install_autocommit_hooks();
-  nyala::register_statistics_worker();
   nyala::register_status_worker();
-  nyala::register_proxy_workers();
   MarkGUCPrefixReserved("nyala");
 }
 

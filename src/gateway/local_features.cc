@@ -1,16 +1,11 @@
 #include "gateway/local_features.h"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
-#include <array>
 #include <utility>
 
 #include "gateway/postgres.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
-#include <postmaster/postmaster.h>
 #include <storage/proc.h>
 #include <tcop/utility.h>
 #include <utils/fmgroids.h>
@@ -25,8 +20,6 @@ constexpr double kMaxNotificationQueueUsage = 0.5;
 bool is_primary_gateway = false;
 /// The last transaction of this backend that may have sent a notification.
 LocalTransactionId notifying_transaction_id = InvalidLocalTransactionId;
-/// The last one that may have changed state which a rollback does not restore.
-LocalTransactionId session_changing_transaction_id = InvalidLocalTransactionId;
 object_access_hook_type previous_object_access_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
 
@@ -44,33 +37,24 @@ void allow_notification(const char* feature) {
   notifying_transaction_id = MyProc->vxid.lxid;
 }
 
-void record_session_change() { session_changing_transaction_id = MyProc->vxid.lxid; }
-
 // Releasing advisory locks and UNLISTEN work everywhere, because connection pools reset with them.
 void check_function(Oid function_id) {
   switch (function_id) {
     case F_PG_NOTIFY:
       return allow_notification("pg_notify");
-    case F_PG_ADVISORY_UNLOCK_INT4_INT4:
-    case F_PG_ADVISORY_UNLOCK_INT8:
-    case F_PG_ADVISORY_UNLOCK_SHARED_INT4_INT4:
-    case F_PG_ADVISORY_UNLOCK_SHARED_INT8:
-      return record_session_change();
     case F_PG_ADVISORY_LOCK_INT4_INT4:
     case F_PG_ADVISORY_LOCK_INT8:
     case F_PG_ADVISORY_LOCK_SHARED_INT4_INT4:
     case F_PG_ADVISORY_LOCK_SHARED_INT8:
-    case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
-    case F_PG_TRY_ADVISORY_LOCK_INT8:
-    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
-    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT8:
-      record_session_change();
-      [[fallthrough]];
     case F_PG_ADVISORY_XACT_LOCK_INT4_INT4:
     case F_PG_ADVISORY_XACT_LOCK_INT8:
     case F_PG_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
     case F_PG_ADVISORY_XACT_LOCK_SHARED_INT8:
     case F_PG_CURRENT_XACT_ID:
+    case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
+    case F_PG_TRY_ADVISORY_LOCK_INT8:
+    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
+    case F_PG_TRY_ADVISORY_LOCK_SHARED_INT8:
     case F_PG_TRY_ADVISORY_XACT_LOCK_INT4_INT4:
     case F_PG_TRY_ADVISORY_XACT_LOCK_INT8:
     case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
@@ -110,27 +94,11 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
                      QueryCompletion* completion) {
   if (IsA(planned->utilityStmt, ListenStmt)) require_primary_gateway("LISTEN");
   if (IsA(planned->utilityStmt, NotifyStmt)) allow_notification("NOTIFY");
-  if (IsA(planned->utilityStmt, PrepareStmt) || IsA(planned->utilityStmt, DeallocateStmt)) {
-    record_session_change();
-  }
   next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
                     destination, completion);
 }
 
 }  // namespace
-
-std::string get_primary_name() {
-  if (!is_primary_gateway) return {};
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  gethostname(host_name.data(), HOST_NAME_MAX);
-  return fmt::format("{}:{} on {}", ListenAddresses, PostPortNumber, host_name.data());
-}
-
-bool has_changed_session_since(uint32_t local_transaction_id) {
-  // The IDs wrap around.
-  return session_changing_transaction_id - local_transaction_id <=
-         MyProc->vxid.lxid - local_transaction_id;
-}
 
 void check_notification_queue() {
   if (notifying_transaction_id != MyProc->vxid.lxid) return;

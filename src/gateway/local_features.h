@@ -6,20 +6,10 @@
 // on every gateway.
 #pragma once
 
-#include <cstdint>
-#include <string>
-
 namespace nyala {
-
-/// Returns ReadDdlLogRequest::primary_name, which is empty unless this gateway is the primary.
-std::string get_primary_name();
 
 /// Defines nyala.is_primary_gateway and installs the hooks. Requires PostgreSQL mode.
 void install_local_feature_checks();
-
-/// True if this transaction or a later one may have changed the session's advisory locks or
-/// prepared statements, which a rollback does not restore.
-bool has_changed_session_since(uint32_t local_transaction_id);
 
 /// Raises SQLSTATE 54000 if the transaction's notifications might not fit into the queue, which
 /// PostgreSQL would notice only after the cluster has committed. Requires PostgreSQL mode.

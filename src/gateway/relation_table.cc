@@ -64,8 +64,9 @@ ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
   return column;
 }
 
-std::vector<ColumnId> read_index_columns(Oid index_id) {
+std::vector<ColumnId> read_key_columns(Relation relation) {
   std::vector<ColumnId> key_columns;
+  const Oid index_id = pg_call([&] { return RelationGetPrimaryKeyIndex(relation, false); });
   if (!OidIsValid(index_id)) return key_columns;
   const HeapTuple tuple =
       pg_call([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_id)); });
@@ -128,18 +129,10 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
   const uint64_t initial_invalidation_count = invalidation_count;
   auto table = std::make_shared<RelationTable>();
   table->table_id = get_table_id(relation_id);
-  const Oid key_index_id = pg_call([&] { return RelationGetPrimaryKeyIndex(relation, false); });
-  table->schema.key_columns = read_index_columns(key_index_id);
+  table->schema.key_columns = read_key_columns(relation);
   for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
     if (!attribute->attisdropped) table->schema.columns.push_back(read_column(relation, attribute));
-  }
-  foreach_oid(index_id, pg_call([&] { return RelationGetIndexList(relation); })) {
-    if (index_id == key_index_id) continue;
-    const std::vector<ColumnId> indexed_columns = read_index_columns(index_id);
-    for (ColumnSchema& column : table->schema.columns) {
-      column.is_indexed |= std::ranges::contains(indexed_columns, column.id);
-    }
   }
   if (invalidation_count == initial_invalidation_count) relation_tables[relation_id] = table;
   return table;
@@ -167,10 +160,6 @@ TableHandle open_table_for_scan(Relation relation) {
   const PendingDefinition pending =
       get_transaction().get_ddl().get_definition(RelationGetRelid(relation));
   if (!local->table_id || pending.is_truncated) return nullptr;
-  if (pending.has_dropped_written_column) {
-    throw_unsupported(
-        "cannot use a table after this transaction has written it and then dropped a column");
-  }
   if (pending.has_dropped_range) {
     throw_unsupported("cannot use a table in the transaction that drops one of its ranges");
   }
@@ -186,10 +175,12 @@ TableHandle open_table_for_scan(Relation relation) {
 TableHandle open_table_for_write(Relation relation) {
   const PendingDefinition pending =
       get_transaction().get_ddl().get_definition(RelationGetRelid(relation));
-  if (!pending.is_created && !pending.is_truncated && pending.has_added_range) {
+  if (!pending.is_created && !pending.is_truncated &&
+      (pending.needs_new_tablet_schema || pending.has_added_range)) {
     throw_unsupported(
-        fmt::format("cannot write table \"{}\" in the transaction that added one of its ranges",
-                    RelationGetRelationName(relation)),
+        fmt::format(
+            "cannot write table \"{}\" in the transaction that changed its columns or ranges",
+            RelationGetRelationName(relation)),
         "Commit the change first. A table that the transaction created or truncated can be "
         "written.");
   }

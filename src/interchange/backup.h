@@ -1,4 +1,4 @@
-// Backup and restore. See docs/guide/import-export.md.
+// Backup and restore. See docs/import-export.md.
 #pragma once
 
 #include <string>

@@ -10,8 +10,8 @@
 
 namespace nyala {
 
-/// Accepts the forms that docs/guide/import-export.md lists. A value that `type` cannot hold
-/// exactly is an error. The caller checks the result against the range of `type`.
+/// Accepts the forms that docs/import-export.md lists. A value that `type` cannot hold exactly is
+/// an error. The caller checks the result against the range of `type`.
 Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat& format);
 
 /// Returns the type that holds `text` exactly, if `text` is evidently a date or a timestamp and not

@@ -53,7 +53,7 @@ class Restoration {
       const std::string path = options_.directory + '/' + source.file_name();
       ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
       if (digest != source.file_sha256()) {
-        return make_error(ErrorCode::kCorruption, "{} is corrupt: expected_sha256={} actual={}",
+        return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
                           path, source.file_sha256(), digest);
       }
       ASSIGN_OR_RETURN(InputFile file, open_parquet_file(path));

@@ -86,26 +86,21 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
     return table_names.contains(name) || std::ranges::contains(objects.relation_names(), name) ||
            std::ranges::contains(table.sql_rules().sequences(), name, get_name);
   };
-  const auto check_rule = [&](const auto& rule) -> Result<void> {
-    const auto report_missing_object = [&](const char* kind, const std::string& name) {
+  const auto check_expression = [&](const std::string& expression) -> Result<void> {
+    for (const Dependency& dependency : list_dependencies(expression)) {
+      if (is_available(dependency)) continue;
       return make_error(ErrorCode::kNotFound,
                         "table \"{}\" has the constraint or default {}, and the cluster lacks the "
                         "{} \"{}\"; create it first, or restore a whole backup into a new cluster",
-                        table.name(), rule.expression(), kind, name);
-    };
-    for (const std::string& signature : rule.function_signatures()) {
-      if (!std::ranges::contains(objects.function_signatures(), signature))
-        return report_missing_object("function", signature);
-    }
-    for (const Dependency& dependency : list_dependencies(rule.expression())) {
-      if (is_available(dependency)) continue;
-      return report_missing_object(dependency.is_function ? "function" : "relation",
-                                   dependency.name);
+                        table.name(), expression, dependency.is_function ? "function" : "relation",
+                        dependency.name);
     }
     return {};
   };
-  for (const auto& rule : table.sql_rules().checks()) RETURN_IF_ERROR(check_rule(rule));
-  for (const auto& rule : table.sql_rules().defaults()) RETURN_IF_ERROR(check_rule(rule));
+  for (const auto& rule : table.sql_rules().checks())
+    RETURN_IF_ERROR(check_expression(rule.expression()));
+  for (const auto& rule : table.sql_rules().defaults())
+    RETURN_IF_ERROR(check_expression(rule.expression()));
   return {};
 }
 

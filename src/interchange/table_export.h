@@ -1,4 +1,4 @@
-// Writes a snapshot of a table to a file. See docs/guide/import-export.md.
+// Writes a snapshot of a table to a file. See docs/import-export.md.
 #pragma once
 
 #include <optional>

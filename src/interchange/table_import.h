@@ -1,4 +1,4 @@
-// Loads files into a table. See docs/guide/import-export.md.
+// Loads files into a table. See docs/import-export.md.
 #pragma once
 
 #include <string>

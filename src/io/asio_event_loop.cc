@@ -56,15 +56,12 @@ bool AsioEventLoop::run_until(const std::function<bool()>& is_done, Duration tim
   finish_iteration();
   while (!is_done()) {
     wait_for_handler(timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first.first));
-    report_wakeup();
     // Input precedes timers, so that a process that was paused reads its replies before it times
     // out.
     run_ready_handlers();
     run_due_timers();
     finish_iteration();
-    const MonotonicTime now = get_monotonic_time();
-    if (monitor_) record_iteration(now);
-    if (now >= deadline) return is_done();
+    if (get_monotonic_time() >= deadline) return is_done();
   }
   return true;
 }
@@ -77,27 +74,6 @@ void AsioEventLoop::discard_tasks() {
   std::vector<Task> tasks;
   const std::lock_guard lock(posted_tasks_mutex_);
   tasks.swap(posted_tasks_);
-}
-
-void AsioEventLoop::start_monitor(Duration log_threshold) {
-  monitor_ = std::make_unique<DelayMonitor>(log_threshold, open_cpu_delay_reader());
-}
-
-void AsioEventLoop::record_wakeup() {
-  const MonotonicTime deadline = *std::exchange(wait_deadline_, std::nullopt);
-  iteration_start_ = get_monotonic_time();
-  if (iteration_start_ - deadline >= DelayMonitor::kMinLoopStall) {
-    monitor_->record_loop_stall(deadline, iteration_start_);
-  }
-}
-
-void AsioEventLoop::record_iteration(MonotonicTime now) {
-  if (now - iteration_start_ >= DelayMonitor::kMinLoopStall) {
-    monitor_->record_loop_stall(iteration_start_, now);
-  }
-  if (now < next_sample_time_) return;
-  next_sample_time_ = now + DelayMonitor::kSampleInterval;
-  monitor_->sample_cpu_delays(now);
 }
 
 void AsioEventLoop::run_ready_handlers() {
@@ -116,7 +92,6 @@ void AsioEventLoop::run_due_timers() {
 }
 
 void AsioEventLoop::run_posted_tasks() {
-  report_wakeup();
   std::vector<Task> tasks;
   {
     const std::lock_guard lock(posted_tasks_mutex_);
@@ -133,9 +108,7 @@ void AsioEventLoop::finish_iteration() {
 }
 
 void AsioEventLoop::wait_for_handler(MonotonicTime deadline) {
-  const MonotonicTime now = get_monotonic_time();
-  if (monitor_) wait_deadline_ = std::max(now, deadline);
-  const Duration delay = deadline - now;
+  const Duration delay = deadline - get_monotonic_time();
   if (delay >= kMinPollTimeout) {
     // Unlike the timer, this timeout needs no system call and ends with the wait. It is rounded up.
     context_.run_one_for(delay - std::chrono::milliseconds(1));

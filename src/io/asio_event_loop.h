@@ -9,7 +9,6 @@
 #include <atomic>
 #include <vector>
 
-#include "io/delay_monitor.h"
 #include "io/event_loop.h"
 
 namespace nyala {
@@ -33,19 +32,7 @@ class AsioEventLoop final : public EventLoop {
   void discard_tasks();
   asio::io_context& get_context() { return context_; }
 
-  /// See Environment::monitor_delays.
-  void start_monitor(Duration log_threshold);
-  /// Null unless it was started.
-  DelayMonitor* get_monitor() const { return monitor_.get(); }
-  /// Tells the monitor that the wait has ended. The first handler runs inside the wait, so each
-  /// handler that can take long calls this.
-  void report_wakeup() {
-    if (wait_deadline_) record_wakeup();
-  }
-
  private:
-  void record_wakeup();
-  void record_iteration(MonotonicTime now);
   void run_ready_handlers();
   void run_due_timers();
   void run_posted_tasks();
@@ -63,12 +50,6 @@ class AsioEventLoop final : public EventLoop {
   TimerId last_timer_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> socket_writes_;
-
-  std::unique_ptr<DelayMonitor> monitor_;
-  /// Set while a monitored loop waits.
-  std::optional<MonotonicTime> wait_deadline_;
-  MonotonicTime iteration_start_;
-  MonotonicTime next_sample_time_;
 
   std::mutex posted_tasks_mutex_;
   std::vector<Task> posted_tasks_;  ///< Guarded. A handler is queued whenever it is not empty.

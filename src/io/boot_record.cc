@@ -58,13 +58,9 @@ void remove_orphaned_records(const std::string& directory) {
 Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
                                                     const std::string& data_directory) {
   std::string contents = read_file(path);
-  std::error_code ignored_error;
-  // The record of a copy in another directory neither proves nor contradicts this one.
-  if (contents.size() <= sizeof(BootRecord) ||
-      !fs::equivalent(contents.substr(sizeof(BootRecord)), data_directory, ignored_error)) {
-    contents.clear();
-  }
+  if (contents.size() <= sizeof(BootRecord)) contents.clear();
   contents.resize(sizeof(BootRecord));
+  std::error_code ignored_error;
   contents += fs::absolute(data_directory, ignored_error).string();
   std::string temporary_path = path + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);

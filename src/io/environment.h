@@ -6,7 +6,6 @@
 
 #include "common/metrics.h"
 #include "common/random.h"
-#include "common/request_timing.h"
 #include "io/event_loop.h"
 #include "io/file_system.h"
 #include "io/network.h"
@@ -30,13 +29,7 @@ class Environment {
   virtual uint64_t draw_secret() { return get_random().draw_uint64(); }
   virtual MetricRegistry& get_metrics() = 0;
 
-  /// Starts to record the stalls of a real process, and to log those from `log_threshold` on. Call
-  /// it once, on the loop's thread, before any task runs.
-  virtual void monitor_delays(Duration log_threshold) {}
-  /// Returns the recorded delays from `start` until now. Thread-safe.
-  virtual ProcessDelays measure_delays(MonotonicTime start) { return {}; }
-
-  /// Ends the process because it cannot continue safely, as with a corrupt WAL. In simulation
+  /// Ends the process because it cannot continue safely, as with a damaged WAL. In simulation
   /// it returns, nothing further has an effect, and the process crashes when the task ends.
   virtual void abort_process(const Error& reason) = 0;
   /// Waits for running executor tasks and discards queued ones. No callback runs afterwards.

@@ -42,7 +42,7 @@ Result<std::string> read_metadata_file(FileSystem& file_system, const std::strin
   if (magic != kMagic || actual_checksum != expected_checksum) {
     return make_error(
         ErrorCode::kCorruption,
-        "read_metadata_file: corrupt file: path={} expected_checksum={:#x} actual={:#x}", path,
+        "read_metadata_file: damaged file: path={} expected_checksum={:#x} actual={:#x}", path,
         expected_checksum, actual_checksum);
   }
   if (format_version > max_format_version) {

@@ -8,9 +8,11 @@
 
 #include "common/bytes.h"
 #include "common/result.h"
-#include "io/address.h"
 
 namespace nyala {
+
+/// "host:port".
+using Address = std::string;
 
 /// What a peer's credentials allow. Each role includes the ones before it.
 enum class PeerRole : uint8_t { kReadOnly, kReadWrite, kAdmin, kServer };
@@ -46,10 +48,6 @@ class Connection {
   /// Exempts an accepted connection from NetworkMemoryLimits, because its peer is a server, which
   /// has flow control of its own.
   virtual void exempt_from_limits() {}
-  /// Declares that the received frames are sent on `destination`, of the same Network. Reading then
-  /// pauses while that has a backlog, which counts toward NetworkMemoryLimits::request_bytes if the
-  /// limits apply to either connection.
-  virtual void couple_input(Connection& destination) {}
   /// True if the peer's machine answered that no process listens at the address.
   virtual bool is_refused() const = 0;
 };
@@ -88,17 +86,6 @@ class Network {
                                                       ConnectionCallbacks callbacks) = 0;
   virtual Result<std::unique_ptr<Listener>> open_listener(const Address& address,
                                                           AcceptCallback on_accept) = 0;
-
-  /// The same over a Unix domain socket, without authentication. The connection is null if no
-  /// process listens at `path`. The defaults take `path` as an address.
-  virtual std::unique_ptr<Connection> open_local_connection(const std::string& path,
-                                                            ConnectionCallbacks callbacks) {
-    return open_connection(path, std::move(callbacks));
-  }
-  virtual Result<std::unique_ptr<Listener>> open_local_listener(const std::string& path,
-                                                                AcceptCallback on_accept) {
-    return open_listener(path, std::move(on_accept));
-  }
 
   /// The defaults are for networks whose buffers are not in this process.
   virtual void limit_memory(const NetworkMemoryLimits& limits) {}

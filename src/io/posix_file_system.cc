@@ -12,7 +12,6 @@
 #include <filesystem>
 
 #include "common/check.h"
-#include "io/impairment.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -63,7 +62,7 @@ Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
 
 class PosixFile final : public File, public std::enable_shared_from_this<PosixFile> {
  public:
-  PosixFile(std::string path, FileDescriptor descriptor, AsioEventLoop& loop,
+  PosixFile(std::string path, FileDescriptor descriptor, EventLoop& loop,
             ThreadPool& durable_writer)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
@@ -90,7 +89,6 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   }
 
   Result<void> sync_data() override {
-    wait_for_impaired_disk();
     // The kernel reports a failed writeback once, and the next fdatasync succeeds without the data.
     if (fdatasync(descriptor_.get_number()) != 0) {
       sync_error_number_ = errno;
@@ -125,11 +123,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
                 "offset={} size={}", offset, bytes.get_size());
     durable_writer_.submit_task([self = shared_from_this(), offset, bytes = std::move(bytes),
                                  on_durable = std::move(on_durable)]() mutable {
-      const MonotonicTime start_time = self->loop_.get_monotonic_time();
       Result<void> result = self->write_direct(offset, bytes.get_view());
-      if (DelayMonitor* monitor = self->loop_.get_monitor()) {
-        monitor->record_sync(start_time, self->loop_.get_monotonic_time());
-      }
       if (!result) self->discard_cached_pages();
       self->loop_.post_task([result = std::move(result),
                              on_durable = std::move(on_durable)]() mutable { on_durable(result); });
@@ -153,7 +147,6 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
 
   Result<void> write_all(const FileDescriptor& descriptor, uint64_t offset,
                          std::string_view bytes) {
-    wait_for_impaired_disk();
     while (!bytes.empty()) {
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(descriptor.get_number(), bytes.data(), bytes.size(), offset));
@@ -188,13 +181,13 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   const FileDescriptor descriptor_;
   FileDescriptor direct_descriptor_;
   std::atomic<int> sync_error_number_ = 0;
-  AsioEventLoop& loop_;
+  EventLoop& loop_;
   ThreadPool& durable_writer_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(AsioEventLoop& loop, ThreadPool& durable_writer)
+  PosixFileSystem(EventLoop& loop, ThreadPool& durable_writer)
       : loop_(loop), durable_writer_(durable_writer) {}
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
@@ -268,7 +261,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
-  AsioEventLoop& loop_;
+  EventLoop& loop_;
   ThreadPool& durable_writer_;
   std::mutex mutex_;
   std::vector<FileDescriptor> locked_directories_;  ///< Guarded by mutex_.
@@ -276,8 +269,7 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_posix_file_system(AsioEventLoop& loop,
-                                                     ThreadPool& durable_writer) {
+std::unique_ptr<FileSystem> create_posix_file_system(EventLoop& loop, ThreadPool& durable_writer) {
   return std::make_unique<PosixFileSystem>(loop, durable_writer);
 }
 

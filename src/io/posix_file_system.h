@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "io/asio_event_loop.h"
 #include "io/file_system.h"
 #include "io/thread_pool.h"
 
@@ -11,7 +10,6 @@ namespace nyala {
 
 /// File::write_durably runs on `durable_writer`, which must have one thread, and completes on
 /// `loop`.
-std::unique_ptr<FileSystem> create_posix_file_system(AsioEventLoop& loop,
-                                                     ThreadPool& durable_writer);
+std::unique_ptr<FileSystem> create_posix_file_system(EventLoop& loop, ThreadPool& durable_writer);
 
 }  // namespace nyala

@@ -67,12 +67,6 @@ class RealEnvironment final : public Environment {
   uint64_t draw_secret() override { return read_kernel_entropy(); }
   MetricRegistry& get_metrics() override { return metrics_; }
 
-  void monitor_delays(Duration log_threshold) override { loop_.start_monitor(log_threshold); }
-  ProcessDelays measure_delays(MonotonicTime start) override {
-    DelayMonitor* const monitor = loop_.get_monitor();
-    return monitor ? monitor->measure_delays(start, loop_.get_monotonic_time()) : ProcessDelays{};
-  }
-
   void abort_process(const Error& reason) override {
     spdlog::critical("stopping: {}", reason);
     spdlog::default_logger()->flush();

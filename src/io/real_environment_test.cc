@@ -11,9 +11,9 @@
 #include "common/random.h"
 #include "io/credentials.h"
 #include "io/free_address.h"
-#include "io/protocol_version.h"
 #include "io/rpc.h"
 #include "io/rpc_frame.h"
+#include "io/socket_stream.h"
 
 namespace nyala {
 namespace {
@@ -71,32 +71,6 @@ class RealEnvironmentTest : public testing::Test {
     return outcomes;
   }
 
-  void wait_until(const std::function<bool()>& is_done) {
-    while (!server_environment_->get_loop().run_until(is_done, 100us)) continue;
-  }
-
-  /// Returns the server's greeting, which is also a valid one of a client.
-  std::string connect_raw_socket(asio::ip::tcp::socket& socket) {
-    socket.connect({asio::ip::make_address(get_address_host(address_)),
-                    check_ok(parse_address_port(address_))});
-    socket.non_blocking(true);
-    std::string greeting(8, '\0');
-    wait_until([&] { return socket.available() >= greeting.size(); });
-    socket.read_some(asio::buffer(greeting));
-    return greeting;
-  }
-
-  /// Discards the next bytes. Returns false if the server closes the connection instead.
-  bool wait_for_bytes(asio::ip::tcp::socket& socket) {
-    std::string response(256, '\0');
-    asio::error_code error = asio::error::would_block;
-    wait_until([&] {
-      if (error == asio::error::would_block) socket.read_some(asio::buffer(response), error);
-      return error != asio::error::would_block;
-    });
-    return !error;
-  }
-
   std::string directory_ = testing::TempDir() + "/nyala-io-XXXXXX";
   const Address address_ = find_free_address();
   std::unique_ptr<Environment> server_environment_;
@@ -116,11 +90,20 @@ TEST_F(RealEnvironmentTest, delivers_frames_of_every_size_in_order) {
 
 TEST_F(RealEnvironmentTest, keeps_serving_after_mutated_byte_streams) {
   start_server("");
+  const auto [host, port] = check_ok(split_address(address_));
+  const auto wait_until = [&](const std::function<bool()>& is_done) {
+    while (!server_environment_->get_loop().run_until(is_done, 100us)) continue;
+  };
   asio::io_context context;
   Random random(1);
   for (int attempt = 0; attempt < 500; ++attempt) {
     asio::ip::tcp::socket socket(context);
-    std::string stream = connect_raw_socket(socket);
+    socket.connect({asio::ip::make_address(host), port});
+    socket.non_blocking(true);
+    // The server's greeting is also a valid one of a client.
+    std::string stream(8, '\0');
+    wait_until([&] { return socket.available() >= stream.size(); });
+    socket.read_some(asio::buffer(stream));
     ByteWriter writer(stream);
     for (uint64_t call_id = 1; call_id <= 3; ++call_id) {
       writer.write_fixed<uint32_t>(sizeof(FrameHeader) + 4);
@@ -133,31 +116,16 @@ TEST_F(RealEnvironmentTest, keeps_serving_after_mutated_byte_streams) {
     asio::write(socket, asio::buffer(stream));
     if (stream == valid_stream) wait_until([&] { return socket.available() > 0; });
     socket.shutdown(asio::socket_base::shutdown_send);
-    while (wait_for_bytes(socket)) continue;
+
+    std::string response(256, '\0');
+    asio::error_code error;
+    wait_until([&] {
+      if (!error || error == asio::error::would_block)
+        socket.read_some(asio::buffer(response), error);
+      return error && error != asio::error::would_block;
+    });
   }
   EXPECT_EQ(call_server("", kEcho, {"a"})[0], "a");
-}
-
-TEST_F(RealEnvironmentTest, serves_exactly_the_peers_with_a_common_protocol_version) {
-  start_server("");
-  asio::io_context context;
-  const auto is_served = [&](int oldest, int newest) {
-    asio::ip::tcp::socket socket(context);
-    std::string stream = connect_raw_socket(socket);
-    stream[4] = static_cast<char>(newest);
-    stream[5] = static_cast<char>(oldest);
-    ByteWriter writer(stream);
-    writer.write_fixed<uint32_t>(sizeof(FrameHeader));
-    writer.write_fixed(FrameHeader{FrameKind::kRequest, kEcho.value, 1});
-    asio::write(socket, asio::buffer(stream));
-    return wait_for_bytes(socket);
-  };
-  const auto [newest, oldest] = kSupportedProtocolVersions;
-  EXPECT_TRUE(is_served(oldest, newest));
-  EXPECT_TRUE(is_served(newest, newest + 2));
-  EXPECT_TRUE(is_served(oldest - 1, oldest));
-  EXPECT_FALSE(is_served(newest + 1, newest + 2));
-  EXPECT_FALSE(is_served(0, oldest - 1));
 }
 
 TEST_F(RealEnvironmentTest, enforces_authority_and_role) {

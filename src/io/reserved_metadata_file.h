@@ -1,5 +1,5 @@
 // Metadata files that can be replaced on a full disk, because a server cannot start without that.
-// docs/internals/formats/common.md specifies the reserve file.
+// docs/formats/common.md specifies the reserve file.
 #pragma once
 
 #include "io/file_system.h"

@@ -7,8 +7,6 @@
 
 #include "common/limits.h"
 #include "io/descriptor_budget.h"
-#include "io/lifetime.h"
-#include "io/proxy_client.h"
 #include "io/route_selector.h"
 #include "io/rpc_frame.h"
 #include "io/rpc_relay.h"
@@ -20,8 +18,6 @@ namespace {
 /// this time, or else as soon as the refusal of its request has been sent.
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
 constexpr Duration kRefusalCloseDelay = std::chrono::milliseconds(1);
-/// A greater value in a response is reduced to this, so that sums cannot overflow.
-constexpr Duration kMaxServerTime = std::chrono::days(365);
 
 Error make_size_error(size_t size) {
   return make_error(ErrorCode::kLimitExceeded, "message has {} bytes; the limit is {}", size,
@@ -101,8 +97,6 @@ class RpcClient::Impl {
 
   void enable_relays(RelayFinder find_relays) { routes_.emplace(network_, std::move(find_relays)); }
 
-  void use_proxy(std::string path) { proxy_.emplace(loop_, network_, std::move(path)); }
-
   void report_failure(const Address& address) {
     if (!routes_) return;
     routes_->report_failure(address);
@@ -112,13 +106,12 @@ class RpcClient::Impl {
   bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
 
   std::function<void(const Address&, bool is_refused)> on_disconnect;
-  Duration server_time{};
 
  private:
   /// A channel that awaits a frame is pinged after the first count of silent ticks, and counts as
   /// failing from the second.
-  static constexpr uint32_t kTicksBeforePing = 3;
-  static constexpr uint32_t kTicksBeforeFailure = 5;
+  static constexpr uint32_t kTicksBeforePing = 2;
+  static constexpr uint32_t kTicksBeforeFailure = 4;
 
   struct PendingCall {
     RpcCallback on_response;
@@ -130,7 +123,7 @@ class RpcClient::Impl {
     absl::btree_map<uint64_t, PendingCall> calls;
     /// A frame was sent after the last one arrived.
     bool has_unanswered_frame = true;
-    uint32_t idle_tick_count = 0;
+    uint32_t silent_tick_count = 0;
   };
 
   /// Returns the channel on which to send a frame.
@@ -143,14 +136,10 @@ class RpcClient::Impl {
     }
     channel = std::make_unique<Channel>(address);
     Channel* const target = channel.get();
-    const Address relay = routes_ ? routes_->get_relay(address) : Address();
-    ConnectionCallbacks callbacks{
-        .on_frame = [this, target](SharedBytes frame) { handle_frame(*target, std::move(frame)); },
-        .on_close = [this, target](const Error& error) { handle_close(*target, error); }};
-    channel->connection =
-        proxy_ && relay.empty()
-            ? proxy_->open_connection(address, std::move(callbacks))
-            : open_routed_connection(network_, address, relay, std::move(callbacks));
+    channel->connection = open_routed_connection(
+        network_, address, routes_ ? routes_->get_relay(address) : Address(),
+        {.on_frame = [this, target](SharedBytes frame) { handle_frame(*target, std::move(frame)); },
+         .on_close = [this, target](const Error& error) { handle_close(*target, error); }});
     return *channel;
   }
 
@@ -166,10 +155,10 @@ class RpcClient::Impl {
     for (const auto& [address, channel] : channels_) {
       if (!channel->has_unanswered_frame && channel->calls.empty()) continue;
       awaits_frame = true;
-      if (++channel->idle_tick_count == kTicksBeforePing) {
+      if (++channel->silent_tick_count == kTicksBeforePing) {
         send_rpc_frame(*channel->connection, {FrameKind::kPing}, {});
       }
-      if (channel->idle_tick_count >= kTicksBeforeFailure) routes_->report_failure(address);
+      if (channel->silent_tick_count >= kTicksBeforeFailure) routes_->report_failure(address);
     }
     const std::vector<Address> rerouted_addresses = routes_->handle_tick();
     if (awaits_frame || routes_->needs_ticks()) start_tick_timer();
@@ -181,12 +170,11 @@ class RpcClient::Impl {
 
   void handle_frame(Channel& channel, SharedBytes frame) {
     channel.has_unanswered_frame = false;
-    channel.idle_tick_count = 0;
+    channel.silent_tick_count = 0;
     const FrameHeader header = split_header(frame);
     if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
     if (header.kind == FrameKind::kResponse) {
-      server_time = Duration(std::min<uint64_t>(uint64_t{header.argument}, kMaxServerTime.count()));
       complete_call(channel, header.call_id, std::move(frame));
     } else if (header.kind == FrameKind::kError && !body.empty()) {
       complete_call(channel, header.call_id,
@@ -214,21 +202,20 @@ class RpcClient::Impl {
   }
 
   void post_failure(RpcCallback on_response, Error error) {
-    loop_.post_task(lifetime_.guard_callback(
-        [on_response = std::move(on_response), error = std::move(error)]() mutable {
-          on_response(std::unexpected(std::move(error)));
-        }));
+    loop_.post_task([lifetime = std::weak_ptr(lifetime_), on_response = std::move(on_response),
+                     error = std::move(error)]() mutable {
+      if (!lifetime.expired()) on_response(std::unexpected(std::move(error)));
+    });
   }
 
   EventLoop& loop_;
   Network& network_;
-  std::optional<ProxyClient> proxy_;
   /// Ordered, so that destruction closes the connections in the same order in every simulation.
   absl::btree_map<Address, std::unique_ptr<Channel>> channels_;
   std::optional<RouteSelector> routes_;
   TimerId tick_timer_;
   uint64_t last_call_id_ = 0;
-  Lifetime lifetime_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 RpcClient::RpcClient(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
@@ -269,10 +256,6 @@ void RpcClient::enable_relays(RelayFinder find_relays) {
 
 bool RpcClient::is_relayed(const Address& address) const { return impl_->is_relayed(address); }
 
-void RpcClient::use_proxy(std::string path) { impl_->use_proxy(std::move(path)); }
-
-Duration RpcClient::get_server_time() const { return impl_->server_time; }
-
 /// An accepted connection.
 class RpcSession {
  public:
@@ -285,20 +268,12 @@ class RpcSession {
   bool is_relayed = false;
   /// If set, it takes every frame.
   std::unique_ptr<RpcRelay> relay;
-  /// Those of the server, which owns the session.
-  const EventLoop* loop = nullptr;
+  /// That of the server, which owns the session.
   const uint64_t* fence = nullptr;
   /// The owners of the tokens from track_call, by call ID.
   absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
   bool is_admitted = true;
 };
-
-RpcResponder::RpcResponder(const std::shared_ptr<RpcSession>& session, uint64_t call_id,
-                           uint64_t generation)
-    : session_(session),
-      call_id_(call_id),
-      generation_(generation),
-      arrival_time_(session->loop->get_monotonic_time()) {}
 
 std::weak_ptr<void> RpcResponder::track_call() const {
   const auto session = session_.lock();
@@ -314,16 +289,15 @@ void RpcResponder::send_response(std::string_view response) const {
   if (const Result<void> current = check_generation(generation_, *session->fence); !current) {
     return send_error(current.error());
   }
-  const uint64_t server_nanoseconds = (session->loop->get_monotonic_time() - arrival_time_).count();
-  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_, server_nanoseconds},
-                 response);
+  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_}, response);
 }
 
 void RpcResponder::send_error(const Error& error) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
-  send_error_frame(*session->connection, call_id_, error);
+  send_rpc_frame(*session->connection, {FrameKind::kError, 0, call_id_},
+                 static_cast<char>(error.code) + error.message);
 }
 
 class RpcServer::Impl {
@@ -355,7 +329,6 @@ class RpcServer::Impl {
           *(sessions_[session_id] = std::make_shared<RpcSession>(std::move(connection)));
       session.is_admitted = !session.connection->exceeds_client_limit();
       if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
-      session.loop = &loop_;
       session.fence = &fence;
       return ConnectionCallbacks{
           .on_frame =
@@ -419,8 +392,8 @@ class RpcServer::Impl {
 
   void handle_request(uint64_t session_id, FrameHeader header, SharedBytes frame) {
     const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
-    const uint64_t generation = header.argument / 2;
-    RpcResponder responder(session, header.call_id, header.argument % 2 == 1 ? generation : 0);
+    const uint64_t generation = header.fence / 2;
+    RpcResponder responder(session, header.call_id, header.fence % 2 == 1 ? generation : 0);
     const RpcMethod method{header.method};
     const auto found = registrations.find(method);
     if (found == registrations.end()) {

@@ -56,10 +56,6 @@ class RpcClient {
   /// relay (io/route_selector.h). A change of route is a disconnection.
   void enable_relays(RelayFinder find_relays);
   bool is_relayed(const Address& address) const;
-  /// From now on, new connections go through the RpcProxy at `path` (io/proxy_client.h).
-  void use_proxy(std::string path);
-  /// Inside a callback that has a response: the time for which the server had that call.
-  Duration get_server_time() const;
 
  private:
   class Impl;
@@ -73,7 +69,8 @@ class RpcSession;
 class RpcResponder {
  public:
   RpcResponder() = default;
-  RpcResponder(const std::shared_ptr<RpcSession>& session, uint64_t call_id, uint64_t generation);
+  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id, uint64_t generation)
+      : session_(std::move(session)), call_id_(call_id), generation_(generation) {}
 
   void send_response(std::string_view response) const;
   void send_error(const Error& error) const;
@@ -87,7 +84,6 @@ class RpcResponder {
   uint64_t call_id_ = 0;
   /// To check at the response, or 0.
   uint64_t generation_ = 0;
-  MonotonicTime arrival_time_;
 };
 
 using RpcHandler = std::function<void(SharedBytes request, RpcResponder responder)>;

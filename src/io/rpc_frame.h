@@ -24,9 +24,8 @@ struct [[gnu::packed]] FrameHeader {
   FrameKind kind;
   uint16_t method = 0;
   uint64_t call_id = 0;  ///< 0 for a one-way message.
-  /// Of a request: twice RpcFence::generation, plus is_checked_at_response. Of a response: the
-  /// nanoseconds for which the server had the call.
-  uint64_t argument = 0;
+  /// Of a request: twice RpcFence::generation, plus is_checked_at_response.
+  uint64_t fence = 0;
 };
 static_assert(sizeof(FrameHeader) == 19);
 
@@ -34,16 +33,10 @@ inline void send_rpc_frame(Connection& connection, FrameHeader header, std::stri
   connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
 }
 
-inline void send_error_frame(Connection& connection, uint64_t call_id, const Error& error) {
-  send_rpc_frame(connection, {FrameKind::kError, 0, call_id},
-                 static_cast<char>(error.code) + error.message);
-}
-
 /// Removes the header from `frame`. A truncated frame gives a header of no valid kind.
-template <class Header = FrameHeader>
-Header split_header(SharedBytes& frame) {
+inline FrameHeader split_header(SharedBytes& frame) {
   ByteReader reader(frame.get_view());
-  const auto header = reader.read_fixed<Header>();
+  const auto header = reader.read_fixed<FrameHeader>();
   frame = frame.make_slice(reader.get_remaining());
   return header;
 }

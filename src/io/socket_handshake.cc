@@ -6,28 +6,21 @@
 #include <asio/write.hpp>
 
 #include "io/credentials.h"
-#include "io/protocol_version.h"
 
 namespace nyala {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
+constexpr uint16_t kProtocolVersion = 3;
 constexpr char kAcceptedByte = 'A';
 
 struct Greeting {
   uint32_t magic = kMagic;
-  ProtocolVersions versions = kSupportedProtocolVersions;
+  uint16_t protocol_version = kProtocolVersion;
   uint8_t has_credentials = 0;
   uint8_t requires_encryption = 0;
 };
 static_assert(sizeof(Greeting) == 8);
-
-bool is_loopback(const StreamProtocol::endpoint& tcp_endpoint) {
-  asio::ip::tcp::endpoint endpoint;
-  endpoint.resize(tcp_endpoint.size());
-  std::memcpy(endpoint.data(), tcp_endpoint.data(), tcp_endpoint.size());
-  return endpoint.address().is_loopback();
-}
 
 std::optional<PeerRole> find_peer_role(SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
@@ -103,17 +96,15 @@ Result<std::unique_ptr<asio::ssl::context>> load_tls_context(
 
 asio::awaitable<Result<void>> perform_handshake(SecureSocket& secure_socket,
                                                 asio::ssl::context* tls_context, bool is_client) {
-  StreamProtocol::socket& socket = secure_socket.socket;
+  asio::ip::tcp::socket& socket = secure_socket.socket;
   const Greeting local{.has_credentials = tls_context != nullptr,
-                       .requires_encryption = !is_loopback(socket.remote_endpoint())};
+                       .requires_encryption = !socket.remote_endpoint().address().is_loopback()};
   Greeting remote;
   co_await asio::async_write(socket, asio::buffer(&local, sizeof local), asio::use_awaitable);
   co_await asio::async_read(socket, asio::buffer(&remote, sizeof remote), asio::use_awaitable);
-  if (remote.magic != kMagic) {
-    co_return make_error(ErrorCode::kUnsupported, "the peer does not use the Nyala protocol");
-  }
-  if (const auto version = negotiate_protocol_version(local.versions, remote.versions); !version) {
-    co_return std::unexpected(version.error());
+  if (remote.magic != kMagic || remote.protocol_version != kProtocolVersion) {
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the peer does not speak Nyala protocol version {}", kProtocolVersion);
   }
   if (remote.has_credentials != local.has_credentials) {
     co_return make_error(ErrorCode::kPermissionDenied, "{}",

@@ -1,13 +1,12 @@
 // Establishes a connection: the version exchange, then mutual TLS. Internal to src/io.
 //
-// Each end sends a greeting of 8 bytes: "NYAL", its protocol versions, whether it has
+// Each end sends a greeting of 8 bytes: "NYAL", a 16-bit protocol version, whether it has
 // credentials, and whether it requires encryption. With credentials, a TLS 1.3 handshake follows,
 // and the server sends one plain byte to accept the client. The frames after it are encrypted if
 // either end requires that, which an end does unless its peer is on loopback.
 #pragma once
 
 #include <asio/awaitable.hpp>
-#include <asio/generic/stream_protocol.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
 #include <optional>
@@ -16,13 +15,10 @@
 
 namespace nyala {
 
-/// TCP, or a Unix domain socket.
-using StreamProtocol = asio::generic::stream_protocol;
-
 struct SecureSocket {
-  StreamProtocol::socket socket;
+  asio::ip::tcp::socket socket;
   /// Set if the frames are encrypted.
-  std::optional<asio::ssl::stream<StreamProtocol::socket&>> tls_stream;
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream;
   PeerRole peer_role = PeerRole::kReadOnly;
 };
 

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/local/stream_protocol.hpp>
-
 #include "io/descriptor_budget.h"
 #include "io/resource_errors.h"
 #include "io/socket_stream.h"
@@ -12,8 +10,6 @@ namespace nyala {
 namespace {
 
 using asio::ip::tcp;
-using ListeningSocket = asio::basic_socket_acceptor<StreamProtocol>;
-using LocalEndpoint = asio::local::stream_protocol::endpoint;
 
 /// The delay after a failed accept, such as at the descriptor limit.
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
@@ -31,9 +27,6 @@ class SocketConnection final : public Connection {
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   bool exceeds_client_limit() const override { return exceeds_client_limit_; }
   void exempt_from_limits() override { stream_->exempt_from_limits(); }
-  void couple_input(Connection& destination) override {
-    stream_->couple_input(static_cast<SocketConnection&>(destination).stream_);
-  }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
   bool is_refused() const override { return stream_->is_refused(); }
 
@@ -45,13 +38,13 @@ class SocketConnection final : public Connection {
 struct Acceptor {
   AsioEventLoop& loop;
   std::shared_ptr<SocketMemory> memory;
-  ListeningSocket socket;
+  tcp::acceptor socket;
   asio::ssl::context* tls_context;
   Network::AcceptCallback on_accept;
   MonotonicTime next_warning_time{};
 };
 
-void admit_connection(Acceptor& acceptor, StreamProtocol::socket socket) {
+void admit_connection(Acceptor& acceptor, tcp::socket socket) {
   const auto budget = DescriptorBudget::read_budget();
   const auto descriptor = static_cast<size_t>(socket.native_handle());
   const bool exceeds_client_limit =
@@ -70,8 +63,7 @@ void admit_connection(Acceptor& acceptor, StreamProtocol::socket socket) {
 }
 
 void accept_connections(const std::shared_ptr<Acceptor>& acceptor) {
-  acceptor->socket.async_accept([acceptor](const asio::error_code& error,
-                                           StreamProtocol::socket socket) {
+  acceptor->socket.async_accept([acceptor](const asio::error_code& error, tcp::socket socket) {
     if (!acceptor->socket.is_open()) return;
     if (error) {
       acceptor->loop.start_timer(kAcceptRetryDelay, [acceptor] { accept_connections(acceptor); });
@@ -80,11 +72,6 @@ void accept_connections(const std::shared_ptr<Acceptor>& acceptor) {
     admit_connection(*acceptor, std::move(socket));
     accept_connections(acceptor);
   });
-}
-
-std::unexpected<Error> make_listen_error(const Address& address, const asio::system_error& error) {
-  return make_error(classify_error_number(error.code().value(), ErrorCode::kUnavailable),
-                    "cannot listen on {}: {}", address, error.code().message());
 }
 
 class SocketListener final : public Listener {
@@ -112,28 +99,21 @@ class SocketNetwork final : public Network {
 
   std::unique_ptr<Connection> open_connection(const Address& address,
                                               ConnectionCallbacks callbacks) override {
-    return start_connection(StreamProtocol::socket(loop_.get_context()), address,
-                            std::move(callbacks), &resolver_);
-  }
-
-  std::unique_ptr<Connection> open_local_connection(const std::string& path,
-                                                    ConnectionCallbacks callbacks) override {
-    const StreamProtocol::endpoint endpoint{LocalEndpoint(path)};
-    StreamProtocol::socket socket(loop_.get_context());
-    asio::error_code error;
-    socket.open(endpoint.protocol(), error);
-    if (!error) socket.non_blocking(true, error);
-    // Asio's connect would wait while the listener's backlog is full.
-    if (error || connect(socket.native_handle(), endpoint.data(), endpoint.size()) != 0) return {};
-    return start_connection(std::move(socket), path, std::move(callbacks), nullptr);
+    const auto stream =
+        std::make_shared<SocketStream>(loop_, memory_, tcp::socket(loop_.get_context()), address);
+    // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
+    loop_.defer_task([this, stream, callbacks = std::move(callbacks)]() mutable {
+      stream->start_stream(tls_context_.get(), std::move(callbacks), &resolver_);
+    });
+    return std::make_unique<SocketConnection>(stream);
   }
 
   Result<std::unique_ptr<Listener>> open_listener(const Address& address,
                                                   AcceptCallback on_accept) override {
-    ASSIGN_OR_RETURN(const uint16_t port, parse_address_port(address));
+    ASSIGN_OR_RETURN(const auto parts, split_address(address));
     try {
       const tcp::endpoint endpoint = *tcp::resolver(loop_.get_context())
-                                          .resolve(get_address_host(address), std::to_string(port))
+                                          .resolve(parts.first, std::to_string(parts.second))
                                           .begin();
       if (!endpoint.address().is_loopback() && !tls_context_ && !is_insecure_) {
         return make_error(
@@ -142,19 +122,13 @@ class SocketNetwork final : public Network {
             "unauthenticated, unencrypted connections",
             address);
       }
-      return start_listener(endpoint, std::move(on_accept));
+      tcp::acceptor socket(loop_.get_context(), endpoint);
+      fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
+          loop_, memory_, std::move(socket), tls_context_.get(), std::move(on_accept)));
     } catch (const asio::system_error& error) {
-      return make_listen_error(address, error);
-    }
-  }
-
-  Result<std::unique_ptr<Listener>> open_local_listener(const std::string& path,
-                                                        AcceptCallback on_accept) override {
-    unlink(path.c_str());
-    try {
-      return start_listener(LocalEndpoint(path), std::move(on_accept));
-    } catch (const asio::system_error& error) {
-      return make_listen_error(path, error);
+      return make_error(classify_error_number(error.code().value(), ErrorCode::kUnavailable),
+                        "cannot listen on {}: {}", address, error.code().message());
     }
   }
 
@@ -162,27 +136,6 @@ class SocketNetwork final : public Network {
   NetworkMemoryUsage get_memory_usage() const override { return memory_->get_usage(); }
 
  private:
-  std::unique_ptr<Connection> start_connection(StreamProtocol::socket socket,
-                                               const Address& address,
-                                               ConnectionCallbacks callbacks,
-                                               HostResolver* resolver) {
-    const auto stream = std::make_shared<SocketStream>(loop_, memory_, std::move(socket), address);
-    // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
-    loop_.defer_task([this, stream, resolver, callbacks = std::move(callbacks)]() mutable {
-      stream->start_stream(tls_context_.get(), std::move(callbacks), resolver);
-    });
-    return std::make_unique<SocketConnection>(stream);
-  }
-
-  /// Throws asio::system_error.
-  std::unique_ptr<Listener> start_listener(const StreamProtocol::endpoint& endpoint,
-                                           AcceptCallback on_accept) {
-    ListeningSocket socket(loop_.get_context(), endpoint);
-    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
-        loop_, memory_, std::move(socket), tls_context_.get(), std::move(on_accept)));
-  }
-
   AsioEventLoop& loop_;
   const std::shared_ptr<SocketMemory> memory_ = std::make_shared<SocketMemory>(loop_);
   HostResolver resolver_;

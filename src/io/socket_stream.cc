@@ -1,5 +1,6 @@
 #include "io/socket_stream.h"
 
+#include <absl/strings/numbers.h>
 #include <netinet/tcp.h>
 
 #include <asio/co_spawn.hpp>
@@ -7,7 +8,6 @@
 #include <asio/use_awaitable.hpp>
 
 #include "common/limits.h"
-#include "io/impairment.h"
 
 namespace nyala {
 namespace {
@@ -16,10 +16,7 @@ using asio::ip::tcp;
 using FrameLength = uint32_t;
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
-constexpr int kIdleTimeoutSeconds = 10;
-/// TCP_RTO_MIN_US, which older kernels refuse and older headers lack.
-constexpr int kMinRetransmissionTimeoutOption = 45;
-constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
+constexpr int kSilenceTimeoutSeconds = 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
 /// A peer that lets this much accumulate is disconnected.
@@ -29,27 +26,40 @@ constexpr size_t kMaxRetainedOutputBytes = 1 << 20;
 constexpr size_t kTlsStateBytes = 96 << 10;
 constexpr size_t kOversizedPrefixBytes = 64;
 
-void configure_tcp_socket(StreamProtocol::socket& socket) {
+void configure_socket(tcp::socket& socket) {
   const auto set_tcp_option = [&](int option, int value) {
     setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
   };
+  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  socket.non_blocking(true);
   socket.set_option(tcp::no_delay(true));
   // Without these, retransmission backs off for minutes after a partition, and the connections of
   // a machine that lost power stay open forever.
   socket.set_option(tcp::socket::keep_alive(true));
-  set_tcp_option(TCP_KEEPIDLE, 3 * kIdleTimeoutSeconds);
-  set_tcp_option(TCP_KEEPINTVL, kIdleTimeoutSeconds);
-  set_tcp_option(TCP_USER_TIMEOUT, kIdleTimeoutSeconds * 1000);
-  // Most messages are one packet, whose loss only a timer detects: by default after 200 ms.
-  set_tcp_option(kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
+  set_tcp_option(TCP_KEEPIDLE, 3 * kSilenceTimeoutSeconds);
+  set_tcp_option(TCP_KEEPINTVL, kSilenceTimeoutSeconds);
+  set_tcp_option(TCP_USER_TIMEOUT, kSilenceTimeoutSeconds * 1000);
 }
 
 }  // namespace
+
+Result<std::pair<std::string, uint16_t>> split_address(const Address& address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == address.npos || !absl::SimpleAtoi(address.substr(colon + 1), &port) ||
+      port > std::numeric_limits<uint16_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument, "address \"{}\" is not host:port", address);
+  }
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return std::pair(std::move(host), static_cast<uint16_t>(port));
+}
 
 void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks,
                                 HostResolver* resolver) {
   callbacks_ = std::move(callbacks);
   if (state_ == State::kClosed) return;
+  is_limited_ = resolver == nullptr;
   update_charge();
   handshake_timer_ = loop_.start_timer(kHandshakeTimeout, [self = shared_from_this()] {
     self->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
@@ -71,19 +81,18 @@ void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallb
 
 asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::context* tls_context,
                                                                  HostResolver* resolver) {
-  StreamProtocol::socket& socket = secure_socket_.socket;
+  tcp::socket& socket = secure_socket_.socket;
   const bool is_client = resolver != nullptr;
   try {
     if (is_client && state_ != State::kClosed) {
-      const auto port = parse_address_port(peer_address_);
-      if (!port) co_return std::unexpected(port.error());
-      const HostAddresses addresses =
-          co_await resolver->resolve_host(get_address_host(peer_address_));
+      const auto parts = split_address(peer_address_);
+      if (!parts) co_return std::unexpected(parts.error());
+      const HostAddresses addresses = co_await resolver->resolve_host(parts->first);
       if (!addresses) co_return std::unexpected(addresses.error());
       if (state_ == State::kClosed) co_return Result<void>{};
-      std::vector<StreamProtocol::endpoint> endpoints;
+      std::vector<tcp::endpoint> endpoints;
       for (const asio::ip::address& address : *addresses) {
-        endpoints.emplace_back(tcp::endpoint(address, *port));
+        endpoints.emplace_back(address, parts->second);
       }
       co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
       // TCP connects a socket to itself if its ephemeral port equals a free target port.
@@ -91,10 +100,7 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
         throw asio::system_error(asio::error::connection_refused);
       }
     }
-    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    socket.non_blocking(true);
-    if (socket.local_endpoint().protocol().family() == AF_UNIX) co_return Result<void>{};
-    configure_tcp_socket(socket);
+    configure_socket(socket);
     co_return co_await perform_handshake(secure_socket_, tls_context, is_client);
   } catch (const asio::system_error& error) {
     is_refused_ = error.code() == asio::error::connection_refused;
@@ -114,27 +120,6 @@ void SocketStream::exempt_from_limits() {
   if (std::exchange(is_limited_, false)) update_charge();
 }
 
-void SocketStream::couple_input(const std::shared_ptr<SocketStream>& destination) {
-  destination_ = destination;
-  destination->source_ = weak_from_this();
-  is_limited_ |= destination->is_limited_;
-}
-
-size_t SocketStream::get_destination_backlog() const {
-  const std::shared_ptr<SocketStream> destination = destination_.lock();
-  const size_t queued_bytes = destination ? destination->queued_bytes_ : 0;
-  return queued_bytes > kInputBufferBytes ? queued_bytes : 0;
-}
-
-void SocketStream::handle_destination_progress() {
-  if (paused_backlog_bytes_ == 0 || state_ != State::kOpen) return;
-  has_input_progress_ = true;
-  if (get_destination_backlog() != 0) return;
-  paused_backlog_bytes_ = 0;
-  update_charge();
-  start_read();
-}
-
 void SocketStream::update_charge() {
   SocketMemory::Charge charge;
   if (state_ != State::kClosed) {
@@ -144,7 +129,6 @@ void SocketStream::update_charge() {
     charge.connection_bytes = kInputBufferBytes + (secure_socket_.tls_stream ? kTlsStateBytes : 0);
     charge.buffer_bytes = frame_bytes + output_bytes;
     if (is_limited_ && frame_bytes > kInputBufferBytes) charge.request_bytes = frame_bytes;
-    if (is_limited_) charge.request_bytes += paused_backlog_bytes_;
     if (is_limited_ && queued_bytes_ > kInputBufferBytes) charge.response_bytes = output_bytes;
   }
   memory_->update_charge(*this, std::exchange(charge_, charge), charge);
@@ -154,7 +138,7 @@ bool SocketStream::is_input_stalled() const {
   // Bytes that wait in the kernel show that this process was the slow one.
   asio::error_code ignored_error;
   return charge_.request_bytes != 0 && !has_input_progress_ &&
-         (paused_backlog_bytes_ != 0 || secure_socket_.socket.available(ignored_error) == 0);
+         secure_socket_.socket.available(ignored_error) == 0;
 }
 
 void SocketStream::fail_stream(Error error) {
@@ -175,10 +159,6 @@ void SocketStream::resume_input() {
 }
 
 void SocketStream::start_read() {
-  if (const size_t backlog_bytes = get_destination_backlog(); backlog_bytes != 0) {
-    paused_backlog_bytes_ = std::max(paused_backlog_bytes_, backlog_bytes);
-    return update_charge();
-  }
   if (admission_ == Admission::kWaiting) return;
   const asio::mutable_buffer buffer =
       frame_ ? asio::buffer(frame_.get(), frame_size_) + frame_filled_size_
@@ -194,7 +174,6 @@ void SocketStream::start_read() {
 }
 
 void SocketStream::handle_input(size_t size) {
-  loop_.report_wakeup();
   has_input_progress_ = true;
   if (frame_) {
     frame_filled_size_ += size;
@@ -249,25 +228,13 @@ void SocketStream::deliver_frame() {
   const size_t size = std::exchange(oversized_frame_size_, 0);
   discarded_size_ = size - frame_size_;
   const Error error{ErrorCode::kLimitExceeded,
-                    fmt::format("the message has {} bytes; the server's memory limit allows {}",
+                    fmt::format("the request has {} bytes; the server's memory limit allows {}",
                                 size, memory_->get_max_request_bytes())};
   if (!callbacks_.on_oversized_frame) return fail_stream(error);
   callbacks_.on_oversized_frame(std::move(frame), error);
 }
 
 void SocketStream::send_frame(std::string_view header, std::string_view body) {
-  const Duration delay = draw_impaired_send_delay();
-  if (delay == Duration::zero() && delayed_frames_.empty()) return queue_frame(header, body);
-  const MonotonicTime now = loop_.get_monotonic_time();
-  last_release_time_ = std::max(last_release_time_, now + delay);
-  delayed_frames_.emplace_back(header).append(body);
-  loop_.start_timer(last_release_time_ - now, [self = shared_from_this()] {
-    self->queue_frame({}, self->delayed_frames_.front());
-    self->delayed_frames_.pop_front();
-  });
-}
-
-void SocketStream::queue_frame(std::string_view header, std::string_view body) {
   if (state_ == State::kClosed) return;
   if (get_queued_bytes() > kMaxQueuedBytes) {
     return loop_.post_task([self = shared_from_this()] {
@@ -299,9 +266,7 @@ void SocketStream::schedule_write() {
 void SocketStream::advance_output(size_t size) {
   unwritten_output_.remove_prefix(size);
   queued_bytes_ -= size;
-  if (size == 0) return;
-  has_output_progress_ = true;
-  if (const auto source = source_.lock()) source->handle_destination_progress();
+  has_output_progress_ |= size != 0;
 }
 
 void SocketStream::write_output() {

@@ -1,8 +1,7 @@
-// Frames over one stream socket: a 32-bit length, then that many bytes. Internal to src/io.
+// Frames over one TCP socket: a 32-bit length, then that many bytes. Internal to src/io.
 #pragma once
 
 #include <deque>
-#include <list>
 #include <memory>
 
 #include "io/asio_event_loop.h"
@@ -17,15 +16,14 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
  public:
   /// The owner must call close_stream.
   SocketStream(AsioEventLoop& loop, std::shared_ptr<SocketMemory> memory,
-               StreamProtocol::socket socket, Address peer_address)
+               asio::ip::tcp::socket socket, Address peer_address)
       : loop_(loop),
         memory_(std::move(memory)),
         secure_socket_{std::move(socket)},
-        peer_address_(std::move(peer_address)),
-        is_limited_(secure_socket_.socket.is_open()) {}
+        peer_address_(std::move(peer_address)) {}
 
-  /// With a `resolver`, connects to the peer address; without one, the socket is already connected.
-  /// Then performs the handshake, except on a Unix domain socket.
+  /// With a `resolver`, connects to the peer address; without one, the socket is an accepted one.
+  /// Then performs the handshake.
   void start_stream(asio::ssl::context* tls_context, ConnectionCallbacks callbacks,
                     HostResolver* resolver = nullptr);
   /// No callback runs afterwards.
@@ -38,7 +36,6 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   bool is_refused() const { return is_refused_; }
   void exempt_from_limits();
-  void couple_input(const std::shared_ptr<SocketStream>& destination);
 
   // These are for SocketMemory.
   /// Continues with the frame that SocketMemory::admit_frame has delayed.
@@ -52,16 +49,12 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context,
                                                      HostResolver* resolver);
   void start_read();
-  /// Returns the output of destination_ for which reading must pause, or 0.
-  size_t get_destination_backlog() const;
-  void handle_destination_progress();
   void handle_input(size_t size);
   /// Returns false if the frame of frame_size_ bytes must wait for memory.
   bool allocate_frame();
   void deliver_frame();
   void update_charge();
   void advance_output(size_t size);
-  void queue_frame(std::string_view header, std::string_view body);
   void schedule_write();
   void write_output();
 
@@ -82,8 +75,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   State state_ = State::kConnecting;
   bool is_refused_ = false;
   TimerId handshake_timer_;
-  /// NetworkMemoryLimits apply. At first they do to an accepted socket.
-  bool is_limited_;
+  /// NetworkMemoryLimits apply.
+  bool is_limited_ = false;
   bool has_input_progress_ = false;
   bool has_output_progress_ = false;
   SocketMemory::Charge charge_;
@@ -102,12 +95,6 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   /// Of the frame at the start of input_buffer_.
   Admission admission_ = Admission::kNotRequested;
 
-  /// See Connection::couple_input.
-  std::weak_ptr<SocketStream> source_;
-  std::weak_ptr<SocketStream> destination_;
-  /// The backlog of destination_ when reading paused, or 0.
-  size_t paused_backlog_bytes_ = 0;
-
   /// The output is unwritten_output_, then full_outputs_, then queued_output_. It has several
   /// buffers so that a long queue is never copied to grow, and shrinks as it is written.
   std::deque<std::string> full_outputs_;
@@ -117,9 +104,9 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   std::string active_output_;
   std::string_view unwritten_output_;  ///< A suffix of active_output_.
   bool is_writing_ = false;
-  /// Held back by an Impairment. Each has a timer.
-  std::list<std::string> delayed_frames_;
-  MonotonicTime last_release_time_;
 };
+
+/// Splits "host:port" or "[IPv6 address]:port".
+Result<std::pair<std::string, uint16_t>> split_address(const Address& address);
 
 }  // namespace nyala

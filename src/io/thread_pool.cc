@@ -4,8 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "common/allocation_failure.h"
-#include "common/blocked_signals.h"
+#include <csignal>
 
 namespace nyala {
 
@@ -38,16 +37,13 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::start_worker() {
-  const BlockedSignals blocked_signals;
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   Worker& worker = workers_.emplace_back();
-  while (!worker.thread.joinable()) {
-    try {
-      worker.thread = std::thread([this, &worker] { run_worker(worker); });
-    } catch (const std::system_error&) {
-      if (workers_.size() > 1) return workers_.pop_back();  // Another worker runs the task.
-      handle_allocation_failure();
-    }
-  }
+  worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 void ThreadPool::run_worker(Worker& worker) {

@@ -321,13 +321,6 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
   return {};
 }
 
-bool Catalog::can_register_primary(const std::string& name) const {
-  if (gateways_.primary_name().empty() || gateways_.primary_name() == name) return true;
-  return gateways_.fenced_eviction_count() == gateways_.eviction_count() &&
-         !std::ranges::contains(gateways_.gateways(), gateways_.primary_reader_id(),
-                                &pb::GatewayRecords::Gateway::reader_id);
-}
-
 void Catalog::update_gateways(const pb::UpdateGateways& update) {
   using Gateway = pb::GatewayRecords::Gateway;
   auto& gateways = *gateways_.mutable_gateways();
@@ -335,16 +328,11 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
     return std::ranges::contains(update.removed_ids(), gateway.reader_id());
   });
   gateways.erase(removed.begin(), removed.end());
-  const bool is_primary = !update.primary_name().empty();
-  if (update.registered_id() != 0 && (!is_primary || can_register_primary(update.primary_name())) &&
+  if (update.registered_id() != 0 &&
       !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
     Gateway& gateway = *gateways.Add();
     gateway.set_reader_id(update.registered_id());
     gateway.set_position(get_version());
-    if (is_primary) {
-      gateways_.set_primary_name(update.primary_name());
-      gateways_.set_primary_reader_id(update.registered_id());
-    }
   }
   gateways_.set_fenced_eviction_count(
       std::max(gateways_.fenced_eviction_count(), update.fenced_eviction_count()));

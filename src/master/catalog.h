@@ -55,8 +55,6 @@ class Catalog {
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
-  /// True if no primary gateway with another name can still run a statement.
-  bool can_register_primary(const std::string& name) const;
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
 

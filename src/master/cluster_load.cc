@@ -4,8 +4,6 @@
 
 #include "raft/configuration.h"
 
-#include "io/address.h"
-
 namespace nyala {
 namespace {
 
@@ -43,11 +41,11 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
   std::map<std::string, uint32_t> rack_indexes;
   std::map<std::string, uint32_t> host_indexes;
   for (const auto& [server_id, record] : catalog.get_servers()) {
-    const std::string host = get_address_host(record.address());
+    const std::string host = record.address().substr(0, record.address().rfind(':'));
     const bool is_live = view.is_server_live(server_id);
     const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
     const bool is_overdue =
-        is_repairable && view.get_idle_duration(server_id) > options.repair_grace_period;
+        is_repairable && view.get_silence_duration(server_id) > options.repair_grace_period;
     indexes_[server_id] = servers_.size();
     servers_.push_back(
         {.server_id = server_id,
@@ -58,16 +56,6 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .has_failed = !is_live && (record.is_replaced() || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full});
-  }
-  std::map<std::string_view, ServerLoad*> latest_by_address;
-  for (ServerLoad& server : servers_) {
-    if (!server.is_live) continue;
-    ServerLoad*& latest =
-        latest_by_address.try_emplace(server.record->address(), &server).first->second;
-    if (latest == &server) continue;
-    const bool is_later =
-        view.get_idle_duration(server.server_id) < view.get_idle_duration(latest->server_id);
-    (is_later ? std::exchange(latest, &server) : &server)->has_lost_address = true;
   }
   for (ServerLoad& server : servers_) {
     for (const ServerId peer_id :

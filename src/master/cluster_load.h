@@ -34,8 +34,6 @@ struct ServerLoad {
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
   bool is_disk_full = false;
-  /// Another identity has reported from its address since, as after a change of the disk.
-  bool has_lost_address = false;
   ReplicaCounts total;
   absl::btree_map<TableId, ReplicaCounts> tables;
   uint32_t incoming_copy_count = 0;
@@ -49,9 +47,7 @@ struct ServerLoad {
     return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed && !is_stalled;
   }
   /// True if it may be given replicas and leaderships.
-  bool is_assignable() const {
-    return is_live && is_active() && !is_disk_full && !has_lost_address;
-  }
+  bool is_assignable() const { return is_live && is_active() && !is_disk_full; }
   /// True if its replicas do not count towards the replication factor.
   bool is_leaving() const {
     return has_failed || is_stalled || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;

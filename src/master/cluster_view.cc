@@ -195,7 +195,7 @@ bool ClusterView::is_server_stalled(ServerId server_id) const {
          is_server_live(server_id);
 }
 
-Duration ClusterView::get_idle_duration(ServerId server_id) const {
+Duration ClusterView::get_silence_duration(ServerId server_id) const {
   return now_ - std::max(start_time_, get_server(server_id).heartbeat_time.value_or(start_time_));
 }
 

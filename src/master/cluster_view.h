@@ -124,7 +124,7 @@ class ClusterView {
   bool is_server_live(ServerId server_id) const;
   /// The time since the server's last heartbeat. It starts again after a time in which no server
   /// was heard, because then this master was paused or cut off, or the whole cluster was down.
-  Duration get_idle_duration(ServerId server_id) const;
+  Duration get_silence_duration(ServerId server_id) const;
   /// True if the server is live, but for the whole grace period has had a full disk or has been cut
   /// off from most of its live peers.
   bool is_server_stalled(ServerId server_id) const;

@@ -58,11 +58,12 @@ Console::Console(Environment& environment, const ServerOptions& options, MasterC
 
 void Console::record_console(const Address& master_address, const Address& http_address) {
   if (http_address.empty()) return;
-  const std::string host = get_address_host(http_address);
-  const bool is_wildcard = host == "0.0.0.0" || host == "::";
-  http_addresses_[master_address] =
-      format_address(is_wildcard ? get_address_host(master_address) : host,
-                     parse_address_port(http_address).value_or(0));
+  const bool is_wildcard =
+      http_address.starts_with("0.0.0.0:") || http_address.starts_with("[::]:");
+  http_addresses_[master_address] = is_wildcard
+                                        ? master_address.substr(0, master_address.rfind(':')) +
+                                              http_address.substr(http_address.rfind(':'))
+                                        : http_address;
 }
 
 HttpResponse Console::list_consoles() {

@@ -233,7 +233,7 @@ void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
   }
 }
 
-pb::TabletHealth Coordinator::update_health() {
+void Coordinator::update_health() {
   const ClusterView& view = term_->view;
   const pb::TabletHealth health = assess_cluster_health(get_catalog(), view);
   term_->is_fully_replicated = health.under_replicated_count() == 0;
@@ -243,7 +243,6 @@ pb::TabletHealth Coordinator::update_health() {
   const auto links = list_broken_links(get_catalog(), view);
   term_->relay_addresses = choose_relay_addresses(get_catalog(), view, links);
   publish_health(environment_.get_metrics(), health, live_count, links.size(), true);
-  return health;
 }
 
 void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,

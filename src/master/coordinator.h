@@ -37,9 +37,6 @@ class Coordinator {
   /// Errors: kNotLeader, kResourceExhausted.
   void wait_until(std::function<bool()> is_satisfied, Duration timeout, CompletionCallback on_done);
   void check_waiters();
-  /// Publishes the health metrics, so that they never lag behind a status that a client has seen.
-  /// Requires leadership.
-  pb::TabletHealth update_health();
 
  private:
   struct Waiter {
@@ -71,6 +68,7 @@ class Coordinator {
   size_t remove_ready_tables();
   void commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets);
   void add_wal_positions(pb::CatalogEntry::UpdateCluster& update);
+  void update_health();
   void finish_waiter(uint64_t waiter_id, Result<void> result);
 
   Environment& environment_;

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 250ms;
 /// A running gateway polls at least every second, also while a lock blocks its replay.
-constexpr Duration kIdleTimeout = 4s;
+constexpr Duration kSilenceTimeout = 4s;
 /// A gateway ends the transactions that block its replay long before this.
 constexpr Duration kStallTimeout = 15s;
 /// The silence of a gateway after which its staged tables are dropped.
@@ -114,26 +114,9 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
     return on_done(make_error(ErrorCode::kResourceExhausted, "{} gateways are registered already",
                               kMaxGatewayCount));
   }
-  if (const Result<void> admitted = check_primary_role(request); !admitted)
-    return on_done(admitted);
   progress.stall_start_time.reset();
   update.set_registered_id(request.reader_id());
-  update.set_primary_name(request.primary_name());
   propose_update(update, std::move(on_done));
-}
-
-Result<void> GatewayRegistry::check_primary_role(const pb::ReadDdlLogRequest& request) {
-  const std::string& name = request.primary_name();
-  const std::string& current_name = get_records().primary_name();
-  if (name.empty() || current_name.empty() || name == current_name) return {};
-  const uint64_t current_id = get_records().primary_reader_id();
-  if (find_gateway(current_id) != nullptr || request.has_served_as_primary()) {
-    if (!request.has_served_as_primary()) primary_request_time_ = loop_.get_monotonic_time();
-    return make_error(ErrorCode::kAlreadyExists, "the primary gateway is {}", current_name);
-  }
-  if (replica_.get_catalog().can_register_primary(name)) return {};
-  return make_error(ErrorCode::kConflict, "the tablets may still serve the primary gateway {}",
-                    current_name);
 }
 
 bool GatewayRegistry::is_generation_outdated(const pb::ReadDdlLogRequest& request) const {
@@ -188,11 +171,8 @@ void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
     } else if (!progress.stall_start_time) {
       progress.stall_start_time = now;
     }
-    const bool is_timed_out = now - progress.contact_time > kIdleTimeout;
-    const bool is_contested = gateway.reader_id() == records.primary_reader_id() &&
-                              primary_request_time_ > progress.contact_time;
-    if ((is_timed_out &&
-         (is_behind || is_contested || records.gateways_size() >= kMaxGatewayCount)) ||
+    const bool is_silent = now - progress.contact_time > kSilenceTimeout;
+    if ((is_silent && (is_behind || records.gateways_size() >= kMaxGatewayCount)) ||
         now - progress.stall_start_time.value_or(now) > kStallTimeout) {
       spdlog::warn("evicting a gateway: reader_id={:016x} position={} required_position={}",
                    gateway.reader_id(), progress.position, required_position_);

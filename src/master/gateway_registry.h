@@ -49,9 +49,6 @@ class GatewayRegistry {
   void check_term();
   Progress& get_progress(uint64_t reader_id);
 
-  /// Fails while a gateway that requests the primary role cannot have it.
-  Result<void> check_primary_role(const pb::ReadDdlLogRequest& request);
-
   void handle_tick();
   void evict_late_gateways(pb::UpdateGateways& update);
   void advance_fence(pb::UpdateGateways& update);
@@ -65,8 +62,6 @@ class GatewayRegistry {
   Term term_;
   std::map<uint64_t, Progress> progress_;
   uint64_t required_position_ = 0;
-  /// When a new gateway last requested the primary role. An idle primary is then evicted.
-  std::optional<MonotonicTime> primary_request_time_;
   bool is_tick_proposal_pending_ = false;
 };
 

@@ -56,7 +56,7 @@ void MasterDiskCheck::listen_to_tablet_servers(ProtobufMethod<Request, Response>
 
 void MasterDiskCheck::observe_positions(const ClaimList& positions) {
   // The first tablet server may have been down too, so the others get their time as well.
-  if (!std::exchange(has_tablet_server_contact_, true)) start_evidence_timer(kEvidenceTimeout);
+  if (!std::exchange(has_heard_tablet_server_, true)) start_evidence_timer(kEvidenceTimeout);
   const bool is_outdated = std::ranges::any_of(positions, [&](const pb::IncarnationClaim& known) {
     return known.server_id() == claim_.server_id() && known.wal_position() > claim_.wal_position();
   });
@@ -97,7 +97,7 @@ bool MasterDiskCheck::has_tablet_server_evidence() const {
   // Without any tablet server a cluster with tables can do nothing, so waiting for one costs
   // nothing. If the other masters have a leader, though, no tablet server comes here.
   return !evidence_timer_ &&
-         (has_tablet_server_contact_ || poll_.get_acceptance_count() * 2 > count_masters() ||
+         (has_heard_tablet_server_ || poll_.get_acceptance_count() * 2 > count_masters() ||
           core_.get_witness().get_catalog_version() == 0);
 }
 

@@ -53,7 +53,7 @@ class MasterDiskCheck {
   /// Lets the RPC handlers outlive this object.
   const std::shared_ptr<MasterDiskCheck*> self_;
   TimerId evidence_timer_;
-  bool has_tablet_server_contact_ = false;
+  bool has_heard_tablet_server_ = false;
   bool is_refused_by_tablet_server_ = false;
 };
 

@@ -296,7 +296,7 @@ bool is_view_complete(const Catalog& catalog, const ClusterView& view) {
   return std::ranges::all_of(catalog.get_servers(), [&](const auto& entry) {
     const auto& [server_id, server] = entry;
     return server.is_replaced() || view.is_server_live(server_id) ||
-           view.get_idle_duration(server_id) >= kReportTimeout;
+           view.get_silence_duration(server_id) >= kReportTimeout;
   });
 }
 

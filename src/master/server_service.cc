@@ -28,17 +28,6 @@ void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
   }
 }
 
-void describe_server_list(const Catalog& catalog, const pb::HeartbeatRequest& request,
-                          pb::HeartbeatResponse& response) {
-  uint64_t hash = 0;
-  for (const auto& [id, server] : catalog.get_servers()) hash = hash_bytes(server.address(), hash);
-  response.set_server_list_hash(hash);
-  if (request.server_list_hash() == hash) return;
-  std::set<Address> addresses;
-  for (const auto& [id, server] : catalog.get_servers()) addresses.insert(server.address());
-  response.mutable_server_addresses()->Add(addresses.begin(), addresses.end());
-}
-
 }  // namespace
 
 ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
@@ -86,10 +75,9 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version) {
     }
     core_.get_environment().abort_process(
         {ErrorCode::kCorruption,
-         fmt::format(
-             "the masters' disks are older than the tablet servers': a tablet server has "
-             "seen catalog version {} and the masters have {}; see docs/guide/operations.md",
-             catalog_version, replica_.get_catalog().get_version())});
+         fmt::format("the masters' disks are older than the tablet servers': a tablet server has "
+                     "seen catalog version {} and the masters have {}; see docs/operations.md",
+                     catalog_version, replica_.get_catalog().get_version())});
   });
 }
 
@@ -174,7 +162,6 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
                                           coordinator_.get_relay_addresses().end());
-  describe_server_list(catalog, request, response);
   describe_masters(response);
   reply(response);
 }
@@ -208,7 +195,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
   describe_waiting_replicas(catalog, view, response);
-  *response.mutable_health() = coordinator_.update_health();
+  *response.mutable_health() = assess_cluster_health(catalog, view);
   describe_links(catalog, view, core_.get_options().get_advertised_address(),
                  core_.get_host().get_peers(), response);
   describe_gateways(view, coordinator_.get_options(), response);

@@ -165,12 +165,6 @@ Result<void> alter_column(Schema& schema, const pb::TableChange& change) {
   } else if (change.has_rename_column()) {
     ASSIGN_OR_RETURN(const auto column, find_column(schema, change.rename_column().name()));
     column->name = change.rename_column().new_name();
-  } else if (change.has_add_column_index()) {
-    ASSIGN_OR_RETURN(const auto column, find_column(schema, change.add_column_index()));
-    column->is_indexed = true;
-  } else if (change.has_drop_column_index()) {
-    ASSIGN_OR_RETURN(const auto column, find_column(schema, change.drop_column_index()));
-    column->is_indexed = false;
   } else {
     ASSIGN_OR_RETURN(const auto column, find_column(schema, change.make_column_nullable()));
     column->is_nullable = true;
@@ -194,8 +188,6 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
     case pb::TableChange::kDropColumn:
     case pb::TableChange::kRenameColumn:
     case pb::TableChange::kMakeColumnNullable:
-    case pb::TableChange::kAddColumnIndex:
-    case pb::TableChange::kDropColumnIndex:
       return alter_column(schema, change);
     case pb::TableChange::kAddRange:
       RETURN_IF_ERROR(validate_range(definition, schema, change.add_range()));
@@ -251,7 +243,7 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
   RETURN_IF_ERROR(validate_schema(schema));
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.
-  schema.version += change.skips_version() ? 2 : 1;
+  ++schema.version;
   definition.set_schema(encode_schema(schema));
   if (change.has_set_sql_rules()) definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {

@@ -39,8 +39,6 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
   gate.register_handler(kResolveTransactionMethod, kLeader, *this,
                         &TableService::resolve_transaction);
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
-  gate.register_handler(kLocateTabletsMethod, kConfirmedLeader, *this,
-                        &TableService::locate_tablets);
   gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
   gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
   gate.register_handler(kUpdateSequenceMethod, kLeader, *this, &TableService::update_sequence);
@@ -198,20 +196,6 @@ void TableService::get_table(const pb::GetTableRequest& request,
           return describe_table(replica_.get_catalog(), coordinator_.get_view(), *table);
         }));
       });
-}
-
-void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
-                                  Reply<pb::LocateTabletsResponse> reply) {
-  const Catalog& catalog = replica_.get_catalog();
-  pb::LocateTabletsResponse response;
-  for (const uint64_t tablet_id : request.tablet_ids()) {
-    const auto tablet = catalog.get_tablets().find({tablet_id});
-    if (tablet == catalog.get_tablets().end()) continue;
-    pb::TabletLocation& location = *response.add_tablets();
-    location.set_tablet_id(tablet_id);
-    *location.mutable_replicas() = tablet->second.membership().members();
-  }
-  reply(response);
 }
 
 void TableService::list_tables(const pb::ListTablesRequest& request,

@@ -20,8 +20,6 @@ class TableService {
   void resolve_transaction(const pb::ResolveTransactionRequest& request,
                            Reply<pb::ResolveTransactionResponse> reply);
   void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
-  void locate_tablets(const pb::LocateTabletsRequest& request,
-                      Reply<pb::LocateTabletsResponse> reply);
   void list_tables(const pb::ListTablesRequest& request, Reply<pb::ListTablesResponse> reply);
   void read_ddl_log(const pb::ReadDdlLogRequest& request, Reply<pb::ReadDdlLogResponse> reply);
   void update_sequence(const pb::UpdateSequenceRequest& request,

@@ -27,10 +27,6 @@ void visit_fields(auto& codec, MessageOf<TabletError> auto& value) {
   codec.code_fields(value.tablet_id, value.error, value.leader_id, value.leader_address,
                     value.retry_delay);
 }
-void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
-  codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
-                    value.plan, value.tablets);
-}
 
 constexpr ErrorCode get_last_value(ErrorCode) { return ErrorCode::kStaleCatalog; }
 constexpr WriteStatus get_last_value(WriteStatus) { return WriteStatus::kForgotten; }

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "io/backoff.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -17,7 +16,8 @@ using namespace std::chrono_literals;
 /// a slow master is still reached.
 constexpr Duration kInitialAttemptTimeout = 1s;
 constexpr Duration kMaxAttemptTimeout = 8s;
-constexpr Backoff<Duration> kBackoff{5ms, 200ms};
+constexpr Duration kInitialRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
 
 bool is_ambiguous(ErrorCode code) {
   return code == ErrorCode::kConnectionLost || code == ErrorCode::kTimedOut ||
@@ -38,7 +38,7 @@ struct MasterClient::Call {
   Duration server_wait;
   RpcCallback on_response;
   Duration attempt_timeout = kInitialAttemptTimeout;
-  Duration retry_delay{};
+  Duration retry_delay = kInitialRetryDelay;
   size_t attempt_count = 0;
   size_t timeout_count = 0;
   bool may_have_effect = false;
@@ -116,7 +116,7 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
     }
     Duration delay{};
     if (++call.attempt_count % addresses_.size() == 0) {
-      delay = call.retry_delay = kBackoff.get_next_delay(call.retry_delay);
+      delay = std::exchange(call.retry_delay, std::min(call.retry_delay * 2, kMaxRetryDelay));
     }
     EventLoop& loop = environment_.get_loop();
     if (loop.get_monotonic_time() + delay < call.deadline) {

@@ -54,8 +54,6 @@ inline constexpr ProtobufMethod<pb::ReadSequencesRequest, pb::ReadSequencesRespo
     kReadSequencesMethod{{221}, PeerRole::kReadOnly};
 inline constexpr ProtobufMethod<pb::ResolveTransactionRequest, pb::ResolveTransactionResponse>
     kResolveTransactionMethod{{222}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsResponse>
-    kLocateTabletsMethod{{225}, PeerRole::kServer};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

@@ -8,12 +8,6 @@ namespace nyala {
 
 constexpr TransactionStep get_last_value(TransactionStep) { return TransactionStep::kPing; }
 constexpr TransactionState get_last_value(TransactionState) { return TransactionState::kUnknown; }
-constexpr bool is_valid_value(CommitScope scope) { return scope <= CommitScope::kOneTable; }
-
-void code_scope(auto& codec, auto& value) {
-  codec.code_fields(value.scope);
-  if (value.scope == CommitScope::kSchemaChange) codec.code_fields(value.interim_schema);
-}
 
 void visit_fields(auto& codec, MessageOf<TransactionId> auto& value) {
   codec.code_fields(value.coordinator_id, value.sequence);
@@ -28,15 +22,14 @@ void visit_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<TabletStep> auto& value) {
   codec.code_fields(value.tablet_id, value.schema_version, value.staged_chunk_count,
-                    value.operations, value.participants);
-  code_scope(codec, value);
+                    value.operations, value.participants, value.is_removed_by_commit);
 }
 void visit_fields(auto& codec, MessageOf<RowRejection> auto& value) {
   codec.code_fields(value.batch_index, value.key, value.outcome);
 }
 void visit_fields(auto& codec, MessageOf<TransactionReply> auto& value) {
-  codec.code_fields(value.state, value.timestamp, value.rejection, value.error,
-                    value.queue_position, value.outcome_counts, value.outcomes);
+  codec.code_fields(value.state, value.timestamp, value.rejection, value.error, value.is_contended,
+                    value.outcome_counts, value.outcomes);
   codec.require_condition(value.outcome_counts.size() <= OutcomeCounts::kOutcomeLimit);
 }
 

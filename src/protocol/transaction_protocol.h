@@ -1,5 +1,5 @@
-// The messages of atomic commits. docs/internals/transactions.md describes the protocol, and
-// docs/internals/formats/tablet-protocol.md the bytes.
+// The messages of atomic commits. docs/transactions.md describes the protocol, and
+// docs/formats/tablet-protocol.md the bytes.
 #pragma once
 
 #include <optional>
@@ -75,23 +75,6 @@ constexpr RpcMethod get_step_method(const TransactionHeader& header) {
   return is_recovery ? kRecoveryMethod : kDecisionMethod;
 }
 
-/// What a commit changes besides the rows of one participant. The values are part of the wire, log
-/// and file formats: append only.
-enum class CommitScope : uint8_t {
-  kAnyTables,
-  /// The tablet serves nothing from the commit timestamp on.
-  kTabletRemoval,
-  /// The tablet gets a schema from make_interim_schema, under which the operations are valid.
-  kSchemaChange,
-  /// Nothing outside the tablets that the participant's table has.
-  kOneTable,
-};
-
-/// True if the decision must be in the catalog, and the vote locks all keys.
-constexpr bool changes_tablet(CommitScope scope) {
-  return scope == CommitScope::kTabletRemoval || scope == CommitScope::kSchemaChange;
-}
-
 /// What is particular to one tablet.
 struct TabletStep {
   TabletId tablet_id;
@@ -102,10 +85,8 @@ struct TabletStep {
   SharedBytes operations;
   /// For kPrepare, an encoded ParticipantList. Empty if the decision is in the catalog.
   SharedBytes participants;
-  /// For kPrepare, and kSchemaChange also for kStage.
-  CommitScope scope{};
-  /// With kSchemaChange. Encoded.
-  SharedBytes interim_schema;
+  /// For kPrepare: the tablet serves nothing from the commit timestamp on.
+  bool is_removed_by_commit = false;
 };
 
 struct TransactionRequest {
@@ -139,9 +120,8 @@ struct TransactionReply {
   /// error. kConflict means that another attempt may succeed.
   std::optional<RowRejection> rejection;
   std::optional<Error> error;
-  /// After kAbort with a reservation: zero if a vote on its keys could pass now. Otherwise one more
-  /// than the number of older reservations that exclude it.
-  uint32_t queue_position = 0;
+  /// After kAbort with a reservation: older work on the reserved keys is unfinished.
+  bool is_contended = false;
   /// After the execution: the number of rows by the value of their outcome, and the outcome of each
   /// row with reports_row_outcomes.
   std::vector<uint64_t> outcome_counts;

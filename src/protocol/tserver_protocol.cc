@@ -30,15 +30,13 @@ void visit_fields(auto& codec, MessageOf<LatestSnapshotResponse> auto& value) {
 }
 constexpr VoterRole get_last_value(VoterRole) { return VoterRole::kLeader; }
 void visit_fields(auto& codec, MessageOf<VoterStateRequest> auto& value) {
-  codec.code_fields(value.tablets, value.covers_whole_tables);
+  codec.code_fields(value.tablets);
 }
 void visit_fields(auto& codec, MessageOf<TabletVoter> auto& value) {
   codec.code_fields(value.role, value.voter_count, value.configuration_index, value.term);
 }
 void visit_fields(auto& codec, MessageOf<VoterStateResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.server_id, value.is_overloaded, value.voters,
-                    value.last_visible_time, value.first_unexecuted_time, value.last_committed_time,
-                    value.first_uncommitted_time);
+  codec.code_fields(value.server_clock, value.server_id, value.is_overloaded, value.voters);
 }
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
   codec.code_fields(value.timeout, value.lease_id, value.timestamp, value.duration, value.tablets);
@@ -46,14 +44,14 @@ void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseResponse> auto& value) {
   codec.code_fields(value.server_clock, value.errors);
 }
-void visit_fields(auto& codec, MessageOf<ReadTiming> auto& value) {
-  codec.code_fields(value.snapshot_wait, value.queue_wait, value.scan_time, value.cpu_time,
-                    value.page_load_time, value.delays.loop_lag, value.delays.sync_time,
-                    value.delays.cpu_wait, value.delays.stolen_cpu);
+void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
+  codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
+                    value.plan, value.tablets);
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
-                    value.partial_result, value.catalog_commit_time, value.timing);
+                    value.partial_result, value.catalog_commit_time, value.snapshot_wait,
+                    value.queue_wait, value.scan_time);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes);
@@ -88,22 +86,18 @@ size_t estimate_encoded_size(const WriteRequest& request) {
 constexpr uint8_t kRestartableFlag = 1;
 constexpr uint8_t kFingerprintFlag = 2;
 constexpr uint8_t kBindingFlag = 4;
-constexpr uint8_t kMergedFlag = 8;
 
 void write_identity(ByteWriter& writer, const WriteIdentity& identity) {
   writer.write_fixed(identity.client_id.value);
   writer.write_fixed(identity.first_attempt.value);
-  writer.write_fixed(static_cast<uint8_t>(
-      identity.is_restartable * kRestartableFlag | (identity.fingerprint != 0) * kFingerprintFlag |
-      identity.is_binding * kBindingFlag | (identity.last_merged_sequence != 0) * kMergedFlag));
+  writer.write_fixed(static_cast<uint8_t>(identity.is_restartable * kRestartableFlag |
+                                          (identity.fingerprint != 0) * kFingerprintFlag |
+                                          identity.is_binding * kBindingFlag));
   if (identity.fingerprint != 0) writer.write_fixed(identity.fingerprint);
   writer.write_varint(identity.sequence);
   writer.write_varint(identity.sequence - identity.lowest_unfinished_sequence);
   writer.write_varint(
       identity.predecessor_sequence == 0 ? 0 : identity.sequence - identity.predecessor_sequence);
-  if (identity.last_merged_sequence != 0) {
-    writer.write_varint(identity.last_merged_sequence - identity.sequence);
-  }
 }
 
 WriteIdentity read_identity(ByteReader& reader) {
@@ -117,12 +111,7 @@ WriteIdentity read_identity(ByteReader& reader) {
   identity.sequence = reader.read_varint();
   const uint64_t unfinished_distance = reader.read_varint();
   const uint64_t predecessor_distance = reader.read_varint();
-  const bool is_merged = (flags & kMergedFlag) != 0;
-  if (is_merged) identity.last_merged_sequence = identity.sequence + reader.read_varint();
-  if (!identity.client_id ||
-      (is_merged &&
-       (identity.is_restartable || identity.last_merged_sequence <= identity.sequence)) ||
-      (identity.is_binding && identity.fingerprint == 0) ||
+  if (!identity.client_id || (identity.is_binding && identity.fingerprint == 0) ||
       (identity.fingerprint != 0 && !identity.is_restartable) ||
       identity.first_attempt > kMaxTimestamp || unfinished_distance > identity.sequence ||
       predecessor_distance >= identity.sequence) {

@@ -1,5 +1,4 @@
-// The messages between clients and tablet servers. docs/internals/formats/tablet-protocol.md has
-// the bytes.
+// The messages between clients and tablet servers. docs/formats/tablet-protocol.md has the bytes.
 //
 // A request names tablets, and its response accounts for each of them exactly once. An RPC error
 // applies to the whole request. Every response carries the server's hybrid logical clock.
@@ -7,7 +6,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <algorithm>
 #include <chrono>
 #include <optional>
 #include <string>
@@ -79,12 +77,7 @@ struct WriteIdentity {
   bool is_binding = false;
   /// A nonzero hash of the whole submission if is_restartable. Zero in the logs of version 0.2.0.
   uint64_t fingerprint = 0;
-  /// Nonzero if the rows of the client's next writes to this tablet follow, through this sequence.
-  /// Each of the merged writes is retried alone, and then gets the result of all if they applied.
-  /// Requires that is_restartable is false.
-  uint64_t last_merged_sequence = 0;
 
-  uint64_t get_last_sequence() const { return std::max(sequence, last_merged_sequence); }
   friend bool operator==(const WriteIdentity&, const WriteIdentity&) = default;
 };
 
@@ -158,9 +151,6 @@ struct LatestSnapshotResponse {
 
 struct VoterStateRequest {
   std::vector<TabletId> tablets;
-  /// The client asks all tablets of their tables, and so all participants of a transaction within
-  /// one of these. A leader then does not wait for the decision of such a transaction.
-  bool covers_whole_tables = false;
 };
 
 /// The values are part of the wire format: append only.
@@ -189,13 +179,6 @@ struct VoterStateResponse {
   bool is_overloaded = false;
   /// One per tablet, in request order.
   std::vector<TabletVoter> voters;
-  /// With covers_whole_tables, over the tablets with kLeader: a timestamp that covers all that they
-  /// may have shown, and the first at which a scan would have to wait.
-  Timestamp last_visible_time;
-  Timestamp first_unexecuted_time = kMaxTimestamp;
-  /// Over the same tablets: a bound on their committed entries, and their first other entry.
-  Timestamp last_committed_time;
-  Timestamp first_uncommitted_time = kMaxTimestamp;
 };
 
 inline constexpr Duration kMaxLeaseDuration = std::chrono::minutes(10);
@@ -254,7 +237,10 @@ struct ScanResponse {
   /// The latest commit timestamp of a transaction with DDL on these tablets. A gateway must not
   /// show its rows under an older catalog.
   Timestamp catalog_commit_time;
-  ReadTiming timing;
+  /// The server's time: until the snapshot was safe, then until a thread began, and from then on.
+  Duration snapshot_wait{};
+  Duration queue_wait{};
+  Duration scan_time{};
 };
 
 /// Reads the next rows of a row stream. The server keeps no state between requests.

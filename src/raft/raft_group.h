@@ -13,7 +13,6 @@
 #include <variant>
 #include <vector>
 
-#include "raft/disk_evidence.h"
 #include "raft/raft_log.h"
 #include "raft/raft_message.h"
 
@@ -152,9 +151,9 @@ class RaftGroup {
   /// Asks the leader for a transfer to this replica.
   void request_leadership();
 
-  /// Sets HardState::is_unverified without persisting it, unless the group has no other member and
-  /// there is no `evidence`. Requires that no message has been handled.
-  void begin_verification(DiskEvidence evidence);
+  /// Sets HardState::is_unverified without persisting it, unless no other voter exists. Requires
+  /// that no message has been handled.
+  void begin_verification();
   /// The driver calls it periodically while unverified. Voters that have responded are asked again
   /// less often, in case the configuration has changed.
   void repeat_state_requests(bool includes_responders);
@@ -312,7 +311,7 @@ class RaftGroup {
   static bool is_irrevocable(const Configuration& configuration,
                              std::span<const MemberState* const> holders);
   /// Returns the other servers whose kStateResponse is needed.
-  std::set<ServerId> list_required_members() const;
+  std::set<ServerId> list_required_voters() const;
   bool has_verification_quorum() const;
   void advance_verification();
   void finish_verification();

@@ -23,12 +23,8 @@ Configuration decode_optional_configuration(std::string_view encoded) {
 
 }  // namespace
 
-void RaftGroup::begin_verification(DiskEvidence evidence) {
-  const bool is_sole_member =
-      !get_configuration().members.empty() && list_required_members().empty();
-  // Otherwise such a replica would wait for the operator after every reboot.
-  if (is_sole_member && evidence == DiskEvidence::kNone) return;
-  hard_state_.is_unverified = true;
+void RaftGroup::begin_verification() {
+  if (!has_verification_quorum()) hard_state_.is_unverified = true;
 }
 
 bool RaftGroup::is_waiting() const {
@@ -131,7 +127,7 @@ bool RaftGroup::is_irrevocable(const Configuration& configuration,
   });
 }
 
-std::set<ServerId> RaftGroup::list_required_members() const {
+std::set<ServerId> RaftGroup::list_required_voters() const {
   const Configuration& newest = find_newest_configuration();
   const MemberState own_state = get_own_state();
   std::vector<const Configuration*> configurations{&newest, &own_state.configuration};
@@ -147,17 +143,13 @@ std::set<ServerId> RaftGroup::list_required_members() const {
   // While a removal can be overwritten, the removed voter can lead under the previous
   // configuration.
   if (is_irrevocable(newest, holders)) configurations.resize(1);
-  std::set<ServerId> member_ids;
+  std::set<ServerId> voter_ids;
   for (const Configuration* configuration : configurations) {
-    // This replica and a learner that it has promoted can then be a majority by themselves.
-    const bool includes_learners =
-        configuration->count_voters() <= 2 && configuration->has_voter(server_id_);
     for (const Member& member : configuration->members) {
-      if (member.is_voter || includes_learners) member_ids.insert(member.server_id);
+      if (member.is_voter && member.server_id != server_id_) voter_ids.insert(member.server_id);
     }
   }
-  member_ids.erase(server_id_);
-  return member_ids;
+  return voter_ids;
 }
 
 bool RaftGroup::has_verification_quorum() const {
@@ -170,11 +162,8 @@ bool RaftGroup::has_verification_quorum() const {
   }
   // A responder has discarded entries that no known log has, and they may have added voters.
   if (vote_floor > last_id && !ignores_down_voters_) return false;
-  const std::set<ServerId> required_ids = list_required_members();
-  // The disk of a sole member is unverified only if it is known to be old.
-  if (required_ids.empty()) return ignores_down_voters_;
   // A majority is not enough: a missing voter may still count a forgotten vote or acknowledgement.
-  return std::ranges::all_of(required_ids, [&](ServerId server_id) {
+  return std::ranges::all_of(list_required_voters(), [&](ServerId server_id) {
     return member_states_.contains(server_id) ||
            (ignores_down_voters_ && !driver_.is_peer_up(server_id));
   });
@@ -182,7 +171,7 @@ bool RaftGroup::has_verification_quorum() const {
 
 void RaftGroup::advance_verification() {
   if (has_verification_quorum()) return finish_verification();
-  for (const ServerId server_id : list_required_members()) send_state_request(server_id);
+  for (const ServerId server_id : list_required_voters()) send_state_request(server_id);
 }
 
 void RaftGroup::finish_verification() {
@@ -193,12 +182,7 @@ void RaftGroup::finish_verification() {
   for (const auto& [server_id, state] : std::exchange(member_states_, {})) {
     if (state.term > get_term()) advance_term(state.term);
     if (ignores_down_voters_ && !driver_.is_peer_up(server_id)) continue;
-    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.vote_floor);
-    // After a power loss a learner can have the longest log, with which nobody could campaign. No
-    // entry has committed by its acknowledgement (see advance_commit_index).
-    const Member* member = state.configuration.find_member(server_id);
-    if (member != nullptr && !member->is_voter) continue;
-    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.last_id);
+    hard_state_.vote_floor = std::max({hard_state_.vote_floor, state.last_id, state.vote_floor});
   }
   requested_ids_.clear();
   ignores_down_voters_ = false;

@@ -81,7 +81,7 @@ class Server final : public RaftDriver {
   void restore_image() {
     durable_ = image_;
     restart_group();
-    group_->begin_verification(DiskEvidence::kNone);
+    group_->begin_verification();
   }
 
   void sync_state() {

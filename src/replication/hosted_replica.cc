@@ -24,11 +24,11 @@ constexpr uint64_t kTicksPerApply = 3;
 constexpr uint64_t kReservedWalBytes = 32 << 10;
 constexpr size_t kMaxReservedAppendBytes = 1 << 10;
 
-RaftOptions choose_raft_options(Environment& environment, const ReplicaHostOptions& options) {
-  const uint64_t nonce = environment.get_random().draw_uint64();
-  if (!environment.should_inject_fault("replication.small_appends")) {
-    return {.max_append_bytes = options.max_peer_queue_bytes / 4,
-            .max_unacknowledged_bytes = 2 * options.max_peer_queue_bytes,
+RaftOptions choose_raft_options(HostContext& context) {
+  const uint64_t nonce = context.environment.get_random().draw_uint64();
+  if (!context.environment.should_inject_fault("replication.small_appends")) {
+    return {.max_append_bytes = context.options.max_peer_queue_bytes / 4,
+            .max_unacknowledged_bytes = 2 * context.options.max_peer_queue_bytes,
             .state_request_nonce = nonce};
   }
   return {.max_append_bytes = 1,
@@ -39,29 +39,19 @@ RaftOptions choose_raft_options(Environment& environment, const ReplicaHostOptio
 
 }  // namespace
 
-HostedReplica::HostedReplica(const ReplicaDependencies& dependencies, RecoveredReplica recovered)
-    : owner_(dependencies.owner),
-      environment_(dependencies.environment),
-      loop_(environment_.get_loop()),
-      options_(dependencies.options),
-      factory_(dependencies.factory),
-      wal_(dependencies.wal),
-      clock_(dependencies.clock),
-      scheduler_(dependencies.scheduler),
-      transport_(dependencies.transport),
-      directories_(dependencies.directories),
-      copy_target_(dependencies.copy_target),
-      log_appliers_(dependencies.log_appliers),
+HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
+                             RecoveredReplica recovered)
+    : context_(context),
+      copy_target_(copy_target),
       tablet_id_(recovered.record.tablet_id),
       directory_id_(recovered.record.directory_id),
       record_position_(recovered.record_position),
-      store_(dependencies.log_stores, tablet_id_, recovered.record.base.index,
+      store_(context, tablet_id_, recovered.record.base.index,
              std::move(recovered.entry_positions)),
-      group_(*this, options_.server_id, recovered.record.hard_state, std::move(recovered.log),
-             recovered.record.state == StoredState::kPresent,
-             choose_raft_options(environment_, options_)),
-      election_timer_(environment_, options_, transport_, tablet_id_, group_,
-                      [this] { start_campaign(); }),
+      group_(*this, context.options.server_id, recovered.record.hard_state,
+             std::move(recovered.log), recovered.record.state == StoredState::kPresent,
+             choose_raft_options(context)),
+      election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }),
       phase_(recovered.record.state),
       last_barrier_index_(group_.get_log().get_last_index()) {
   group_.set_may_campaign(false);
@@ -77,10 +67,10 @@ LeaderHint HostedReplica::get_leader_hint() const {
   const ServerId leader_id = is_leader() && group_.get_transfer_target()
                                  ? group_.get_transfer_target()
                                  : group_.get_leader_id();
-  return {
-      leader_id,
-      leader_id == options_.server_id ? options_.address : transport_.get_peer_address(leader_id),
-      get_term()};
+  return {leader_id,
+          leader_id == context_.options.server_id ? context_.options.address
+                                                  : context_.transport->get_peer_address(leader_id),
+          get_term()};
 }
 
 ReplicaStatus HostedReplica::get_status() const {
@@ -113,7 +103,7 @@ VoterState HostedReplica::get_voter_state() const {
   if (!has_leader() || !group_.has_data() || group_.is_unverified() ||
       log.get_last_id() < group_.get_hard_state().vote_floor ||
       configuration.index > group_.get_commit_index() ||
-      !configuration.has_voter(options_.server_id)) {
+      !configuration.has_voter(context_.options.server_id)) {
     return {};
   }
   return {.voter_count = static_cast<uint32_t>(configuration.count_voters()),
@@ -131,10 +121,10 @@ Result<void> HostedReplica::check_leadership() const {
 }
 
 Result<void> HostedReplica::check_proposal_capacity() const {
-  if (owner_.is_disk_full() || needs_full_voters()) {
+  if (context_.is_disk_full() || needs_full_voters()) {
     return make_error(ErrorCode::kDiskFull,
                       "the disk of server={} or of the followers of tablet_id={} is full",
-                      options_.address, tablet_id_);
+                      context_.options.address, tablet_id_);
   }
   return get_applier()->check_proposal_capacity();
 }
@@ -148,13 +138,13 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
                       size_bytes, kMaxEntryBytes);
   }
   if (proposal_class == ProposalClass::kNormal) RETURN_IF_ERROR(check_proposal_capacity());
-  if (const uint64_t step_count = clock_.get_step_count();
+  if (const uint64_t step_count = context_.clock->get_step_count();
       std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
     group_.append_no_op();
   }
   const LogPosition position = group_.append_command(std::move(payload));
   get_applier()->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
   return position;
 }
 
@@ -162,15 +152,15 @@ void HostedReplica::change_configuration(const ConfigurationChange& change,
                                          CompletionCallback on_done) {
   const Result<LogIndex> index =
       check_leadership().and_then([&] { return group_.change_configuration(change); });
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
   if (index) return get_applier()->add_proposal(*index, 0, std::move(on_done));
-  scheduler_.defer_error(index.error(), std::move(on_done));
+  context_.defer_error(index.error(), std::move(on_done));
 }
 
 void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback on_done) {
   const LogIndex actual_index = get_status().configuration.index;
   if (actual_index != expected_index || group_.get_leader_id()) {
-    return scheduler_.defer_error(
+    return context_.defer_error(
         make_error(ErrorCode::kConflict,
                    "tablet_id={} has a leader or another configuration: leader_id={} "
                    "expected_index={} actual_index={}",
@@ -178,13 +168,14 @@ void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback
             .error(),
         std::move(on_done));
   }
-  get_applier()->add_proposal(group_.force_sole_voter(options_.address), 0, std::move(on_done));
-  scheduler_.schedule_worker(*this);
+  get_applier()->add_proposal(group_.force_sole_voter(context_.options.address), 0,
+                              std::move(on_done));
+  context_.schedule_worker(*this);
 }
 
 Result<void> HostedReplica::transfer_leadership(ServerId target) {
   RETURN_IF_ERROR(check_leadership());
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
   return group_.start_transfer(target);
 }
 
@@ -193,13 +184,14 @@ void HostedReplica::report_applied(LogIndex index) {
 }
 
 bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
-  if (!wal_.is_disk_full() || append.term != get_term()) return true;
+  if (!context_.wal->is_disk_full() || append.term != get_term()) return true;
   size_t size_bytes = 0;
   for (const LogEntry& entry : append.entries) size_bytes += get_charged_bytes(entry);
   // A later append would be rejected, and the leader would send the dropped one again at once.
   const bool follows_gap = dropped_append_ && dropped_append_->term == append.term;
-  if (!follows_gap && (size_bytes <= kMaxReservedAppendBytes ||
-                       size_bytes + kReservedWalBytes <= wal_.get_allocated_free_bytes())) {
+  if (!follows_gap &&
+      (size_bytes <= kMaxReservedAppendBytes ||
+       size_bytes + kReservedWalBytes <= context_.wal->get_allocated_free_bytes())) {
     return true;
   }
   dropped_append_ = {
@@ -211,7 +203,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   if (phase_.is_in<phase::Dropped>()) return;
   if (!message.entries.empty() && !admit_append(sender, message)) return;
   group_.handle_message(sender, message);
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
   if (group_.is_unverified()) return;
   switch (message.kind) {
     case MessageKind::kCopyOffer:
@@ -230,10 +222,10 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
 }
 
 void HostedReplica::handle_peer_down(ServerId server_id) {
-  if (is_leader() || group_.get_leader_id() == server_id) scheduler_.schedule_worker(*this);
+  if (is_leader() || group_.get_leader_id() == server_id) context_.schedule_worker(*this);
   if (group_.get_leader_id() == server_id) {
     // The clients' backlog goes to the winner of the election before a successor takes over.
-    next_transfer_tick_ = scheduler_.get_tick_count() + kTicksPerFailureTimeout;
+    next_transfer_tick_ = context_.tick_count + kTicksPerFailureTimeout;
   }
   group_.handle_peer_down(server_id);
 }
@@ -241,13 +233,13 @@ void HostedReplica::handle_peer_down(ServerId server_id) {
 void HostedReplica::handle_peer_up(ServerId server_id) {
   if (group_.get_configuration().find_member(server_id) == nullptr) return;
   group_.handle_peer_up(server_id);
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
 }
 
 void HostedReplica::update_durable_index() {
   const LogIndex durable_index = store_.get_durable_index();
   if (durable_index != group_.get_durable_index()) group_.set_durable_index(durable_index);
-  if (durable_index < group_.get_log().get_last_index()) scheduler_.schedule_after_sync(*this);
+  if (durable_index < group_.get_log().get_last_index()) context_.schedule_after_sync(*this);
 }
 
 // Nothing waits for a follower's apply, so it applies several entries together: the first one
@@ -263,7 +255,7 @@ void HostedReplica::process_work() {
   if (is_running() && is_apply_due()) get_applier()->process_entries();
   is_apply_tick_ = false;
   group_.flush_messages();
-  if (is_leader() && group_.awaits_chosen_followers()) scheduler_.schedule_hedge(*this);
+  if (is_leader() && group_.awaits_chosen_followers()) context_.schedule_hedge(*this);
   if (is_running()) get_read_waiters()->process_waiters();
   election_timer_.cancel_if_led();
   evict_entries();
@@ -273,25 +265,25 @@ void HostedReplica::process_work() {
 void HostedReplica::handle_hedge_timeout() {
   if (!is_leader() || !group_.awaits_chosen_followers()) return;
   group_.hedge_majority();
-  scheduler_.schedule_hedge(*this);
+  context_.schedule_hedge(*this);
 }
 
 void HostedReplica::evict_entries() {
-  const size_t host_bytes = owner_.get_cached_bytes();
+  const ReplicaHostOptions& options = context_.options;
   const RaftLog& log = group_.get_log();
   LogIndex index = get_applier() ? get_applier()->get_delivered_index() : log.get_last_index();
-  if (host_bytes > options_.log_cache_bytes + options_.max_unapplied_bytes) {
+  if (context_.cached_bytes > options.log_cache_bytes + options.max_unapplied_bytes) {
     index = log.get_last_index();
-  } else if (is_leader() && host_bytes <= options_.log_cache_bytes) {
+  } else if (is_leader() && context_.cached_bytes <= options.log_cache_bytes) {
     for (const Progress& progress : group_.get_progress()) {
-      if (progress.next_index <= index && progress.server_id != options_.server_id &&
+      if (progress.next_index <= index && progress.server_id != options.server_id &&
           progress.mode == Progress::Mode::kReplicating && is_peer_up(progress.server_id)) {
         index = progress.next_index - 1;
       }
     }
   }
   group_.evict_through(index);
-  owner_.update_cached_bytes(accounted_cached_bytes_, log.get_cached_bytes());
+  context_.cached_bytes += log.get_cached_bytes() - accounted_cached_bytes_;
   accounted_cached_bytes_ = log.get_cached_bytes();
 }
 
@@ -320,17 +312,17 @@ void HostedReplica::report_status_change() {
   const StatusSummary previous = std::exchange(reported_status_, status);
   if (status.latest_configuration_index != previous.latest_configuration_index ||
       status.term != previous.term) {
-    owner_.handle_configuration_change();
+    context_.are_members_changed = true;
   }
   if (is_leader() && (status.term != previous.term || status.leader_id != previous.leader_id)) {
-    owner_.record_election();
+    context_.elections_won.Increment();
   }
-  if (options_.on_status_change) options_.on_status_change(tablet_id_);
+  if (context_.options.on_status_change) context_.options.on_status_change(tablet_id_);
 }
 
 void HostedReplica::handle_tick() {
   if (auto* failed = phase_.find_phase<phase::Failed>()) reopen_if_due(*failed);
-  if (dropped_append_ && !wal_.is_disk_full()) {
+  if (dropped_append_ && !context_.wal->is_disk_full()) {
     // The rejection of this probe has the leader send the entries again.
     const DroppedAppend dropped = *std::exchange(dropped_append_, std::nullopt);
     if (dropped.term == get_term() && dropped.sender == group_.get_leader_id()) {
@@ -344,37 +336,35 @@ void HostedReplica::handle_tick() {
     handle_leader_tick();
   } else {
     quorumless_tick_count_ = transfer_tick_count_ = 0;
-    is_apply_tick_ = (scheduler_.get_tick_count() + tablet_id_.value) % kTicksPerApply == 0 &&
+    is_apply_tick_ = (context_.tick_count + tablet_id_.value) % kTicksPerApply == 0 &&
                      is_running() &&
                      get_applier()->get_delivered_index() < group_.get_commit_index();
-    if (is_apply_tick_) scheduler_.schedule_worker(*this);
+    if (is_apply_tick_) context_.schedule_worker(*this);
   }
 }
 
 void HostedReplica::handle_leader_tick() {
   quorumless_tick_count_ = group_.has_quorum() ? 0 : quorumless_tick_count_ + 1;
-  const bool yields_leadership = transport_.is_saturated() &&
-                                 scheduler_.get_tick_count() >= next_transfer_tick_ &&
-                                 has_fast_majority();
-  if (yields_leadership)
-    next_transfer_tick_ = scheduler_.get_tick_count() + kTicksPerTransferAttempt;
+  const bool yields_leadership = context_.transport->is_saturated() &&
+                                 context_.tick_count >= next_transfer_tick_ && has_fast_majority();
+  if (yields_leadership) next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
   if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership) {
     group_.step_down();
-    return scheduler_.schedule_worker(*this);
+    return context_.schedule_worker(*this);
   }
   transfer_tick_count_ = group_.get_transfer_target() ? transfer_tick_count_ + 1 : 0;
   if (transfer_tick_count_ > kMaxTransferTicks) {
     group_.abort_transfer();
     transfer_tick_count_ = 0;
   }
-  if (std::exchange(has_withheld_entries_, false)) scheduler_.schedule_worker(*this);
+  if (std::exchange(has_withheld_entries_, false)) context_.schedule_worker(*this);
   choose_quorum();
   group_.send_commit_index();
-  if (scheduler_.get_tick_count() % kTicksPerCopyOffer == 0) group_.send_copy_offers();
-  if (owner_.is_disk_full() && scheduler_.get_tick_count() >= next_transfer_tick_) {
-    next_transfer_tick_ = scheduler_.get_tick_count() + kTicksPerTransferAttempt;
+  if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
+  if (context_.is_disk_full() && context_.tick_count >= next_transfer_tick_) {
+    next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
     for (const Progress& progress : group_.get_progress()) {
-      if (!transport_.is_peer_disk_full(progress.server_id) &&
+      if (!context_.transport->is_peer_disk_full(progress.server_id) &&
           transfer_leadership(progress.server_id)) {
         break;
       }
@@ -383,12 +373,12 @@ void HostedReplica::handle_leader_tick() {
 }
 
 void HostedReplica::choose_quorum() {
-  if (options_.hedge_delay == Duration()) return;
+  if (context_.options.hedge_delay == Duration()) return;
   // All groups that this server leads choose from one order, so that few peers get urgent frames.
   group_.choose_quorum([&](ServerId server_id) {
-    const auto tie_breaker = static_cast<uint32_t>(options_.server_id - server_id);
-    return uint64_t{!transport_.is_peer_late(server_id)} << 63 |
-           uint64_t{owner_.get_followed_group_count(server_id)} << 32 | tie_breaker;
+    const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
+    return uint64_t{!context_.transport->is_peer_late(server_id)} << 63 |
+           uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
   });
 }
 
@@ -396,19 +386,19 @@ bool HostedReplica::has_apply_backlog() const {
   if (!is_running()) return false;
   return get_applier()->is_replaying() ||
          (get_applier()->get_applied_index() < get_applier()->get_delivered_index() &&
-          add_duration(get_applier()->get_applied_timestamp(), options_.failure_timeout) <
-              clock_.get_last_timestamp());
+          add_duration(get_applier()->get_applied_timestamp(), context_.options.failure_timeout) <
+              context_.clock->get_last_timestamp());
 }
 
 bool HostedReplica::request_preferred_leadership() {
   const ServerId preferred_leader = group_.get_configuration().preferred_leader;
   if (!preferred_leader || is_leader() ||
       (preferred_leader == group_.get_leader_id() && !has_slow_leader()) || !is_running() ||
-      !group_.get_leader_id() || has_apply_backlog() ||
-      scheduler_.get_tick_count() < next_transfer_tick_ || election_timer_.compute_rank() != 0) {
+      !group_.get_leader_id() || has_apply_backlog() || context_.tick_count < next_transfer_tick_ ||
+      election_timer_.compute_rank() != 0) {
     return false;
   }
-  next_transfer_tick_ = scheduler_.get_tick_count() + kTicksPerTransferAttempt;
+  next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
   group_.request_leadership();
   return true;
 }
@@ -423,23 +413,23 @@ bool HostedReplica::resign_leadership() {
 }
 
 bool HostedReplica::is_record_durable() const {
-  return !record_position_ || *record_position_ < wal_.get_durable_position();
+  return !record_position_ || *record_position_ < context_.wal->get_durable_position();
 }
 
 void HostedReplica::start_campaign() {
   // While the last vote is being synced, a new term would only void an election that is slow.
-  if (!is_record_durable() || !transport_.is_started()) return;
+  if (!is_record_durable() || !context_.transport->is_started()) return;
   group_.start_campaign();
-  scheduler_.schedule_worker(*this);
+  context_.schedule_worker(*this);
 }
 
 void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
   std::optional<WalPosition> awaited_position;
   if (!is_sent_before_sync(message.kind)) {
-    awaited_position = clock_.find_pending_ceiling(clock_.get_last_timestamp());
+    awaited_position = context_.clock->find_pending_ceiling(context_.clock->get_last_timestamp());
     if (!is_record_durable()) awaited_position = std::max(awaited_position, record_position_);
   }
-  if (!awaited_position) return transport_.send_message(target, tablet_id_, message);
+  if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
   Task send = [this, token = callback_token_, target, message = message,
                configuration = std::string(message.configuration),
                previous_configuration = std::string(message.previous_configuration)]() mutable {
@@ -447,23 +437,24 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
     if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
     message.configuration = configuration;
     message.previous_configuration = previous_configuration;
-    transport_.send_message(target, tablet_id_, message);
+    context_.transport->send_message(target, tablet_id_, message);
   };
-  scheduler_.run_when_durable(*awaited_position, std::move(send));
+  context_.run_when_durable(*awaited_position, std::move(send));
 }
 
 void HostedReplica::persist_state() {
   is_membership_settled_ = false;
   const RaftLog& log = group_.get_log();
-  record_position_ = wal_.append_record(encode_replica_record(
+  record_position_ = context_.wal->append_record(encode_replica_record(
       {tablet_id_, phase_.get_stored_state(), directory_id_, group_.get_hard_state(),
        log.get_base(), log.get_last_index(), log.get_configuration_at(log.get_base().index)}));
-  scheduler_.schedule_flush();
+  context_.schedule_flush();
 }
 
 void HostedReplica::persist_entry(const LogEntry& entry) {
   if (entry.kind == EntryKind::kConfiguration) is_membership_settled_ = false;
-  if (entry.kind == EntryKind::kCommand && factory_.is_barrier_command(entry.payload.get_view())) {
+  if (entry.kind == EntryKind::kCommand &&
+      context_.factory.is_barrier_command(entry.payload.get_view())) {
     last_barrier_index_ = entry.index;
   }
   store_.append_entry(entry);
@@ -476,22 +467,22 @@ void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
                          if (!is_leader() || get_term() != term) return;
                          if (!entries) return report_failure(entries.error());
                          group_.send_fetched_entries(target, *entries);
-                         scheduler_.schedule_worker(*this);
+                         context_.schedule_worker(*this);
                        });
 }
 
 bool HostedReplica::is_peer_up(ServerId server_id) const {
-  return transport_.is_peer_up(server_id);
+  return context_.transport->is_peer_up(server_id);
 }
 
 bool HostedReplica::needs_full_voters() const {
-  if (!transport_.has_full_peer() || !group_.has_quorum()) return false;
+  if (!context_.transport->has_full_peer() || !group_.has_quorum()) return false;
   const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
     const ServerId server_id = progress.server_id;
     return progress.is_voter &&
-           (server_id == options_.server_id ||
+           (server_id == context_.options.server_id ||
             (is_peer_up(server_id) && progress.mode != Progress::Mode::kCopying &&
-             !transport_.is_peer_disk_full(server_id)));
+             !context_.transport->is_peer_disk_full(server_id)));
   });
   return 2 * count <= group_.get_configuration().count_voters();
 }
@@ -499,7 +490,7 @@ bool HostedReplica::needs_full_voters() const {
 bool HostedReplica::has_majority_without(ServerId server_id) const {
   const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
     return progress.is_voter && progress.server_id != server_id &&
-           (progress.server_id == options_.server_id ||
+           (progress.server_id == context_.options.server_id ||
             (is_peer_up(progress.server_id) && progress.mode == Progress::Mode::kReplicating));
   });
   return 2 * count > group_.get_configuration().count_voters();
@@ -510,7 +501,7 @@ bool HostedReplica::has_fast_majority() const {
   const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
     return progress.is_voter && is_peer_up(progress.server_id) &&
            progress.mode == Progress::Mode::kReplicating &&
-           !transport_.is_server_slow(progress.server_id);
+           !context_.transport->is_server_slow(progress.server_id);
   });
   // The masters' group has no preferred leader, and its leader does most of the work.
   return configuration.preferred_leader && 2 * count > configuration.count_voters();
@@ -519,17 +510,17 @@ bool HostedReplica::has_fast_majority() const {
 bool HostedReplica::can_send_entries(ServerId server_id) {
   // A full server keeps the rest of its WAL for votes and deletions. If it is needed, proposals are
   // refused, so it gets only the entries that have to commit before reads can continue.
-  if (transport_.has_full_peer() && transport_.is_peer_disk_full(server_id) &&
+  if (context_.transport->has_full_peer() && context_.transport->is_peer_disk_full(server_id) &&
       !needs_full_voters()) {
     return false;
   }
-  if (transport_.is_peer_left_behind(server_id) && server_id != group_.get_transfer_target() &&
-      has_majority_without(server_id)) {
+  if (context_.transport->is_peer_left_behind(server_id) &&
+      server_id != group_.get_transfer_target() && has_majority_without(server_id)) {
     has_withheld_entries_ = true;
     return false;
   }
-  if (transport_.has_send_capacity(server_id)) return true;
-  if (is_peer_up(server_id)) scheduler_.schedule_send_retry(*this);
+  if (context_.transport->has_send_capacity(server_id)) return true;
+  if (is_peer_up(server_id)) context_.schedule_send_retry(*this);
   return false;
 }
 

@@ -4,10 +4,10 @@
 #include <memory>
 #include <optional>
 
-#include "replication/copy/copy_source.h"
-#include "replication/lifecycle/replica_phase.h"
-#include "replication/peer/election_timer.h"
-#include "replication/replica_owner.h"
+#include "replication/copy_source.h"
+#include "replication/copy_target.h"
+#include "replication/election_timer.h"
+#include "replication/replica_phase.h"
 
 namespace nyala {
 
@@ -16,7 +16,7 @@ namespace nyala {
 class HostedReplica final : public Replica, public BatchedWorker, private RaftDriver {
  public:
   /// A new replica is a RecoveredReplica with only a tablet ID.
-  HostedReplica(const ReplicaDependencies& dependencies, RecoveredReplica recovered);
+  HostedReplica(HostContext& context, CopyTarget& copy_target, RecoveredReplica recovered);
 
   TabletId get_tablet_id() const override { return tablet_id_; }
   StateMachine& get_state_machine() override { return *phase_.find_runtime()->state_machine; }
@@ -38,14 +38,16 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
   bool is_running() const { return phase_.is_in<phase::Running>(); }
   std::optional<Error> get_failure() const { return phase_.get_failure(); }
-  /// True while an operation, a callback or the WorkScheduler refers to this object.
+  /// True while an operation, a callback or the HostContext refers to this object.
   bool is_referenced() const;
   /// True while it reads entries back from the WAL, or applies entries that are a second old.
   bool has_apply_backlog() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   /// See ReplicaHost::report_voter_states. Requires is_running().
   VoterState get_voter_state() const;
-  bool has_slow_leader() const { return transport_.is_server_slow(group_.get_leader_id()); }
+  bool has_slow_leader() const {
+    return context_.transport->is_server_slow(group_.get_leader_id());
+  }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryId get_directory_id() const { return directory_id_; }
@@ -72,7 +74,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool resign_leadership();
 
   // Verification of the disk, in replica_verification.cc. See RaftGroup for the methods.
-  void begin_verification(DiskEvidence evidence);
+  void begin_verification();
   void trust_state();
 
   // Log trimming, in replica_retention.cc.
@@ -121,9 +123,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void persist_state() override;
   void persist_entry(const LogEntry& entry) override;
   void fetch_entries(ServerId target, LogIndex first_index) override;
-  Timestamp issue_timestamp() override { return clock_.issue_timestamp(); }
-  void advance_clock(Timestamp timestamp) override { clock_.observe_timestamp(timestamp); }
-  Timestamp get_clock_ceiling() override { return clock_.get_covering_ceiling(); }
+  Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
+  void advance_clock(Timestamp timestamp) override { context_.clock->observe_timestamp(timestamp); }
+  Timestamp get_clock_ceiling() override { return context_.clock->get_covering_ceiling(); }
   bool is_peer_up(ServerId server_id) const override;
   bool can_send_entries(ServerId server_id) override;
   void schedule_election(ElectionTrigger trigger) override;
@@ -184,18 +186,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_copy_offer(ServerId leader_id, const RaftMessage& offer);
   void install_copy(CopiedReplica copied, uint64_t deletion_count);
 
-  ReplicaOwner& owner_;
-  Environment& environment_;
-  EventLoop& loop_;
-  const ReplicaHostOptions& options_;
-  StateMachineFactory& factory_;
-  WriteAheadLog& wal_;
-  ServerClock& clock_;
-  WorkScheduler& scheduler_;
-  PeerTransport& transport_;
-  ReplicaDirectories& directories_;
+  HostContext& context_;
   CopyTarget& copy_target_;
-  LogApplier::SharedState& log_appliers_;
   const TabletId tablet_id_;
   DirectoryId directory_id_;
   /// Of the latest ReplicaRecord.

@@ -5,9 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "replication/log/host_files.h"
-#include "replication/log/log_trimmer.h"
-#include "replication/read/read_coordinator.h"
+#include "replication/log_trimmer.h"
+#include "replication/read_coordinator.h"
 
 namespace nyala {
 namespace {
@@ -29,44 +28,22 @@ constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
 
 bool has_failed(const HostedReplica* replica) { return replica->get_failure().has_value(); }
 
-class ReplicaHostImpl final : public ReplicaHost,
-                              private PeerTransport::Handler,
-                              private ReplicaOwner {
+class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler {
  public:
-  ReplicaHostImpl(Environment& environment, RpcServer& rpc_server, StateMachineFactory& factory,
-                  ReplicaHostOptions options, std::unique_ptr<HostFiles> files,
+  ReplicaHostImpl(std::unique_ptr<HostContext> context, RpcServer& rpc_server,
                   std::vector<RecoveredReplica> recovered_replicas)
-      : environment_(environment),
-        loop_(environment.get_loop()),
+      : context_(std::move(context)),
         rpc_server_(rpc_server),
-        factory_(factory),
-        options_(std::move(options)),
-        files_(std::move(files)),
-        wal_(files_->get_wal()),
-        clock_(files_->get_clock()),
-        retired_tablets_(files_->get_retired_tablets()),
-        scheduler_(loop_, wal_, options_.hedge_delay, [this] { send_frames(); }),
-        transport_(environment, options_, clock_, wal_, *this),
-        directories_(environment, options_.directory),
-        copy_throttle_(options_.min_copy_bytes_per_second, options_.max_copy_bytes_per_second),
-        copy_source_(environment, options_.server_id, clock_, copy_throttle_,
-                     std::bind_front(&ReplicaHostImpl::create_checkpoint, this)),
-        copy_target_(environment, factory, clock_, transport_, copy_throttle_, directories_),
-        log_stores_(environment, wal_, options_.max_peer_queue_bytes / 2),
-        log_appliers_(scheduler_, options_.max_unapplied_bytes),
-        log_trimmer_(environment, wal_, clock_, scheduler_, options_.wal_target_bytes, replicas_),
-        read_coordinator_(loop_, options_, scheduler_, clock_,
-                          std::bind_front(&ReplicaHostImpl::find_running_replica, this)),
-        copy_rate_(get_gauge(environment.get_metrics(), "nyala_copy_limit_bytes_per_second",
+        copy_source_(*context_, std::bind_front(&ReplicaHostImpl::create_checkpoint, this)),
+        copy_target_(*context_),
+        log_trimmer_(*context_, replicas_),
+        read_coordinator_(*context_, std::bind_front(&ReplicaHostImpl::find_running_replica, this)),
+        copy_rate_(get_gauge(context_->environment.get_metrics(),
+                             "nyala_copy_limit_bytes_per_second",
                              "The current limit on replica copy traffic.")),
-        failed_replicas_(get_gauge(environment.get_metrics(), "nyala_failed_replicas",
-                                   "Replicas that wait to be reopened or copied after an error.")),
-        elections_won_(get_counter(environment.get_metrics(), "nyala_raft_elections_won_total",
-                                   "Times that a replica on this server became leader.")),
-        replica_failures_(
-            get_counter(environment.get_metrics(), "nyala_replica_failures_total",
-                        "Times that a replica stopped or did not open because of an error.")) {
-    files_->set_write_callback(std::bind_front(&ReplicaHostImpl::handle_wal_write, this));
+        failed_replicas_(get_gauge(context_->environment.get_metrics(), "nyala_failed_replicas",
+                                   "Replicas that wait to be reopened or copied after an error.")) {
+    context_->attach_handler(*this, [this] { prepare_frames(); });
     is_recovering_ = !recovered_replicas.empty();
     for (RecoveredReplica& recovered : recovered_replicas) add_replica(std::move(recovered));
     update_group_members();
@@ -74,8 +51,8 @@ class ReplicaHostImpl final : public ReplicaHost,
 
   /// Finds the directories that no replica uses. Returns kCorruption if the WAL is missing.
   Result<void> find_unused_directories() {
-    FileSystem& file_system = environment_.get_file_system();
-    const std::string& parent = directories_.get_parent_path();
+    FileSystem& file_system = context_->environment.get_file_system();
+    const std::string parent = context_->get_replicas_directory();
     RETURN_IF_ERROR(file_system.create_directories(parent));
     ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(parent));
     if (!names.empty() && !get_wal_position()) {
@@ -94,21 +71,21 @@ class ReplicaHostImpl final : public ReplicaHost,
       dispose_of_directory(name);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
-    first_record_position_ = clock_.rewrite_ceiling();
+    first_record_position_ = context_->clock->rewrite_ceiling();
     Task join = [this, on_joined = std::move(on_joined)]() mutable {
       join_groups();
       if (on_joined) on_joined();
     };
-    scheduler_.run_when_durable(first_record_position_, [this, join = std::move(join)]() mutable {
-      loop_.start_timer(clock_.get_restart_delay(), std::move(join));
+    context_->run_when_durable(first_record_position_, [this, join = std::move(join)]() mutable {
+      context_->loop.start_timer(context_->clock->get_restart_delay(), std::move(join));
     });
     for (HostedReplica* replica : live_replicas_) replica->open_replica();
     handle_tick();
   }
 
-  void begin_verification(DiskEvidence evidence, Task on_durable) override {
-    for (HostedReplica* replica : live_replicas_) replica->begin_verification(evidence);
-    scheduler_.run_when_durable(clock_.rewrite_ceiling(), std::move(on_durable));
+  void begin_verification(Task on_durable) override {
+    for (HostedReplica* replica : live_replicas_) replica->begin_verification();
+    context_->run_when_durable(context_->clock->rewrite_ceiling(), std::move(on_durable));
   }
 
   void set_verification_horizon(TabletId next_tablet_id) override {
@@ -120,24 +97,24 @@ class ReplicaHostImpl final : public ReplicaHost,
   }
 
   void resign_leaderships(Duration timeout, Task on_done) override {
-    is_resigning_ = true;
+    context_->is_resigning = true;
     bool has_leadership = false;
     for (HostedReplica* replica : live_replicas_) {
       has_leadership = replica->resign_leadership() || has_leadership;
     }
     if (!has_leadership || timeout <= Duration()) {
-      return loop_.post_task(std::move(on_done));
+      return context_->loop.post_task(std::move(on_done));
     }
-    loop_.start_timer(
-        kResignationPollInterval, [this, deadline = loop_.get_monotonic_time() + timeout,
+    context_->loop.start_timer(
+        kResignationPollInterval, [this, deadline = context_->loop.get_monotonic_time() + timeout,
                                    on_done = std::move(on_done)]() mutable {
-          resign_leaderships(deadline - loop_.get_monotonic_time(), std::move(on_done));
+          resign_leaderships(deadline - context_->loop.get_monotonic_time(), std::move(on_done));
         });
   }
 
   void create_replica(TabletId tablet_id, Configuration configuration, std::string metadata,
                       CompletionCallback on_done) override {
-    scheduler_.run_when_durable(
+    context_->run_when_durable(
         first_record_position_,
         [this, tablet_id, configuration = std::move(configuration), metadata = std::move(metadata),
          on_done = std::move(on_done)]() mutable {
@@ -159,10 +136,10 @@ class ReplicaHostImpl final : public ReplicaHost,
   }
 
   void retire_tablets(std::span<const TabletIdRange> ranges) override {
-    retired_tablets_.add_ranges(ranges, [this] {
+    context_->retired_tablets.add_ranges(ranges, [this] {
       for (HostedReplica* replica : live_replicas_) {
         if (replica->get_state() == ReplicaState::kTombstone &&
-            retired_tablets_.contains_id(replica->get_tablet_id())) {
+            context_->retired_tablets.contains_id(replica->get_tablet_id())) {
           replica->drop_replica([](const Result<void>&) {});
         }
       }
@@ -170,7 +147,7 @@ class ReplicaHostImpl final : public ReplicaHost,
   }
 
   bool is_tablet_retired(TabletId tablet_id) const override {
-    return retired_tablets_.contains_id(tablet_id);
+    return context_->retired_tablets.contains_id(tablet_id);
   }
 
   void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
@@ -178,7 +155,7 @@ class ReplicaHostImpl final : public ReplicaHost,
     if (HostedReplica* replica = find_running_replica(tablet_id)) {
       return replica->force_sole_voter(expected_index, std::move(on_done));
     }
-    scheduler_.defer_error(
+    context_->defer_error(
         make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id)
             .error(),
         std::move(on_done));
@@ -218,11 +195,13 @@ class ReplicaHostImpl final : public ReplicaHost,
     return read_coordinator_.report_voter_states(tablet_ids);
   }
 
-  Timestamp read_clock() override { return clock_.peek_timestamp(); }
+  Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
-  bool is_slow() const override { return transport_.is_server_slow(options_.server_id); }
+  bool is_slow() const override {
+    return context_->transport->is_server_slow(context_->options.server_id);
+  }
   Result<void> check_health() const override {
-    if (const std::optional<Error> error = wal_.get_blocking_error()) {
+    if (const std::optional<Error> error = context_->wal->get_blocking_error()) {
       return make_error(ErrorCode::kUnavailable, "the WAL cannot be written: {}",
                         get_error_name(error->code));
     }
@@ -233,54 +212,40 @@ class ReplicaHostImpl final : public ReplicaHost,
                       std::ranges::count_if(live_replicas_, has_failed), live_replicas_.size(),
                       get_error_name((*failed)->get_failure()->code));
   }
-  void set_storage_full(bool is_full) override { is_storage_full_ = is_full; }
-  bool is_disk_full() const override { return is_storage_full_ || wal_.is_disk_full(); }
-  Timestamp get_last_timestamp() const override { return clock_.get_last_timestamp(); }
+  void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
+  bool is_disk_full() const override { return context_->is_disk_full(); }
+  Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
 
   void observe_server_timestamp(Timestamp timestamp) override {
-    if (timestamp <= kMaxTimestamp) clock_.observe_timestamp(timestamp);
+    if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);
   }
 
   Result<void> observe_client_timestamp(Timestamp timestamp) override {
     return read_coordinator_.observe_client_timestamp(timestamp);
   }
 
-  WalPosition get_wal_position() const override { return wal_.get_durable_position(); }
+  WalPosition get_wal_position() const override { return context_->wal->get_durable_position(); }
 
   void set_relay_addresses(std::vector<Address> addresses) override {
-    transport_.set_relay_addresses(std::move(addresses));
+    context_->transport->set_relay_addresses(std::move(addresses));
   }
-  std::vector<PeerStatus> get_peers() const override { return transport_.get_peers(); }
+  std::vector<PeerStatus> get_peers() const override { return context_->transport->get_peers(); }
 
   void set_write_pressure(uint8_t percent) override { write_pressure_percent_ = percent; }
-  uint8_t get_peer_write_pressure() const override { return transport_.get_peer_write_pressure(); }
+  uint8_t get_peer_write_pressure() const override {
+    return context_->transport->get_peer_write_pressure();
+  }
 
   size_t get_log_memory_bytes() const override {
-    return cached_bytes_ + log_appliers_.get_applying_bytes() + wal_.get_queued_bytes() +
-           log_stores_.get_memory_bytes();
+    return context_->cached_bytes + context_->applying_bytes + context_->wal->get_queued_bytes() +
+           context_->stored_entry_count * sizeof(WalPosition);
   }
 
  private:
-  bool is_resigning() const override { return is_resigning_; }
-  uint32_t get_followed_group_count(ServerId server_id) const override {
-    const auto found = followed_group_counts_.find(server_id);
-    return found == followed_group_counts_.end() ? 0 : found->second;
-  }
-  size_t get_cached_bytes() const override { return cached_bytes_; }
-  void update_cached_bytes(size_t previous_bytes, size_t current_bytes) override {
-    cached_bytes_ += current_bytes - previous_bytes;
-  }
-  void handle_configuration_change() override { are_members_changed_ = true; }
-  void record_election() override { elections_won_.Increment(); }
-  void record_failure() override { replica_failures_.Increment(); }
-
   HostedReplica& add_replica(RecoveredReplica recovered) {
     const TabletId tablet_id = recovered.record.tablet_id;
     auto& replica = replicas_[tablet_id];
-    const ReplicaDependencies dependencies{*this,        environment_, options_,    factory_,
-                                           wal_,         clock_,       scheduler_,  transport_,
-                                           directories_, copy_target_, log_stores_, log_appliers_};
-    replica = std::make_unique<HostedReplica>(dependencies, std::move(recovered));
+    replica = std::make_unique<HostedReplica>(*context_, copy_target_, std::move(recovered));
     live_replicas_.push_back(replica.get());
     return *(replica_index_[tablet_id] = replica.get());
   }
@@ -298,7 +263,7 @@ class ReplicaHostImpl final : public ReplicaHost,
   HostedReplica& get_or_add_replica(TabletId tablet_id) {
     HostedReplica* replica = find_hosted_replica(tablet_id);
     if (replica != nullptr) return *replica;
-    const bool is_retired = retired_tablets_.contains_id(tablet_id);
+    const bool is_retired = context_->retired_tablets.contains_id(tablet_id);
     return add_replica(
         {.record = {.tablet_id = tablet_id,
                     .state = is_retired ? StoredState::kDropped : StoredState::kVacant,
@@ -315,15 +280,16 @@ class ReplicaHostImpl final : public ReplicaHost,
   void dispose_of_directory(const std::string& name) {
     if (const auto ids = parse_directory_name(name)) {
       const HostedReplica* replica = find_hosted_replica(ids->first);
-      const bool is_dropped = replica != nullptr ? replica->get_state() == ReplicaState::kDropped
-                                                 : retired_tablets_.contains_id(ids->first);
+      const bool is_dropped = replica != nullptr
+                                  ? replica->get_state() == ReplicaState::kDropped
+                                  : context_->retired_tablets.contains_id(ids->first);
       if (!is_dropped && copy_target_.adopt_directory(ids->first, ids->second)) return;
     }
-    directories_.remove_directory(name);
+    context_->remove_directory(fmt::format("{}/{}", context_->get_replicas_directory(), name));
   }
 
   void join_groups() {
-    transport_.start_transport(rpc_server_);
+    context_->transport->start_transport(rpc_server_);
     copy_source_.register_handlers(rpc_server_);
   }
 
@@ -337,12 +303,12 @@ class ReplicaHostImpl final : public ReplicaHost,
                (message.kind == MessageKind::kPreVoteRequest && message.id.index)) {
       get_or_add_replica(tablet_id).handle_message(sender, message);
     } else if (message.kind == MessageKind::kAppend) {
-      transport_.send_message(sender, tablet_id,
-                              {.kind = MessageKind::kCopyNeeded, .term = message.term});
+      context_->transport->send_message(sender, tablet_id,
+                                        {.kind = MessageKind::kCopyNeeded, .term = message.term});
     } else if (message.kind == MessageKind::kStateRequest &&
-               !retired_tablets_.contains_id(tablet_id)) {
-      transport_.send_message(sender, tablet_id,
-                              {.kind = MessageKind::kStateResponse, .round = message.round});
+               !context_->retired_tablets.contains_id(tablet_id)) {
+      context_->transport->send_message(
+          sender, tablet_id, {.kind = MessageKind::kStateResponse, .round = message.round});
     }
   }
 
@@ -350,21 +316,17 @@ class ReplicaHostImpl final : public ReplicaHost,
     for (HostedReplica* replica : live_replicas_) replica->handle_peer_down(server_id);
   }
 
-  void handle_round_trip(ServerId server_id, Duration round_trip) override {
-    copy_throttle_.record_round_trip(server_id, round_trip);
-  }
-
   void handle_peer_up(ServerId server_id) override {
     for (HostedReplica* replica : live_replicas_) replica->handle_peer_up(server_id);
   }
 
-  void schedule_flush() override { scheduler_.schedule_flush(); }
+  void schedule_flush() override { context_->schedule_flush(); }
 
   /// Destroys the dropped replicas that need no record and that nothing refers to.
   void release_dropped_replicas() {
     std::erase_if(live_replicas_, [&](HostedReplica* replica) {
       if (replica->get_state() != ReplicaState::kDropped) return false;
-      dropped_replicas_.emplace_back(replica, scheduler_.get_tick_count());
+      dropped_replicas_.emplace_back(replica, context_->tick_count);
       return true;
     });
     std::erase_if(dropped_replicas_, [&](const auto& dropped) {
@@ -384,46 +346,36 @@ class ReplicaHostImpl final : public ReplicaHost,
     std::vector<const Member*> members;
     for (HostedReplica* replica : live_replicas_) {
       for (const Member& member : replica->get_group().get_configuration().members) {
-        if (member.server_id != options_.server_id) members.push_back(&member);
+        if (member.server_id != context_->options.server_id) members.push_back(&member);
       }
     }
-    transport_.set_group_members(members);
+    context_->transport->set_group_members(members);
   }
 
   ServerHealth get_health() const {
-    const Duration stall_time =
-        get_tick_period() * std::min(wal_.get_stalled_tick_count(), unresponsive_tick_count_);
-    const bool is_exempt =
-        is_recovering_ && scheduler_.get_tick_count() < kMaxPressureExemptionTicks;
-    return {.is_disk_hung = stall_time > options_.disk_hang_timeout,
-            .is_disk_full = is_disk_full(),
-            .is_congested =
-                wal_.get_queued_bytes() > kCongestedWalFactor * options_.max_peer_queue_bytes,
+    const WriteAheadLog& wal = *context_->wal;
+    const Duration stall_time = context_->get_tick_period() *
+                                std::min(wal.get_stalled_tick_count(), unresponsive_tick_count_);
+    const bool is_exempt = is_recovering_ && context_->tick_count < kMaxPressureExemptionTicks;
+    return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
+            .is_disk_full = context_->is_disk_full(),
+            .is_congested = wal.get_queued_bytes() >
+                            kCongestedWalFactor * context_->options.max_peer_queue_bytes,
             .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_};
   }
 
-  void send_frames() {
-    if (std::exchange(are_members_changed_, false)) update_group_members();
-    transport_.set_health(get_health());
-    transport_.send_frames();
+  void prepare_frames() {
+    if (std::exchange(context_->are_members_changed, false)) update_group_members();
+    context_->transport->set_health(get_health());
   }
-
-  void handle_wal_write(Duration write_time) {
-    if (options_.on_wal_write) options_.on_wal_write(wal_.get_durable_position());
-    copy_throttle_.record_wal_write(write_time);
-    transport_.record_wal_write(write_time);
-    scheduler_.handle_wal_write();
-  }
-
-  Duration get_tick_period() const { return options_.failure_timeout / kTicksPerFailureTimeout; }
 
   void handle_tick() {
-    loop_.start_timer(get_tick_period(), [this] { handle_tick(); });
-    scheduler_.handle_tick();
-    wal_.handle_tick();
+    context_->loop.start_timer(context_->get_tick_period(), [this] { handle_tick(); });
+    ++context_->tick_count;
+    context_->wal->handle_tick();
     count_unresponsive_ticks();
-    if (!transport_.is_started()) return;
-    transport_.handle_tick();
+    if (!context_->transport->is_started()) return;
+    context_->transport->handle_tick();
     release_dropped_replicas();
     failed_replicas_.Set(static_cast<double>(std::ranges::count_if(live_replicas_, has_failed)));
     count_followed_groups();
@@ -432,31 +384,32 @@ class ReplicaHostImpl final : public ReplicaHost,
     request_preferred_leaderships();
     // A host that knows a leader has compared its wall clock with its peers'.
     if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
-      clock_.extend_ceiling_in_place(options_.on_ceiling_write);
+      context_->clock->extend_ceiling_in_place(context_->options.on_ceiling_write);
     }
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();
-    copy_target_.handle_tick(is_disk_full());
-    copy_throttle_.adjust_rate(loop_.get_monotonic_time());
-    copy_rate_.Set(static_cast<double>(copy_throttle_.get_bytes_per_second()));
-    scheduler_.schedule_flush();
+    copy_target_.handle_tick();
+    context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
+    copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
+    context_->schedule_flush();
   }
 
   /// A WAL that only waits for space does not make the host hung, as long as the ceiling file lets
   /// it confirm reads.
   void count_unresponsive_ticks() {
-    const bool confirms_reads = wal_.is_awaiting_space() &&
-                                scheduler_.count_tasks_awaiting_sync() < kMaxTasksAwaitingSpace &&
-                                !clock_.find_pending_ceiling(clock_.get_last_timestamp());
+    ServerClock& clock = *context_->clock;
+    const bool confirms_reads = context_->wal->is_awaiting_space() &&
+                                context_->count_tasks_awaiting_sync() < kMaxTasksAwaitingSpace &&
+                                !clock.find_pending_ceiling(clock.get_last_timestamp());
     unresponsive_tick_count_ = confirms_reads ? 0 : unresponsive_tick_count_ + 1;
   }
 
   void count_followed_groups() {
-    followed_group_counts_.clear();
+    context_->followed_group_counts.clear();
     for (HostedReplica* replica : live_replicas_) {
       if (!replica->is_leader()) continue;
       for (const Progress& progress : replica->get_group().get_progress()) {
-        followed_group_counts_[progress.server_id] += progress.is_voter;
+        context_->followed_group_counts[progress.server_id] += progress.is_voter;
       }
     }
   }
@@ -482,23 +435,10 @@ class ReplicaHostImpl final : public ReplicaHost,
     }
   }
 
-  Environment& environment_;
-  EventLoop& loop_;
+  const std::unique_ptr<HostContext> context_;
   RpcServer& rpc_server_;
-  StateMachineFactory& factory_;
-  const ReplicaHostOptions options_;
-  const std::unique_ptr<HostFiles> files_;
-  WriteAheadLog& wal_;
-  ServerClock& clock_;
-  RetiredTablets& retired_tablets_;
-  WorkScheduler scheduler_;
-  PeerTransport transport_;
-  ReplicaDirectories directories_;
-  CopyThrottle copy_throttle_;
   CopySource copy_source_;
   CopyTarget copy_target_;
-  LogStore::SharedState log_stores_;
-  LogApplier::SharedState log_appliers_;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
   /// Without the dropped ones, which have no periodic work, from the next tick on.
@@ -516,15 +456,8 @@ class ReplicaHostImpl final : public ReplicaHost,
   /// From a restart until the backlog is applied. Meanwhile the host asks for no leadership, and
   /// its write pressure is no reason for its peers to slow their writers.
   bool is_recovering_ = false;
-  bool is_resigning_ = false;
-  bool is_storage_full_ = false;
-  bool are_members_changed_ = false;
-  absl::flat_hash_map<ServerId, uint32_t> followed_group_counts_;
-  size_t cached_bytes_ = 0;
   prometheus::Gauge& copy_rate_;
   prometheus::Gauge& failed_replicas_;
-  prometheus::Counter& elections_won_;
-  prometheus::Counter& replica_failures_;
 };
 
 }  // namespace
@@ -534,9 +467,10 @@ Result<std::unique_ptr<ReplicaHost>> ReplicaHost::open_host(Environment& environ
                                                             StateMachineFactory& factory,
                                                             ReplicaHostOptions options) {
   std::vector<RecoveredReplica> replicas;
-  ASSIGN_OR_RETURN(auto files, HostFiles::open_files(environment, options, replicas));
-  auto host = std::make_unique<ReplicaHostImpl>(
-      environment, rpc_server, factory, std::move(options), std::move(files), std::move(replicas));
+  ASSIGN_OR_RETURN(std::unique_ptr<HostContext> context,
+                   HostContext::open_context(environment, factory, std::move(options), replicas));
+  auto host =
+      std::make_unique<ReplicaHostImpl>(std::move(context), rpc_server, std::move(replicas));
   RETURN_IF_ERROR(host->find_unused_directories());
   return host;
 }

@@ -1,5 +1,5 @@
 // The multi-Raft driver: all replicas of one server, on one WAL and one connection per peer.
-// docs/internals/replication.md describes the protocols.
+// docs/replication.md describes the protocols.
 //
 // Thread ownership: everything here belongs to the event loop. A callback runs exactly once, unless
 // the host is destroyed first, and never inside the call that it was passed to.
@@ -15,8 +15,7 @@
 #include "io/environment.h"
 #include "io/rpc.h"
 #include "raft/configuration.h"
-#include "raft/disk_evidence.h"
-#include "replication/lifecycle/retired_tablets.h"
+#include "replication/retired_tablets.h"
 #include "replication/state_machine.h"
 #include "wal/wal_position.h"
 
@@ -138,7 +137,7 @@ struct ReadGrant {
   std::vector<TabletRefusal> refusals;
 };
 
-/// The errors are those of ReplicaHost::observe_client_timestamp.
+/// The only error is kInvalidArgument, for a timestamp that is too far in the future.
 using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
 
 /// A replica's part in choosing a latest snapshot without its leader.
@@ -154,19 +153,10 @@ struct VoterState {
   bool has_unapplied_barrier = false;
 };
 
-/// A snapshot from `last_committed` on has every committed entry of some leaders, and one below
-/// `first_uncommitted` waits for no sync.
-struct CommitBounds {
-  Timestamp last_committed;
-  Timestamp first_uncommitted = kMaxTimestamp;
-};
-
 struct VoterReport {
   ServerId server_id;
   /// At or above every entry of the replicas that do not abstain.
   Timestamp timestamp;
-  /// Of the replicas that lead.
-  CommitBounds commit_bounds;
   /// One per requested tablet.
   std::vector<VoterState> states;
 };
@@ -206,10 +196,8 @@ struct ReplicaHostOptions {
   /// A leader sends at once only to the followers that a majority needs, and to the others if those
   /// take this long. Zero sends to all at once. See journal/deferred-follower.md.
   Duration hedge_delay = std::chrono::milliseconds(10);
-  /// Limits the WAL syncs of concurrent small writes. Set it when dozens of servers share a disk,
-  /// where it lowers their latency by about a sixth. It is zero, for no limit, because on a
-  /// dedicated disk it only delays writes. See journal/wal-group-commit.md.
-  uint32_t max_syncs_per_second = 0;
+  /// The longest that an idle WAL waits for more records, while they usually come.
+  Duration max_commit_delay = std::chrono::microseconds(500);
   /// A client's timestamp is refused if it is this far ahead of the local clock.
   Duration max_client_clock_lead = std::chrono::milliseconds(500);
 
@@ -236,7 +224,7 @@ class ReplicaHost {
   /// Recovers the WAL, blocking the calling thread. The host is passive until start_replication: it
   /// neither sends, receives nor writes, and only get_wal_position, get_peers and
   /// get_replica_statuses may be used. `rpc_server` and `factory` must outlive it.
-  /// Errors: kCorruption if and only if synced WAL data is corrupt or missing, which makes the disk
+  /// Errors: kCorruption if and only if synced WAL data is damaged or missing, which makes the disk
   /// an old disk; kUnsupported for a newer format; resource errors.
   static Result<std::unique_ptr<ReplicaHost>> open_host(Environment& environment,
                                                         RpcServer& rpc_server,
@@ -249,7 +237,7 @@ class ReplicaHost {
   virtual void start_replication(Task on_joined = nullptr) = 0;
   /// Makes every replica unverified (see HardState), because the disk may be an old image. Call it
   /// just before start_replication. `on_durable` runs when the WAL has recorded that.
-  virtual void begin_verification(DiskEvidence evidence, Task on_durable) = 0;
+  virtual void begin_verification(Task on_durable) = 0;
   /// A replica that is new to the host starts unverified if its ID is below `next_tablet_id`, since
   /// a newer state of the disk may have had it. The default is zero.
   virtual void set_verification_horizon(TabletId next_tablet_id) = 0;
@@ -317,8 +305,7 @@ class ReplicaHost {
   virtual Timestamp get_last_timestamp() const = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
-  /// The same for a client's timestamp. Errors: kInvalidArgument if it is more than
-  /// max_client_clock_lead ahead of the clock, and kReplicaLagging if only of its physical time.
+  /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
   virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
 
   /// True while one WAL write has taken longer than disk_hang_timeout.

@@ -41,9 +41,6 @@ class ClusterMemberImpl final : public ClusterMember {
   }
   Result<void> check_health() const override { return core_->get_host().check_health(); }
   ServerId get_server_id() const override { return core_->get_server_id(); }
-  std::span<const Address> get_server_addresses() const override {
-    return core_->get_server_addresses();
-  }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
 
   void prepare_shutdown(Task on_done) override {

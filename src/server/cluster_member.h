@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <string>
 
 #include "protocol/master.pb.h"
@@ -53,8 +52,6 @@ class ClusterMember : public Server {
   virtual void report_tablet(TabletId tablet_id) = 0;
   /// Final once start_service has been called.
   virtual ServerId get_server_id() const = 0;
-  /// Sorted: those of all tablet servers, as of the last heartbeat.
-  virtual std::span<const Address> get_server_addresses() const = 0;
 };
 
 }  // namespace nyala

@@ -81,7 +81,7 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
     return {};
   }
   if (stored.error().code == ErrorCode::kCorruption) {
-    spdlog::error("replacing the corrupt identity: {}", stored.error());
+    spdlog::error("replacing the damaged identity: {}", stored.error());
   } else if (stored.error().code != ErrorCode::kNotFound) {
     return add_context(stored.error(), "open data directory");
   }

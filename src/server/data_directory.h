@@ -18,7 +18,7 @@ namespace nyala {
 /// Thread ownership: the event loop. Methods that change the identity block until it is durable.
 class DataDirectory {
  public:
-  /// Creates and locks `path`, and begins an incarnation. An absent or corrupt identity is replaced
+  /// Creates and locks `path`, and begins an incarnation. An absent or damaged identity is replaced
   /// by a new one. Errors: kAlreadyExists if another process uses `path`, kUnsupported for a newer
   /// format, kInvalidArgument for the directory of another role.
   static Result<DataDirectory> open_directory(Environment& environment, std::string path,

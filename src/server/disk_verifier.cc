@@ -11,9 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr TabletId kUnknownHorizon{UINT64_MAX};
-/// The token of no disk, since those are odd. It keeps a contradiction in the boot record until the
-/// WAL has recorded it.
-constexpr uint64_t kContradictionToken = 2;
 constexpr Duration kFirstWarningDelay = 5s;
 constexpr Duration kWarningInterval = 1min;
 constexpr size_t kMaxLoggedTabletCount = 20;
@@ -37,7 +34,6 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   const pb::ServerIdentity& identity = directory_.get_identity();
   const bool is_new = directory_.is_identity_new();
   const bool is_current = is_new || is_disk_current();
-  const bool is_contradicted = !is_new && is_disk_contradicted();
   const TabletId horizon = is_new       ? TabletId{}
                            : is_current ? TabletId{identity.verification_horizon()}
                                         : kUnknownHorizon;
@@ -45,7 +41,7 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   // position of a later process with other contents. Both are valid while the identity changes.
   const uint64_t token = environment_.get_random().draw_uint64() | 1;
   boot_record_->previous_token = is_current ? identity.boot_token() : 0;
-  boot_record_->token = is_current ? token : is_contradicted ? kContradictionToken : 0;
+  boot_record_->token = is_current ? token : 0;
   record_wal_position(host_.get_wal_position());
   RETURN_IF_ERROR(directory_.save_verification_state(token, horizon));
   boot_record_->previous_token = 0;
@@ -55,8 +51,7 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   host_.set_verification_horizon(horizon);
   if (!is_current) {
     spdlog::info("no boot record shows that the disk is current: asking the other voters");
-    host_.begin_verification(is_contradicted ? DiskEvidence::kContradicted : DiskEvidence::kNone,
-                             [this, token] { boot_record_->token = token; });
+    host_.begin_verification([this, token] { boot_record_->token = token; });
   }
   rpc_server.register_handler(kTrustDiskMethod.id, kTrustDiskMethod.required_role,
                               std::bind_front(&DiskVerifier::handle_trust_request, this));

@@ -109,7 +109,6 @@ void Heartbeater::send_heartbeat() {
   request.set_is_slow(host.is_slow());
   request.set_refuses_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
-  request.set_server_list_hash(server_list_hash_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
                                     service_.get_open_scans().end());
   request.set_is_relayed(master_client_.is_relayed());
@@ -201,11 +200,6 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   core_.set_relay_addresses(
       {response->relay_addresses().begin(), response->relay_addresses().end()});
   master_client_.add_addresses(witness.get_master_addresses());
-  if (server_list_hash_ != response->server_list_hash()) {
-    server_list_hash_ = response->server_list_hash();
-    witness.set_server_addresses(
-        {response->server_addresses().begin(), response->server_addresses().end()});
-  }
   if (retired_id_count_ != response->retired_id_count()) {
     retired_id_count_ = response->retired_id_count();
     std::vector<TabletIdRange> ranges;

@@ -30,6 +30,20 @@ constexpr Duration kPageTimeout = 3s;
 constexpr size_t kMaxThreadCount = 8;
 constexpr size_t kMaxQueuedConnectionCount = 64;
 
+/// Removes the port, if there is one, and the brackets of an IPv6 address.
+std::string get_host(std::string_view address) {
+  if (address.starts_with('[')) return std::string(address.substr(1, address.find(']') - 1));
+  return std::string(address.substr(0, address.rfind(':')));
+}
+
+Result<int> parse_port(const Address& address) {
+  int port = 0;
+  if (absl::SimpleAtoi(address.substr(address.rfind(':') + 1), &port) && port > 0 && port < 65536) {
+    return port;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "expected host:port: address={}", address);
+}
+
 bool is_loopback_host(const std::string& host) {
   in_addr ipv4{};
   return host == "localhost" || host == "::1" ||
@@ -99,7 +113,7 @@ class HttpEndpointImpl final : public HttpEndpoint {
     }
     // A web page that rebinds its own name to loopback must not read these pages.
     if (password_.empty() && is_loopback_ &&
-        !is_loopback_host(get_address_host(request.get_header_value("Host")))) {
+        !is_loopback_host(get_host(request.get_header_value("Host")))) {
       return {.status = 403, .body = "The Host header must name a loopback address.\n"};
     }
     if (request.path == "/metrics") {
@@ -134,13 +148,12 @@ class HttpEndpointImpl final : public HttpEndpoint {
 
 Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
     const HttpEndpointOptions& options, Environment& environment, Server& server) {
-  ASSIGN_OR_RETURN(const int port, parse_address_port(options.address));
-  if (port == 0) return make_error(ErrorCode::kInvalidArgument, "the HTTP port must not be 0");
+  ASSIGN_OR_RETURN(const int port, parse_port(options.address));
   std::string password;
   if (!options.password_file.empty()) {
     ASSIGN_OR_RETURN(password, read_password_file(options.password_file));
   }
-  const std::string host = get_address_host(options.address);
+  const std::string host = get_host(options.address);
   const bool is_loopback = is_loopback_host(host);
   const std::string& credentials = options.credentials_directory;
   if (!is_loopback && !options.is_insecure && (password.empty() || credentials.empty())) {
@@ -170,7 +183,7 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
 
 HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout,
                         const std::string& password) {
-  httplib::Client client(get_address_host(address), parse_address_port(address).value_or(0));
+  httplib::Client client(get_host(address), parse_port(address).value_or(0));
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   if (!password.empty()) client.set_basic_auth("nyala", password);

@@ -16,7 +16,7 @@ namespace nyala {
 /// owner must not call before it has presented make_claim() to the witnesses.
 class ServerCore {
  public:
-  /// Opens the data directory, recovers the WAL and listens, blocking. A corrupt WAL makes the disk
+  /// Opens the data directory, recovers the WAL and listens, blocking. A damaged WAL makes the disk
   /// an old disk, so the identity is replaced, unless `is_irreplaceable`: then it is an error.
   static Result<std::unique_ptr<ServerCore>> open_core(
       Environment& environment, const ServerOptions& options, pb::ServerIdentity::Role role,
@@ -40,10 +40,6 @@ class ServerCore {
   std::vector<Address> list_peer_addresses() const;
   /// Names servers that relay for this one, and to which it relays, although they are no peers.
   void set_relay_addresses(std::vector<Address> addresses);
-  /// Sorted: those of all tablet servers. This one relays to each of them.
-  const std::vector<Address>& get_server_addresses() const {
-    return witness_.get_server_addresses();
-  }
   /// Continues with a new identity and an empty host. Requires that the host is passive.
   Result<void> replace_identity(std::string_view reason);
 

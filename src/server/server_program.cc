@@ -10,11 +10,9 @@
 #include <csignal>
 #include <thread>
 
-#include "io/impairment.h"
 #include "io/resource_errors.h"
 #include "server/http_endpoint.h"
 #include "server/memory_holder.h"
-#include "server/out_of_memory.h"
 
 namespace nyala {
 namespace {
@@ -35,7 +33,6 @@ struct ProcessOptions {
   std::string runtime_directory = get_default_runtime_directory();
   std::string http_password_file;
   std::string log_level = "info";
-  char** arguments = nullptr;
 };
 
 void add_shared_flags(CLI::App& app, ProcessOptions& options) {
@@ -82,30 +79,20 @@ void configure_process(const ProcessOptions& options, const std::string& program
 }
 
 /// Must be called before any other thread starts, so that every thread inherits the signal mask.
-sigset_t block_handled_signals() {
+sigset_t block_termination_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
-  sigaddset(&signals, kImpairmentSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
-}
-
-int wait_for_termination(const sigset_t& signals) {
-  for (siginfo_t info{};;) {
-    if (sigwaitinfo(&signals, &info) < 0) continue;
-    if (info.si_signo != kImpairmentSignal) return info.si_signo;
-    const int value = info.si_code == SI_QUEUE ? info.si_value.sival_int : 0;
-    spdlog::warn("injected fault: impairment={}", value);
-    set_impairment(static_cast<Impairment>(value));
-  }
 }
 
 void run_until_signal(EventLoop& loop, Server& server, const sigset_t& signals) {
   bool is_finished = false;
   const std::jthread signal_thread([&] {
-    const int signal_number = wait_for_termination(signals);
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
     spdlog::info("shutting down: signal={}", signal_number);
     loop.post_task([&] {
       server.prepare_shutdown([&] { loop.start_timer(kDrainTime, [&] { is_finished = true; }); });
@@ -140,7 +127,6 @@ Result<void> try_run_server(const ProcessOptions& options, const ServerProgram& 
     environment->stop_tasks();
     return std::unexpected(endpoint.error());
   }
-  enable_out_of_memory_restart(options.arguments);
   run_until_signal(environment->get_loop(), *server, signals);
   // Everything acknowledged is durable, so the exit need not wait for a running compaction.
   spdlog::info("stopped");
@@ -153,7 +139,7 @@ Result<void> run_server(const ProcessOptions& options, const ServerProgram& prog
     return make_error(ErrorCode::kInvalidArgument,
                       "other servers cannot connect to {}: pass --advertise HOST:PORT", address);
   }
-  const sigset_t signals = block_handled_signals();
+  const sigset_t signals = block_termination_signals();
   for (int attempt_count = 1, io_error_count = 0;; ++attempt_count) {
     const Error error = try_run_server(options, program, signals).error();
     if (error.code == ErrorCode::kIoError) ++io_error_count;
@@ -170,14 +156,13 @@ Result<void> run_server(const ProcessOptions& options, const ServerProgram& prog
 
 int run_server_main(int argc, char** argv, const ServerProgram& program) {
   CLI::App app(program.description, program.name);
-  ProcessOptions options{.arguments = argv};
+  ProcessOptions options;
   add_shared_flags(app, options);
   if (program.add_flags) program.add_flags(app);
   CLI11_PARSE(app, argc, argv);
   options.server.open_boot_record =
       std::bind_front(map_boot_record, options.runtime_directory, options.server.data_directory);
   configure_process(options, program.name);
-  install_out_of_memory_handlers();
   start_memory_holder();
   if (program.prepare_process) program.prepare_process(options.environment);
   if (const Result<void> result = run_server(options, program); !result) {

@@ -38,7 +38,6 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     }
     catalog_version_ = state->catalog_version();
     master_positions_ = state->master_positions();
-    server_addresses_.assign_range(state->server_addresses());
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
   } else if (is_resource_error(state.error())) {
     // The state may be intact, and an empty one would accept an old disk.
@@ -61,10 +60,6 @@ void Witness::set_master_addresses(std::vector<Address> addresses) {
   if (addresses == master_addresses_) return;
   master_addresses_ = std::move(addresses);
   is_dirty_ = true;
-}
-
-void Witness::set_server_addresses(const std::vector<Address>& addresses) {
-  is_dirty_ |= std::exchange(server_addresses_, addresses) != addresses;
 }
 
 void Witness::observe_master_positions(ClaimList positions) {
@@ -125,7 +120,6 @@ void Witness::start_save() {
   for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
   state.set_catalog_version(catalog_version_);
   *state.mutable_master_positions() = master_positions_;
-  state.mutable_server_addresses()->Add(server_addresses_.begin(), server_addresses_.end());
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
   auto finish_save = [this, responses =
                                 std::exchange(pending_responses_, {})](const Result<void>& saved) {

@@ -33,7 +33,7 @@ class Witness {
     std::function<size_t()> count_led_masters;
   };
 
-  /// Loads the state from `path`, blocking. An absent or corrupt file is an empty state.
+  /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
   Witness(Environment& environment, RpcServer& rpc_server, std::string path, Callbacks callbacks);
 
   /// Returns the highest position of a peer as of the last save, or 0.
@@ -45,9 +45,6 @@ class Witness {
   /// The masters as last reported, which may differ from the configured ones.
   const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
   void set_master_addresses(std::vector<Address> addresses);
-  /// Those of all tablet servers, for a start without the masters.
-  const std::vector<Address>& get_server_addresses() const { return server_addresses_; }
-  void set_server_addresses(const std::vector<Address>& addresses);
   /// The highest WAL position seen of each current master.
   const ClaimList& get_master_positions() const { return master_positions_; }
   void observe_master_positions(ClaimList positions);
@@ -64,7 +61,6 @@ class Witness {
   std::map<ServerId, pb::IncarnationClaim> claims_;
   uint64_t catalog_version_ = 0;
   std::vector<Address> master_addresses_;
-  std::vector<Address> server_addresses_;
   ClaimList master_positions_;
   bool is_dirty_ = false;
   bool is_saving_ = false;

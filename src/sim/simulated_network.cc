@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr Duration kConnectRetryDelay = std::chrono::milliseconds(200);
 
+std::string get_host_name(const Address& address) { return address.substr(0, address.rfind(':')); }
+
 }  // namespace
 
 struct NetworkFabric::Endpoint {
@@ -98,7 +100,7 @@ class NetworkFabric::SimulatedNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> open_listener(const Address& address,
                                                   AcceptCallback on_accept) override {
-    if (get_address_host(address) != host_name_ ||
+    if (get_host_name(address) != host_name_ ||
         !fabric_.listeners_.emplace(address, std::move(on_accept)).second) {
       return make_error(ErrorCode::kUnavailable, "cannot listen on {}: host={}", address,
                         host_name_);
@@ -159,7 +161,7 @@ NetworkFabric::EndpointPointer NetworkFabric::create_endpoint(const std::string&
                                                               const Address& peer_address) {
   Host& host = hosts_[host_name];
   auto endpoint = std::make_shared<Endpoint>(
-      ++last_endpoint_id_, host_name, get_address_host(peer_address), peer_address, host.process);
+      ++last_endpoint_id_, host_name, get_host_name(peer_address), peer_address, host.process);
   host.endpoints.emplace(endpoint->id, endpoint);
   return endpoint;
 }
@@ -168,15 +170,14 @@ void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime
   if (client->is_closed) return;
   const Host& target = hosts_[client->peer_host_name];
   const bool is_paused = target.process && target.process->is_alive && target.process->is_paused;
-  const bool is_timed_out = target.is_powered_off || is_paused ||
-                            is_link_blocked(client->host_name, client->peer_host_name) ||
-                            is_link_blocked(client->peer_host_name, client->host_name);
-  if (is_timed_out && scheduler_.get_time() < deadline) {
+  const bool is_silent = target.is_powered_off || is_paused ||
+                         is_link_blocked(client->host_name, client->peer_host_name) ||
+                         is_link_blocked(client->peer_host_name, client->host_name);
+  if (is_silent && scheduler_.get_time() < deadline) {
     scheduler_.schedule_event(client->process, scheduler_.draw_delay(kConnectRetryDelay),
                               [this, client, deadline] { attempt_connect(client, deadline); });
-  } else if (is_timed_out || !listeners_.contains(client->peer_address) ||
-             !target.process->is_alive) {
-    client->is_refused = !is_timed_out;
+  } else if (is_silent || !listeners_.contains(client->peer_address) || !target.process->is_alive) {
+    client->is_refused = !is_silent;
     close_endpoint(client);
     client->callbacks.on_close(
         {ErrorCode::kUnavailable, "cannot connect to " + client->peer_address});

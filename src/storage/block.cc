@@ -89,10 +89,6 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
   undo.discard_through(flush_timestamp);
   old_versions.clear_versions();
   report_change();
-  if (changed_values != nullptr) {
-    changed_values->discard_through(flush_timestamp);
-    if (changed_values->get_changes().empty()) changed_values.reset();
-  }
   if (has_deferred_write(flush_timestamp)) discard_deferred_writes(flush_timestamp);
   has_dirty_page = has_only_dirty_pages = false;
   for (size_t index = 0; index < slots.size(); ++index) {
@@ -131,13 +127,6 @@ void Block::discard_deferred_writes(Timestamp flush_timestamp) {
 void Block::mark_stale() {
   is_change_reported = true;
   stale_block_indexes_->push_back(block_index_);
-}
-
-void Block::record_changed_value(const ColumnInfo& column, const ValueView& value,
-                                 Timestamp timestamp) {
-  if (is_null(value)) return;
-  if (changed_values == nullptr) changed_values = std::make_unique<ChangedValues>(accounts_.undo);
-  changed_values->add_value(column.id, value, timestamp);
 }
 
 void Block::cache_page(size_t slot_index, Page page) {

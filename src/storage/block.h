@@ -5,15 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "storage/cache/memory_account.h"
-#include "storage/cache/stored_block.h"
-#include "storage/format/column_layout.h"
-#include "storage/format/page.h"
-#include "storage/format/value_bounds.h"
-#include "storage/history/undo_log.h"
-#include "storage/index/changed_values.h"
-#include "storage/write/deferred_writes.h"
-#include "storage/write/key_index.h"
+#include "storage/column_layout.h"
+#include "storage/deferred_writes.h"
+#include "storage/key_index.h"
+#include "storage/memory_account.h"
+#include "storage/page.h"
+#include "storage/stored_block.h"
+#include "storage/undo_log.h"
+#include "storage/value_bounds.h"
 
 namespace nyala::storage {
 
@@ -177,9 +176,6 @@ class Block {
       summary.deleted_row_count += int{slot.page.is_null(row)} - int{is_null(value)};
     }
     slot.updated_at = timestamp;
-    if (column.has_been_indexed) [[unlikely]] {
-      record_changed_value(column, value, timestamp);
-    }
     record_write(slot, value, slot.page.set_value(row, value));
   }
   [[gnu::always_inline]] void append_cell(const ColumnInfo& column, const ValueView& value) {
@@ -193,7 +189,6 @@ class Block {
     slot.bounds.add_value(value);
     slot.updated_at = timestamp;
     slot.has_deferred_cells = true;
-    if (column.has_been_indexed) record_changed_value(column, value, timestamp);
     report_change();
   }
   /// Returns the value that a deferred write gives the cell, if one does.
@@ -227,8 +222,6 @@ class Block {
   UndoLog undo;
   KeyCache keys;
   OldVersionCache old_versions;
-  /// Null if there is none.
-  std::unique_ptr<ChangedValues> changed_values;
   /// Null until the first flush. Only the maintenance operation replaces it.
   std::shared_ptr<const StoredBlock> stored;
   /// Unique in the store.
@@ -248,7 +241,6 @@ class Block {
     }
   }
   void mark_stale();
-  void record_changed_value(const ColumnInfo& column, const ValueView& value, Timestamp timestamp);
   /// Sets slot.is_dirty, and charges the page's present size to the matching account.
   void update_charge(Slot& slot, bool is_dirty);
   /// Applies the deferred writes that `stored` has to the pages that are present, and drops them.

@@ -99,13 +99,6 @@ double Rowset::get_fullness(const StorageOptions& options) const {
       static_cast<double>(string_bytes) / static_cast<double>(options.max_rowset_string_bytes));
 }
 
-void Rowset::swap_indexes(StoredIndexList& indexes) {
-  indexes_.swap(indexes);
-  size_t size_bytes = 0;
-  for (const auto& index : indexes_) size_bytes += index->get_size_bytes();
-  index_charge_.set_bytes(size_bytes);
-}
-
 size_t RowsetVersion::get_row_count() const {
   size_t row_count = 0;
   for (const auto& rowset : rowsets_) row_count += rowset->row_count;

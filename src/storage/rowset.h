@@ -7,8 +7,7 @@
 #include <vector>
 
 #include "storage/block.h"
-#include "storage/index/stored_index.h"
-#include "storage/read/rowset_statistics.h"
+#include "storage/rowset_statistics.h"
 #include "storage/unique_id.h"
 
 namespace nyala::storage {
@@ -23,9 +22,7 @@ struct KeySegment;
 /// Guarded by the mutex of its store.
 struct Rowset {
   explicit Rowset(MemoryAccounts& accounts)
-      : keys(accounts.cache),
-        statistics(blocks, accounts.metadata),
-        index_charge_(accounts.metadata) {}
+      : keys(accounts.cache), statistics(blocks, accounts.metadata) {}
 
   /// Takes the row count and the key bounds of `block`.
   Block& add_block(std::unique_ptr<Block> block);
@@ -49,9 +46,6 @@ struct Rowset {
   /// Returns the size relative to the limits on blocks and bytes. From 1 up it takes no further
   /// block.
   double get_fullness(const StorageOptions& options) const;
-  const StoredIndexList& get_indexes() const { return indexes_; }
-  /// Exchanges the secondary indexes with `indexes`. Only the maintenance operation calls it.
-  void swap_indexes(StoredIndexList& indexes);
 
   std::vector<std::unique_ptr<Block>> blocks;
   /// Includes deleted rows.
@@ -81,8 +75,6 @@ struct Rowset {
 
   /// By block.
   std::vector<PrefixRange> block_prefixes_;
-  StoredIndexList indexes_;
-  MemoryCharge index_charge_;
 };
 
 using RowsetList = std::vector<std::shared_ptr<Rowset>>;

@@ -8,11 +8,10 @@
 #include <variant>
 
 #include "common/outcome_set.h"
-#include "storage/testing/test_aggregation.h"
-#include "storage/testing/test_generator.h"
-#include "storage/testing/test_index_lookup.h"
-#include "storage/testing/test_machine.h"
-#include "storage/testing/test_scan.h"
+#include "storage/test_aggregation.h"
+#include "storage/test_generator.h"
+#include "storage/test_machine.h"
+#include "storage/test_scan.h"
 
 namespace nyala::storage::testing {
 namespace {
@@ -52,14 +51,12 @@ class ModelRun {
         model_(generator_.schema),
         initial_schema_(generator_.schema),
         machine_(seed, draw_options(random_)),
-        aggregations_(~seed),
-        lookups_(~seed) {
+        aggregations_(~seed) {
     store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
     change_policy();
   }
 
   uint64_t get_cached_row_count() const { return aggregations_.cached_row_count; }
-  uint64_t get_skipped_row_count() const { return lookups_.skipped_row_count; }
 
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
@@ -145,11 +142,11 @@ class ModelRun {
 
   void check_dry_run(std::span<const std::string> pieces, const std::vector<RowOutcome>& expected) {
     for (const bool may_block : {false, true}) {
-      const auto evaluator = store_->create_evaluator(now_, std::nullopt);
+      const auto evaluator = store_->create_evaluator(now_);
       if (random_.draw_bool(0.5)) {
         do {
           for (const std::string& piece : pieces) evaluator->declare_operations(piece);
-        } while (check_ok(evaluator->finish_declaration()));
+        } while (evaluator->finish_declaration());
       }
       std::vector<RowOutcome> outcomes;
       const bool is_complete = std::ranges::all_of(pieces, [&](const std::string& piece) {
@@ -242,7 +239,6 @@ class ModelRun {
     for (size_t index = 0; index < keys.size(); index += 2 + random_.draw_below(8)) {
       ranges.push_back({keys[index], index + 1 < keys.size() ? keys[index + 1] : ""});
     }
-    for (size_t count = 0; count < 3; ++count) check_index_lookup(open);
     check_selection(open, {.keys = keys});
     check_selection(open, {.key_ranges = ranges});
     if (random_.draw_bool(0.8)) return check_selection(open, {});
@@ -254,17 +250,6 @@ class ModelRun {
       if (chunk.upper.empty()) break;
       ASSERT_GT(chunk.upper, chunk.lower);
     }
-  }
-
-  void check_index_lookup(const OpenSnapshot& open) {
-    if (has_dropped_column(open.snapshot->get_schema())) return;
-    lookups_.check_snapshot(*open.snapshot, model_, open.timestamp);
-  }
-
-  bool has_dropped_column(const Schema& schema) const {
-    return std::ranges::any_of(schema.columns, [&](const ColumnSchema& column) {
-      return generator_.schema.find_column(column.id) == nullptr;
-    });
   }
 
   void check_aggregations() {
@@ -285,8 +270,11 @@ class ModelRun {
           check_ok(random_.draw_bool(0.5) ? flush_store() : compact_store());
         });
     const Schema& schema = open.snapshot->get_schema();
+    const auto is_dropped = [&](const ColumnSchema& column) {
+      return generator_.schema.find_column(column.id) == nullptr;
+    };
     if (!actual && actual.error().code == ErrorCode::kSchemaMismatch &&
-        has_dropped_column(schema)) {
+        std::ranges::any_of(schema.columns, is_dropped)) {
       return;
     }
     EXPECT_TRUE(
@@ -384,7 +372,6 @@ class ModelRun {
   const Schema initial_schema_;
   TestMachine machine_;
   AggregationChecker aggregations_;
-  IndexLookupChecker lookups_;
   std::string directory_ = "/data/tablet";
   Timestamp now_ = make_timestamp(1'000'000s);
   Timestamp last_read_time_;
@@ -395,47 +382,32 @@ class ModelRun {
   std::vector<OpenSnapshot> snapshots_;
 };
 
-constexpr unsigned kShardCount = 3;
-
-/// The parameter selects a shard of the seeds, so that the shards can run in parallel.
-using StoreModelTest = ::testing::TestWithParam<unsigned>;
-
-void run_seeds(unsigned shard_index, bool has_faults, bool has_aggregations = false) {
+void run_seeds(bool has_faults, bool has_aggregations = false) {
   unsigned first_seed = 1;
   unsigned seed_count = 30;
   if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
     ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
   }
   uint64_t cached_row_count = 0;
-  uint64_t skipped_row_count = 0;
-  for (unsigned index = shard_index; index < seed_count && !::testing::Test::HasFailure();
-       index += kShardCount) {
+  for (unsigned index = 0; index < seed_count && !::testing::Test::HasFailure(); ++index) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
     ModelRun run(2 * uint64_t{first_seed + index} + has_faults);
     run.run_steps(300, has_faults, has_aggregations);
     cached_row_count += run.get_cached_row_count();
-    skipped_row_count += run.get_skipped_row_count();
   }
-  EXPECT_TRUE(skipped_row_count > 0 || seed_count < 10);
   if (has_aggregations) {
     EXPECT_GT(cached_row_count, 0);
     ::testing::Test::RecordProperty("cached_row_count", cached_row_count);
   }
 }
 
-TEST_P(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) {
-  run_seeds(GetParam(), /*has_faults=*/false);
-}
+TEST(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) { run_seeds(false); }
 
-TEST_P(StoreModelTest, matches_model_across_power_loss_and_full_disk) {
-  run_seeds(GetParam(), /*has_faults=*/true);
-}
+TEST(StoreModelTest, matches_model_across_power_loss_and_full_disk) { run_seeds(true); }
 
-TEST_P(StoreModelTest, gives_the_same_aggregates_with_a_scan_cache) {
-  run_seeds(GetParam(), /*has_faults=*/false, /*has_aggregations=*/true);
+TEST(StoreModelTest, gives_the_same_aggregates_with_a_scan_cache) {
+  run_seeds(/*has_faults=*/false, /*has_aggregations=*/true);
 }
-
-INSTANTIATE_TEST_SUITE_P(shards, StoreModelTest, ::testing::Range(0U, kShardCount));
 
 }  // namespace
 }  // namespace nyala::storage::testing

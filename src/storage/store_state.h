@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "storage/cache/shared_context.h"
-#include "storage/format/timestamp_map.h"
-#include "storage/history/history_retention.h"
-#include "storage/maintenance/file_usage.h"
+#include "storage/file_usage.h"
+#include "storage/history_retention.h"
 #include "storage/rowset.h"
+#include "storage/shared_context.h"
+#include "storage/timestamp_map.h"
 
 namespace nyala::storage {
 
@@ -24,9 +24,6 @@ struct DurableState {
   FileUsage file_usage;
   /// The timestamps before the horizon for which the flush kept history.
   std::vector<Timestamp> retained_timestamps;
-  std::vector<ColumnId> indexed_columns;
-  /// A rowset still lacks the index of one of them.
-  bool has_postponed_index = false;
 };
 
 /// Whoever holds a rowset must also hold this object, because the rowset refers to `accounts`.

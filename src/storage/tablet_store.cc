@@ -1,13 +1,13 @@
 #include "storage/tablet_store.h"
 
-#include "storage/cache/metadata_prefetch.h"
-#include "storage/maintenance/flush.h"
-#include "storage/maintenance/merge.h"
-#include "storage/maintenance/recovery.h"
-#include "storage/maintenance/scrub.h"
-#include "storage/read/snapshot.h"
-#include "storage/write/operation_applier.h"
-#include "storage/write/operation_evaluator.h"
+#include "storage/flush.h"
+#include "storage/merge.h"
+#include "storage/metadata_prefetch.h"
+#include "storage/operation_applier.h"
+#include "storage/operation_evaluator.h"
+#include "storage/recovery.h"
+#include "storage/scrub.h"
+#include "storage/snapshot.h"
 
 namespace nyala {
 namespace storage {
@@ -21,10 +21,6 @@ constexpr double kMinBusyCleanupBytes = 32 << 20;
 double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const auto is_removable = [](const auto& entry) { return entry.second.use_count() == 1; };
   if (state.has_unsaved_merge || std::ranges::any_of(state.unreferenced_files, is_removable)) {
-    return 1;
-  }
-  if (state.durable.has_postponed_index ||
-      !std::ranges::equal(state.durable.indexed_columns, state.layout->get_indexed_columns())) {
     return 1;
   }
   const TimestampMap& timestamps = state.timestamps;
@@ -73,9 +69,8 @@ class Store final : public TabletStore {
                                      outcomes);
   }
 
-  std::unique_ptr<OperationEvaluator> create_evaluator(
-      Timestamp timestamp, const std::optional<Schema>& schema) override {
-    return storage::create_evaluator(state_, timestamp, schema);
+  std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) override {
+    return storage::create_evaluator(state_, timestamp);
   }
 
   void alter_schema(Schema schema) override {
@@ -121,7 +116,7 @@ class Store final : public TabletStore {
                         timestamp, state.servable.apply_policy(state.policy, log_time).horizon);
     }
     const Timestamp store_timestamp = state.timestamps.map_timestamp(timestamp);
-    return std::make_shared<Snapshot>(state_, state.layout, get_version_at(state, store_timestamp),
+    return std::make_shared<Snapshot>(state_, get_version_at(state, store_timestamp),
                                       store_timestamp);
   }
 

@@ -1,4 +1,4 @@
-// The versioned rows of one tablet replica. docs/internals/storage.md describes the design.
+// The versioned rows of one tablet replica. docs/storage.md describes the design.
 #pragma once
 
 #include <chrono>
@@ -17,7 +17,6 @@
 #include "exec/block_cursor.h"
 #include "exec/block_directory.h"
 #include "io/environment.h"
-#include "storage/index/index_filter.h"
 
 namespace nyala {
 
@@ -112,11 +111,6 @@ class TabletSnapshot {
   /// if about that many or fewer remain. May read files.
   virtual Result<std::string> find_chunk_end(std::string_view start_key,
                                              size_t row_count) const = 0;
-
-  /// Returns this snapshot without the blocks that, by the secondary indexes, have no row that
-  /// satisfies `filter`. May read files.
-  virtual Result<std::shared_ptr<const TabletSnapshot>> apply_indexes(
-      const IndexFilter& filter) const = 0;
 };
 
 /// The snapshots that stay servable: all from (log time - window) on, and the leased ones.
@@ -148,7 +142,7 @@ struct StoreStatus {
   /// due because of their deleted rows. Otherwise 0.
   size_t merge_backlog = 0;
   /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
-  /// build or drop an index, or free expired history or unreferenced file space.
+  /// or free expired history or unreferenced file space.
   double cleanup_score = 0;
 };
 
@@ -193,9 +187,8 @@ class OperationEvaluator {
   /// Otherwise it keeps the key and the changed cells of every row. Does not block.
   virtual void declare_operations(std::string_view operations) = 0;
   /// Call it after declaring the last piece. Those bytes per row are bounded by a small part of the
-  /// block cache, so for many unordered keys it returns true: then declare every piece again and
-  /// call it once more, all of which may block.
-  virtual Result<bool> finish_declaration() = 0;
+  /// block cache, so for many unordered keys it returns true: then declare every piece again.
+  virtual bool finish_declaration() = 0;
   /// Appends the outcomes that TabletStore::apply_operations would give after the operations of the
   /// earlier calls, and has its requirements. Unless `may_block`, it returns false and appends
   /// nothing if it would have to wait or read a file. Discard the evaluator then, or after an
@@ -246,10 +239,7 @@ class TabletStore {
   virtual Result<bool> try_apply_operations(Timestamp timestamp, std::string_view operations,
                                             std::vector<RowOutcome>& outcomes) = 0;
   /// Starts a dry run of writes at `timestamp`. The evaluator may outlive the store.
-  /// With `schema`, whose new columns must be its last, it predicts the outcomes after
-  /// alter_schema.
-  virtual std::unique_ptr<OperationEvaluator> create_evaluator(
-      Timestamp timestamp, const std::optional<Schema>& schema) = 0;
+  virtual std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) = 0;
   /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`
   /// whatever their timestamp, and read an added column's default from older rows.
   virtual void alter_schema(Schema schema) = 0;

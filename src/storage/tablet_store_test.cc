@@ -4,12 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
-#include <ranges>
 
-#include "storage/format/manifest.h"
-#include "storage/testing/test_generator.h"
-#include "storage/testing/test_machine.h"
-#include "storage/testing/test_scan.h"
+#include "storage/manifest.h"
+#include "storage/test_generator.h"
+#include "storage/test_machine.h"
+#include "storage/test_scan.h"
 
 namespace nyala::storage::testing {
 namespace {
@@ -347,7 +346,7 @@ TEST_F(TabletStoreTest, data_ten_times_larger_than_the_cache_stays_within_the_li
   EXPECT_EQ(0, machine_.context->get_memory_usage().buffer_bytes);
 }
 
-TEST_F(TabletStoreTest, every_corrupt_bit_gives_corruption_or_the_right_rows) {
+TEST_F(TabletStoreTest, every_damaged_bit_gives_corruption_or_the_right_rows) {
   write_rows(kInsert, make_keys(0, 1500), 3);
   const Timestamp after_insert = now_;
   flush_store();
@@ -376,17 +375,16 @@ TEST_F(TabletStoreTest, every_corrupt_bit_gives_corruption_or_the_right_rows) {
   EXPECT_GT(detected_count, 100);
 }
 
-TEST_F(TabletStoreTest, corrupt_or_incomplete_checkpoint_is_refused) {
+TEST_F(TabletStoreTest, damaged_or_incomplete_checkpoint_is_refused) {
   write_rows(kInsert, make_keys(0, 3000), 30);
   flush_store();
   write_rows(kUpdate, {1});
   flush_store();
   const StoreCheckpoint checkpoint = check_ok(store_->get_checkpoint());
   ASSERT_EQ(2, checkpoint.files.size());
-  const auto install_copy = [&](const std::string& directory, auto corrupt_file,
-                                size_t file_index) {
+  const auto install_copy = [&](const std::string& directory, auto damage_file, size_t file_index) {
     check_ok(machine_.copy_checkpoint(checkpoint, kDirectory, directory));
-    corrupt_file(directory + "/" + checkpoint.files[file_index].name);
+    damage_file(directory + "/" + checkpoint.files[file_index].name);
     const auto copy =
         TabletStore::install_checkpoint(*machine_.context, directory, checkpoint.manifest);
     return copy ? ErrorCode::kInternal : copy.error().code;
@@ -417,95 +415,7 @@ TEST_F(TabletStoreTest, failed_write_disables_the_store) {
   EXPECT_FALSE(store_->begin_flush({})->run_flush());
 }
 
-class IndexedStoreTest : public TabletStoreTest {
- protected:
-  static constexpr size_t kBlockRowCount = 256;
-
-  IndexedStoreTest()
-      : TabletStoreTest({.rows_per_block = kBlockRowCount, .max_rowset_row_count = 5120}) {}
-
-  void set_index(bool is_indexed) {
-    ++model_.schema.version;
-    model_.schema.columns[1].is_indexed = is_indexed;
-    store_->alter_schema(model_.schema);
-  }
-  void set_numbers(const std::vector<int64_t>& keys, int64_t number) {
-    WriteBatch batch = make_batch(kUpdate, keys);
-    batch.rows.columns[1] = Column({TypeKind::kInt64});
-    std::ranges::fill(batch.rows.columns[1].extend_int64(keys.size()), number);
-    write_batch(batch);
-  }
-  /// Returns how many blocks a lookup of `number` reads.
-  size_t count_read_blocks(int64_t number, Timestamp timestamp) {
-    const Expression column = make_column_reference(model_.schema.columns[1]);
-    const IndexFilter filter =
-        derive_index_filter(make_comparison(ExpressionKind::kEqual, column, number), model_.schema);
-    const auto snapshot =
-        check_ok(check_ok(store_->open_snapshot(timestamp))->apply_indexes(filter));
-    return check_ok(read_snapshot(*snapshot)).size() / kBlockRowCount;
-  }
-};
-
-// Every lookup reads the last block, which can still grow.
-TEST_F(IndexedStoreTest, lookup_stays_selective_across_scattered_updates_and_restarts) {
-  const std::vector<int64_t> keys = make_keys(0, 400 * kBlockRowCount);
-  write_rows(kInsert, keys);
-  set_numbers({7}, -1);
-  flush_store();
-  set_index(true);
-  EXPECT_EQ(400, count_read_blocks(-1, now_));
-  flush_store();
-  check_ok(restart_store());
-  while (store_->get_status().cleanup_score >= 1) flush_store();
-  EXPECT_EQ(2, count_read_blocks(-1, now_));
-  EXPECT_EQ(1, count_read_blocks(-2, now_));
-
-  write_rows(kUpdate, std::views::stride(keys, 100) | std::ranges::to<std::vector>());
-  set_numbers({50'001}, -1);
-  EXPECT_EQ(3, count_read_blocks(-1, now_));
-  flush_store();
-  check_ok(restart_store());
-  EXPECT_EQ(3, count_read_blocks(-1, now_));
-}
-
-TEST_F(IndexedStoreTest, old_snapshot_finds_a_value_that_a_rebuild_has_removed) {
-  set_index(true);
-  const std::vector<int64_t> keys = make_keys(0, 20 * kBlockRowCount);
-  write_rows(kInsert, keys);
-  set_numbers({7}, -1);
-  flush_store();
-  const Timestamp old_timestamp = now_;
-  for (int count = 0; count < 20; ++count) write_rows(kUpdate, make_keys(0, kBlockRowCount));
-  flush_store();
-  EXPECT_EQ(1, count_read_blocks(-1, now_));
-  EXPECT_EQ(2, count_read_blocks(-1, old_timestamp));
-}
-
-TEST_F(IndexedStoreTest, finds_every_block_of_values_whose_entries_span_chunks) {
-  set_index(true);
-  const std::vector<int64_t> keys = make_keys(0, 20 * kBlockRowCount);
-  write_rows(kInsert, keys);
-  const auto numbers = std::views::iota(int64_t{0}, int64_t{kBlockRowCount});
-  for (const int64_t number : numbers) {
-    set_numbers(keys | std::views::drop(number) | std::views::stride(kBlockRowCount) |
-                    std::ranges::to<std::vector>(),
-                number);
-  }
-  flush_store();
-  for (const int64_t number : numbers) EXPECT_EQ(20, count_read_blocks(number, now_)) << number;
-}
-
-TEST_F(IndexedStoreTest, index_that_is_created_again_has_the_updates_in_between) {
-  set_index(true);
-  write_rows(kInsert, make_keys(0, 20 * kBlockRowCount));
-  flush_store();
-  set_index(false);
-  set_numbers({7}, -1);
-  set_index(true);
-  EXPECT_EQ(2, count_read_blocks(-1, now_));
-}
-
-TEST_F(TabletStoreTest, corrupt_metadata_with_a_valid_checksum_is_rejected_or_decoded) {
+TEST_F(TabletStoreTest, damaged_metadata_with_a_valid_checksum_is_rejected_or_decoded) {
   write_rows(kInsert, make_keys(0, 600), 3);
   flush_store();
   OpenFileCache open_files(machine_.get_file_system(), 10);
@@ -517,9 +427,9 @@ TEST_F(TabletStoreTest, corrupt_metadata_with_a_valid_checksum_is_rejected_or_de
   const std::string encoded_manifest = encode_manifest(manifest, 1);
   size_t rejected_count = 0;
   for (int attempt = 0; attempt < 10'000; ++attempt) {
-    rejected_count += !decode_directory(corrupt_bytes(random_, directory), layout, manifest.files);
+    rejected_count += !decode_directory(damage_bytes(random_, directory), layout, manifest.files);
     rejected_count +=
-        !decode_manifest(corrupt_bytes(random_, encoded_manifest), open_files, kDirectory, file);
+        !decode_manifest(damage_bytes(random_, encoded_manifest), open_files, kDirectory, file);
   }
   EXPECT_GT(rejected_count, 10'000);
 }
@@ -596,26 +506,6 @@ TEST_F(TabletStoreTest, merge_backlog_counts_overlapping_rowsets_until_they_are_
   EXPECT_EQ(10, store_->get_status().merge_backlog);
   run_due_maintenance();
   EXPECT_EQ(0, store_->get_status().merge_backlog);
-}
-
-TEST_F(TabletStoreTest, merge_dirties_no_page_for_concurrent_writes_when_memory_is_short) {
-  std::vector<int64_t> keys = make_keys(0, 6 * 1024);
-  std::ranges::shuffle(keys, random_);
-  write_rows(kInsert, keys, 200);
-  flush_store();
-  machine_.context->set_dirty_page_limit(0);
-  keys.resize(100);
-  machine_.environment->before_file_operation = [&] {
-    if (!keys.empty()) write_rows(kUpdate, std::exchange(keys, {}), 200);
-  };
-  check_ok(store_->run_compaction());
-  machine_.environment->before_file_operation = [] {};
-  EXPECT_EQ(1, machine_.get_counter_value("merges"));
-  EXPECT_LT(store_->get_status().buffer_bytes, 200'000);
-  expect_model_contents(now_);
-  flush_store();
-  check_ok(restart_store());
-  expect_model_contents(now_);
 }
 
 TEST_F(FullSizeStoreTest, blocks_of_large_cells_are_cut_by_size) {

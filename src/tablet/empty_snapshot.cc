@@ -29,9 +29,6 @@ class EmptySnapshot final : public TabletSnapshot {
     return nullptr;
   }
   Result<std::string> find_chunk_end(std::string_view, size_t) const override { return ""; }
-  Result<std::shared_ptr<const TabletSnapshot>> apply_indexes(const IndexFilter&) const override {
-    return create_empty_snapshot(schema_);
-  }
 
  private:
   const std::shared_ptr<const Schema> schema_;

@@ -10,9 +10,6 @@ constexpr std::chrono::seconds kExpiryEpoch{1'577'836'800};
 /// Cluster time can run 1% fast.
 constexpr Duration kProducerRecordLifetime =
     kRestartableClientWindow + kRestartableClientWindow / 64;
-/// A client keeps this many unfinished results at any age, because their commit timestamps do not
-/// show the intervals that skip_time has excluded.
-constexpr ptrdiff_t kMinResultCount = 256;
 
 uint32_t convert_to_seconds(Timestamp timestamp) {
   const auto seconds =
@@ -58,7 +55,7 @@ std::optional<TabletWriteResult> RetryRecords::ClientRecord::find_result(uint64_
   }
   const auto result =
       std::ranges::lower_bound(window->results, sequence, {}, &StoredResult::sequence);
-  if (result == window->results.end() || result->first_sequence > sequence) return std::nullopt;
+  if (result == window->results.end() || result->sequence != sequence) return std::nullopt;
   return make_applied_result(result->commit_timestamp, result->outcomes);
 }
 
@@ -102,12 +99,8 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   if (record == nullptr || identity.sequence > record->highest_sequence) return std::nullopt;
   if (match == kAbsent) return TabletWriteResult{WriteStatus::kFenced};
   if (match != kSameRows) return TabletWriteResult{WriteStatus::kForgotten};
-  if (auto result = record->find_result(identity.sequence)) return result;
-  // kAlreadyFinished attributes the rows to an earlier submission. An attempt that is outside the
-  // retry window may have applied them itself, and have lost its result since.
-  return TabletWriteResult{is_within_retry_window(identity.first_attempt, log_time)
-                               ? WriteStatus::kAlreadyFinished
-                               : WriteStatus::kExpired};
+  return record->find_result(identity.sequence)
+      .value_or(TabletWriteResult{WriteStatus::kAlreadyFinished});
 }
 
 void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
@@ -127,17 +120,15 @@ void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_tim
     histories_.record_write(identity, record.highest_sequence, convert_to_seconds(log_time),
                             expiry_seconds);
   }
-  const uint64_t last_sequence = identity.get_last_sequence();
-  if (outcomes.size() == 1 && identity.lowest_unfinished_sequence == last_sequence) {
+  if (outcomes.size() == 1 && identity.lowest_unfinished_sequence == identity.sequence) {
     remove_window(record);
     record.commit_timestamp = log_time;
     record.outcome = outcomes.front();
   } else {
     append_result(record, identity,
-                  {identity.sequence, last_sequence, log_time,
-                   RowOutcomes(outcomes.begin(), outcomes.end())});
+                  {identity.sequence, log_time, RowOutcomes(outcomes.begin(), outcomes.end())});
   }
-  record.highest_sequence = last_sequence;
+  record.highest_sequence = identity.sequence;
   record.expiry_seconds = std::max(record.expiry_seconds, expiry_seconds);
   has_expiring_records_ |= !identity.is_restartable;
 }
@@ -147,10 +138,8 @@ void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& iden
   if (!record.window) {
     record.window = std::make_unique<ResultWindow>(record.highest_sequence);
     if (record.highest_sequence != 0) {
-      record.window->results.push_back({record.highest_sequence,
-                                        record.highest_sequence,
-                                        record.commit_timestamp,
-                                        {record.outcome}});
+      record.window->results.push_back(
+          {record.highest_sequence, record.commit_timestamp, {record.outcome}});
     }
     window_bytes_ += record.window->get_size_bytes();
   }
@@ -163,8 +152,7 @@ void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& iden
   auto& results = record.window->results;
   auto first_kept = results.begin();
   while (first_kept != results.end() && (first_kept->sequence < lowest_unfinished ||
-                                         (first_kept->commit_timestamp < oldest_commit &&
-                                          results.end() - first_kept > kMinResultCount))) {
+                                         first_kept->commit_timestamp < oldest_commit)) {
     lowest_unfinished = std::max(lowest_unfinished, first_kept->sequence + 1);
     window_bytes_ -= get_result_bytes(first_kept->outcomes);
     ++first_kept;
@@ -249,7 +237,6 @@ void RetryRecords::Capture::write_records(ByteWriter& writer) {
     writer.write_varint(record.window->lowest_unfinished_sequence);
     for (const StoredResult& result : record.window->results) {
       writer.write_varint(result.sequence);
-      writer.write_varint(result.sequence - result.first_sequence);
       writer.write_fixed(result.commit_timestamp);
       writer.write_varint(result.outcomes.size());
       writer.write_array(std::span(result.outcomes.data(), result.outcomes.size()));
@@ -257,7 +244,7 @@ void RetryRecords::Capture::write_records(ByteWriter& writer) {
   }
 }
 
-RetryRecords RetryRecords::read_records(ByteReader& reader, bool has_first_sequences) {
+RetryRecords RetryRecords::read_records(ByteReader& reader) {
   RetryRecords records;
   for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
     const auto client_id = reader.read_fixed<ClientId>();
@@ -280,7 +267,6 @@ RetryRecords RetryRecords::read_records(ByteReader& reader, bool has_first_seque
     for (; result_count > 0 && !reader.has_failed(); --result_count) {
       StoredResult& result = record.window->results.emplace_back();
       result.sequence = reader.read_varint();
-      result.first_sequence = result.sequence - (has_first_sequences ? reader.read_varint() : 0);
       result.commit_timestamp = reader.read_fixed<Timestamp>();
       const std::string_view bytes = reader.read_string();
       const auto* outcomes = reinterpret_cast<const RowOutcome*>(bytes.data());

@@ -44,13 +44,10 @@ class RetryRecords {
   /// Returns a copy that another thread can encode, which takes ten times as long as copying.
   Capture capture_records() const;
   /// Reads the output of Capture::write_records. Marks `reader` failed on malformed input.
-  /// `has_first_sequences` is false for the tablet states before format version 3.
-  static RetryRecords read_records(ByteReader& reader, bool has_first_sequences = true);
+  static RetryRecords read_records(ByteReader& reader);
 
  private:
   struct StoredResult {
-    /// Below `sequence` if the client merged several writes.
-    uint64_t first_sequence = 0;
     uint64_t sequence = 0;
     Timestamp commit_timestamp;
     RowOutcomes outcomes;

@@ -12,9 +12,8 @@ void visit_fields(auto& codec, MessageOf<TransactionBody::Chunk> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
   codec.code_fields(value.chunks, value.staged_chunk_count, value.first_sequence, value.file.index,
-                    value.file.size_bytes, value.has_checked_rows);
-  code_scope(codec, value);
-  codec.code_fields(value.reports_row_outcomes, value.next_chunk_index, value.next_group_offset);
+                    value.file.size_bytes, value.has_checked_rows, value.removes_tablet,
+                    value.reports_row_outcomes, value.next_chunk_index, value.next_group_offset);
 }
 void visit_fields(auto& codec, MessageOf<Work> auto& value) {
   codec.code_fields(value.id, value.age, value.write_index, value.write_command,
@@ -48,7 +47,6 @@ Result<TransactionTable> SavedTransactions::decode_table(std::string_view encode
     return make_error(ErrorCode::kCorruption, "decode_table: malformed transactions: size={}",
                       encoded.size());
   }
-  table.max_external_commit_time_ = table.max_commit_time_;
   WorkQueue& queue = table.queue_;
   queue.visit_work([&](const Work& work) { queue.memory_bytes_ += work.get_memory_bytes(); });
   return table;

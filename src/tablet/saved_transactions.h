@@ -1,5 +1,5 @@
 // The encoding of a TransactionTable in a tablet's flushed state. See
-// docs/internals/formats/tablet-protocol.md.
+// docs/formats/tablet-protocol.md.
 #pragma once
 
 #include <string>

@@ -89,23 +89,16 @@ Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
       flushed_index_(summary_.applied_index) {}
 
 template <class Work, class Callback>
-WriteDispatcher::Work Tablet::track_work(Work work, Callback on_done) {
-  ++running_work_count_;
-  return [this, work = std::move(work), on_done = std::move(on_done)] mutable -> Task {
-    return [this, result = work(), on_done = std::move(on_done)] mutable {
-      on_done(std::move(result));
-      // The callback may destroy this object.
-      if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
-    };
-  };
-}
-
-template <class Work, class Callback>
 void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
+  ++running_work_count_;
   environment_.get_executor().submit_task(
-      priority, [&loop = environment_.get_loop(),
-                 tracked_work = track_work(std::move(work), std::move(on_done))] mutable {
-        loop.post_task(tracked_work());
+      priority, [this, work = std::move(work), on_done = std::move(on_done)] mutable {
+        environment_.get_loop().post_task(
+            [this, result = work(), on_done = std::move(on_done)] mutable {
+              on_done(std::move(result));
+              // The callback may destroy this object.
+              if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
+            });
       });
 }
 
@@ -204,14 +197,11 @@ void Tablet::fail_proposals(Term last_term) {
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
-  WriteDispatcher& dispatcher = owner_.get_write_dispatcher();
   if (!is_writer_busy_ && queued_entries_.empty() && !summary_.has_executable_work &&
-      is_small_batch(entries, max_inline_bytes) && dispatcher.may_run_inline() &&
-      owner_.admit_apply() && !environment_.should_inject_fault("tablet.apply_on_executor")) {
-    dispatcher.run_inline(
-        [&] { entries = entries.subspan(apply_inline(entries, max_inline_bytes)); });
+      is_small_batch(entries, max_inline_bytes) && owner_.admit_apply() &&
+      !environment_.should_inject_fault("tablet.apply_on_executor")) {
+    entries = entries.subspan(apply_inline(entries, max_inline_bytes));
     if (entries.empty() && !summary_.has_executable_work) return;
-    needs_file_read_ = true;
   }
   queued_entries_.insert(queued_entries_.end(), entries.begin(), entries.end());
   run_next_writer_task();
@@ -253,19 +243,14 @@ void Tablet::run_next_writer_task() {
 
 void Tablet::submit_queued_entries() {
   std::vector<LogEntry> entries;
-  size_t cost = 0;
-  while (cost < kMaxTaskBytes && !queued_entries_.empty()) {
+  for (size_t cost = 0; cost < kMaxTaskBytes && !queued_entries_.empty();) {
     cost += get_apply_cost(queued_entries_.front());
     entries.push_back(std::move(queued_entries_.front()));
     queued_entries_.pop_front();
   }
   is_writer_busy_ = true;
-  // Work of unknown duration must not delay that of other tablets.
-  if (std::exchange(needs_file_read_, false) || summary_.has_executable_work ||
-      summary_.has_open_transactions) {
-    cost = WriteDispatcher::kGroupBytes;
-  }
-  WriteDispatcher::Work work = track_work(
+  submit_work(
+      TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable {
         return apply_batch(state_, std::move(entries));
       },
@@ -283,7 +268,6 @@ void Tablet::submit_queued_entries() {
         }
         run_next_writer_task();
       });
-  owner_.get_write_dispatcher().submit_work(cost, std::move(work));
 }
 
 void Tablet::publish_state() {

@@ -11,7 +11,6 @@
 #include "replication/replica_host.h"
 #include "replication/state_machine.h"
 #include "tablet/tablet_state.h"
-#include "tablet/write_dispatcher.h"
 
 namespace nyala {
 
@@ -30,15 +29,14 @@ class TabletOwner {
   /// Called before entries are applied. After false, the owner must call Tablet::resume_apply once
   /// it has memory again.
   virtual bool admit_apply() = 0;
-  virtual WriteDispatcher& get_write_dispatcher() = 0;
 
  protected:
   ~TabletOwner() = default;
 };
 
 /// Decides which thread runs the TabletState. A few small entries apply on the event loop, without
-/// a hand-off, while WriteDispatcher allows it. Others, and those that must read a file, apply on
-/// the executor, one task at a time, while later entries queue.
+/// a hand-off. Large ones, and those that must read a file, apply on the executor, one task at a
+/// time, while later entries queue.
 ///
 /// Thread ownership: the event loop, except that open_state constructs it on the executor.
 class Tablet final : public StateMachine {
@@ -121,11 +119,8 @@ class Tablet final : public StateMachine {
   void notify_observers(const StateSummary* summary);
   void finish_maintenance(Result<void> result, CompletionCallback on_done);
 
-  /// The result must be run. It passes the result of `work` to `on_done`, and stop_replica waits
-  /// for both.
-  template <class Work, class Callback>
-  WriteDispatcher::Work track_work(Work work, Callback on_done);
-  /// Runs the result of track_work in an executor task of its own.
+  /// Runs `work` on the executor and passes its result to `on_done` on the event loop.
+  /// stop_replica waits for both.
   template <class Work, class Callback>
   void submit_work(TaskPriority priority, Work work, Callback on_done);
 
@@ -138,8 +133,6 @@ class Tablet final : public StateMachine {
   /// Belongs to an executor task while is_writer_busy_, and to the event loop otherwise.
   TabletState state_;
   bool is_writer_busy_ = false;
-  /// The first queued entry has failed to apply without blocking.
-  bool needs_file_read_ = false;
   const std::shared_ptr<TabletStore> store_;
   std::shared_ptr<const TabletDescriptor> descriptor_;
   StateSummary summary_;

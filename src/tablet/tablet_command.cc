@@ -2,7 +2,7 @@
 
 #include "common/check.h"
 #include "protocol/transaction_fields.h"
-#include "storage/format/compression.h"
+#include "storage/compression.h"
 
 namespace nyala {
 namespace {

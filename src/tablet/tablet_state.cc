@@ -8,14 +8,13 @@
 namespace nyala {
 namespace {
 
-/// Version 2 added the transactions and the pending descriptor, and version 3 merged writes.
-constexpr uint8_t kFormatVersion = 3;
+/// Version 2 added the transactions and the pending descriptor.
+constexpr uint8_t kFormatVersion = 2;
 /// The cost of executing held work, apart from its operations.
 constexpr size_t kWorkOverheadBytes = 32;
 
 /// The fields with which FlushMark::caller_state begins.
 struct StatePrefix {
-  uint8_t format_version = 0;
   std::string_view descriptor;
   std::string_view pending_descriptor;
   TransactionTable transactions;
@@ -28,7 +27,7 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
     return make_error(ErrorCode::kUnsupported, "tablet state: format_version={} supported={}",
                       version, kFormatVersion);
   }
-  StatePrefix prefix{.format_version = version, .descriptor = reader.read_string()};
+  StatePrefix prefix{.descriptor = reader.read_string()};
   if (version < 2) return prefix;
   prefix.pending_descriptor = reader.read_string();
   ASSIGN_OR_RETURN(prefix.transactions, SavedTransactions::decode_table(reader.read_string()));
@@ -81,7 +80,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.empty_until_ = reader.read_fixed<Timestamp>();
   state.leases_ = SnapshotLeases::read_leases(reader);
-  state.retry_records_ = RetryRecords::read_records(reader, prefix->format_version >= 3);
+  state.retry_records_ = RetryRecords::read_records(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "open_state: malformed tablet state: directory={}",
                       directory);
@@ -89,7 +88,6 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   const std::vector<StagingFile> files = state.transactions_.list_staging_files();
   RETURN_IF_ERROR(state.staging_.remove_other_files(files, LogIndex{UINT64_MAX}));
   state.has_staged_files_ = !files.empty();
-  state.executed_time_ = state.get_released_time();
   state.update_history_policy();
   return state;
 }
@@ -199,8 +197,6 @@ Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_by
     if (remaining_bytes < (mode == ApplyMode::kMayBlock ? 1 : cost)) return {};
     remaining_bytes -= std::min(remaining_bytes, cost);
     if (!work.write_index) {
-      executed_time_ = std::max(executed_time_, position.first);
-      if (work.body.scope == CommitScope::kSchemaChange) adopt_interim_schema(work.body);
       // The bytes of a staged chunk may have been counted before an earlier flush.
       if (work.body.staged_chunk_count != 0) applied_bytes_ += cost;
       ASSIGN_OR_RETURN(const bool is_done,
@@ -222,25 +218,9 @@ void TabletState::finish_entry() {
   const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
   store_->advance_log_time(std::min(log_time_, first_undecided_time));
   if (!pending_descriptor_ || first_undecided_time != kMaxTimestamp) return;
-  set_descriptor(*std::exchange(pending_descriptor_, {}));
-  executed_time_ = log_time_;
-}
-
-void TabletState::set_descriptor(TabletDescriptor descriptor) {
-  store_->alter_schema(descriptor.schema);
-  descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
+  store_->alter_schema(pending_descriptor_->schema);
+  descriptor_ = std::make_shared<const TabletDescriptor>(*std::exchange(pending_descriptor_, {}));
   update_history_policy();
-}
-
-void TabletState::adopt_interim_schema(const TransactionBody& body) {
-  TabletDescriptor descriptor = *descriptor_;
-  descriptor.schema = check_ok(decode_schema(body.interim_schema));
-  if (descriptor.schema.version > descriptor_->schema.version)
-    set_descriptor(std::move(descriptor));
-}
-
-Timestamp TabletState::get_released_time() const {
-  return std::min(log_time_, transactions_.get_queue().get_first_undecided_time() - 1);
 }
 
 Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp timestamp,
@@ -267,7 +247,6 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
   if (!is_done) return false;
   retry_records_.record_write(command.identity, timestamp, outcomes, log_time_);
   empty_until_ = std::min(empty_until_, timestamp);
-  executed_time_ = std::max(executed_time_, timestamp);
   result->commit_timestamp = timestamp;
   result->outcomes.assign(outcomes.begin(), outcomes.end());
   applied_row_count_ += outcomes.size();
@@ -307,10 +286,6 @@ StateSummary TabletState::get_summary() const {
           .next_lease_expiry = leases_.get_next_expiry(),
           .first_unexecuted_time = queue.get_first_unexecuted_time(),
           .first_undecided_time = queue.get_first_undecided_time(),
-          .first_external_time = queue.get_first_external_time(),
-          .last_visible_time =
-              std::max(queue.has_executable_work() ? get_released_time() : executed_time_,
-                       transactions_.get_max_external_commit_time()),
           .max_commit_time = transactions_.get_max_commit_time(),
           .catalog_commit_time = catalog_commit_time_,
           .close_time = transactions_.get_close_time(),

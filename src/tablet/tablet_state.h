@@ -36,10 +36,6 @@ struct StateSummary {
   Timestamp first_unexecuted_time = kMaxTimestamp;
   /// The timestamp of the first prepare without a decision.
   Timestamp first_undecided_time = kMaxTimestamp;
-  /// The same for the transactions that may have a participant in another table.
-  Timestamp first_external_time = kMaxTimestamp;
-  /// Covers their commits, and all that the applied entries allow any replica to execute.
-  Timestamp last_visible_time;
   /// Of the transactions with several tablets. Another tablet may have shown it to a reader.
   Timestamp max_commit_time;
   /// The same for those that included DDL.
@@ -113,11 +109,6 @@ class TabletState {
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
   void apply_alter(AlterCommand command);
-  void set_descriptor(TabletDescriptor descriptor);
-  /// Requires a committed body with kSchemaChange.
-  void adopt_interim_schema(const TransactionBody& body);
-  /// Returns a timestamp that covers all executed and executable work.
-  Timestamp get_released_time() const;
   ExecutionContext make_context(ApplyMode mode) const {
     return {*store_, descriptor_->schema, staging_, mode};
   }
@@ -135,8 +126,6 @@ class TabletState {
   bool has_staged_files_ = false;
   LogIndex applied_index_;
   Timestamp log_time_;
-  /// Covers the executed work and the last schema change.
-  Timestamp executed_time_;
   Timestamp empty_until_;
   Timestamp catalog_commit_time_;
   uint64_t applied_row_count_ = 0;

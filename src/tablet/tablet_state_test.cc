@@ -199,31 +199,11 @@ TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) 
   KeyFootprint footprint;
   footprint.add_groups(encode_checked_group(2).get_view());
   const TabletStep reservation{.operations = SharedBytes(footprint.encode_footprint())};
-  EXPECT_EQ(apply_step(kAbort, kSecondId, age, reservation).transaction->queue_position, 1);
+  EXPECT_TRUE(apply_step(kAbort, kSecondId, age, reservation).transaction->is_contended);
 
   apply_step(kCommit, kFirstId, prepare_time);
   EXPECT_TRUE(std::ranges::contains(execute_held_work(), write_index, &DeferredResult::index));
   EXPECT_EQ(prepare_increment({kSecondId.coordinator_id, 2}, age, 2).state, kPrepared);
-}
-
-TEST_F(TabletTransactionTest, reports_the_queue_position_of_a_reservation) {
-  const Timestamp start_time = now_;
-  // The coordinators' IDs ascend with their ages.
-  const auto reserve_key = [&](uint64_t coordinator, int64_t key) {
-    KeyFootprint footprint;
-    footprint.add_groups(encode_checked_group(key).get_view());
-    return apply_step(kAbort, {ClientId{coordinator}, 1}, start_time + coordinator,
-                      {.operations = SharedBytes(footprint.encode_footprint())})
-        .transaction->queue_position;
-  };
-  EXPECT_EQ(reserve_key(4, 1), 0);
-  EXPECT_EQ(reserve_key(1, 2), 0);
-  EXPECT_EQ(reserve_key(2, 1), 0);
-  EXPECT_EQ(reserve_key(3, 1), 2);
-  EXPECT_EQ(reserve_key(4, 1), 3);
-  apply_step(kRelease, {ClientId{2}, 1}, {});
-  EXPECT_EQ(reserve_key(3, 1), 0);
-  EXPECT_EQ(reserve_key(4, 1), 2);
 }
 
 TEST_F(TabletTransactionTest, accepts_a_vote_that_is_older_than_a_parked_write) {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/interim_schema.h"
-
 namespace nyala {
 namespace {
 
@@ -82,8 +80,7 @@ void TransactionBody::stage_chunk(const StagingDirectory& staging, LogIndex inde
 }
 
 void TransactionBody::add_last_chunk(const TabletStep& step) {
-  scope = step.scope;
-  interim_schema = step.interim_schema.get_view();
+  removes_tablet = step.is_removed_by_commit;
   has_checked_rows |= has_checked_group(step.operations.get_view());
   chunks.push_back(copy_chunk(step));
 }
@@ -92,8 +89,8 @@ void TransactionBody::remove_last_chunk() { chunks.resize(staged_chunk_count); }
 
 KeyFootprint TransactionBody::make_footprint() const {
   KeyFootprint footprint;
-  if (staged_chunk_count != 0 || changes_tablet(scope)) {
-    footprint.add_all_keys(has_checked_rows || changes_tablet(scope));
+  if (staged_chunk_count != 0 || removes_tablet) {
+    footprint.add_all_keys(has_checked_rows || removes_tablet);
   } else {
     footprint.add_groups(chunks.back().groups.get_view());
   }
@@ -101,7 +98,7 @@ KeyFootprint TransactionBody::make_footprint() const {
 }
 
 size_t TransactionBody::get_memory_bytes() const {
-  size_t size_bytes = interim_schema.size();
+  size_t size_bytes = 0;
   for (const Chunk& chunk : chunks) size_bytes += sizeof chunk + chunk.groups.get_size();
   return size_bytes;
 }
@@ -113,25 +110,14 @@ size_t TransactionBody::get_next_chunk_bytes() const {
 Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
                                                 Timestamp timestamp,
                                                 TransactionReply& reply) const {
-  std::optional<Schema> interim;
-  if (scope == CommitScope::kSchemaChange) {
-    Result<Schema> decoded = decode_interim_schema(context.schema, interim_schema);
-    if (!decoded) {
-      reply.error = std::move(decoded).error();
-      return true;
-    }
-    interim = *std::move(decoded);
-  }
-  const Schema& schema = interim ? *interim : context.schema;
   const auto is_outdated = [&](const Chunk& chunk) {
-    return chunk.schema_version != schema.version;
+    return chunk.schema_version != context.schema.version;
   };
   if (!has_checked_rows && std::ranges::none_of(chunks, is_outdated)) return true;
   const bool may_block = context.mode == ApplyMode::kMayBlock;
   if (!may_block && staged_chunk_count != 0) return false;
 
-  const std::unique_ptr<OperationEvaluator> evaluator =
-      context.store.create_evaluator(timestamp, interim);
+  const std::unique_ptr<OperationEvaluator> evaluator = context.store.create_evaluator(timestamp);
   const bool needs_declaration =
       has_checked_rows && (chunks.size() > 1 || chunks.front().get_size() >= kMinDeclaredBytes);
   for (const Chunk& chunk : chunks) {
@@ -141,8 +127,8 @@ Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
       const OperationGroup group = read_group(reader);
       if (is_outdated(chunk)) {
         const Result<void> valid =
-            validate_operations(schema, group.operations).and_then([&](size_t) {
-              return validate_outdated_group(schema, group);
+            validate_operations(context.schema, group.operations).and_then([&](size_t) {
+              return validate_outdated_group(context.schema, group);
             });
         if (!valid) {
           reply.error = Error{ErrorCode::kSchemaMismatch, valid.error().message};
@@ -153,10 +139,7 @@ Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
     }
   }
   if (!has_checked_rows) return true;
-  while (needs_declaration) {
-    ASSIGN_OR_RETURN(const bool needs_second_pass, evaluator->finish_declaration());
-    if (!needs_second_pass) break;
-    if (!may_block) return false;
+  while (needs_declaration && evaluator->finish_declaration()) {
     for (const Chunk& chunk : chunks) {
       ASSIGN_OR_RETURN(const SharedBytes groups, load_groups(context, file, chunk));
       for (ByteReader reader(groups.get_view()); !reader.is_at_end();) {

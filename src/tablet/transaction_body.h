@@ -22,10 +22,6 @@ struct ExecutionContext {
 /// they are unchecked although, with the columns that were added since, a row may be too large.
 Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
 
-/// The schema version of logged operations that were validated under an interim schema, which the
-/// tablet may never get.
-inline constexpr uint32_t kUnknownSchemaVersion = UINT32_MAX;
-
 /// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
 Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
                             std::string_view operations, std::vector<RowOutcome>& outcomes);
@@ -69,9 +65,7 @@ struct TransactionBody {
   uint64_t first_sequence = 0;
   StagingFile file;
   bool has_checked_rows = false;
-  /// See TabletStep.
-  CommitScope scope{};
-  std::string interim_schema;
+  bool removes_tablet = false;
   bool reports_row_outcomes = false;
   /// The position of the first group that has not been applied.
   uint32_t next_chunk_index = 0;

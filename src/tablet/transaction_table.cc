@@ -244,10 +244,7 @@ Result<void> TransactionTable::commit_work(const Step& step) {
                       commit_time, prepare_time, step.timestamp);
   }
   Work work = queue_.take_prepared_work(prepare_time);
-  if (work.body.scope == CommitScope::kTabletRemoval) close_tablet(commit_time);
-  if (work.body.scope != CommitScope::kOneTable) {
-    max_external_commit_time_ = std::max(max_external_commit_time_, commit_time);
-  }
+  if (work.body.removes_tablet) close_tablet(commit_time);
   queue_.add_committed_work(commit_time, std::move(work));
   max_commit_time_ = std::max(max_commit_time_, commit_time);
   record.reply = {.state = kCommitted, .timestamp = commit_time};
@@ -265,7 +262,7 @@ void TransactionTable::abort_attempt(const Step& step) {
   }
   record.reply.state = kAborted;
   if (!step.header.keeps_staged_chunks) staged_bodies_.erase(step.get_coordinator_id());
-  record.reply.queue_position = 0;
+  record.reply.is_contended = false;
   if (step.tablet_step.operations.get_size() == 0) {
     return queue_.remove_reservation(step.get_coordinator_id());
   }
@@ -273,8 +270,7 @@ void TransactionTable::abort_attempt(const Step& step) {
       {.id = step.header.id,
        .age = step.header.timestamp,
        .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view()))});
-  if (!step.is_altering && !queue_.has_conflict(reservation)) return;
-  record.reply.queue_position = 1 + queue_.count_excluding_reservations(reservation);
+  record.reply.is_contended = step.is_altering || queue_.has_conflict(reservation);
 }
 
 void TransactionTable::forget_commit(TransactionRecord& record) {

@@ -60,8 +60,6 @@ class TransactionTable {
   Timestamp get_close_time() const { return close_time_; }
   /// Returns the greatest timestamp that a decision in this log has committed.
   Timestamp get_max_commit_time() const { return max_commit_time_; }
-  /// At least the same for the scopes other than kOneTable. It may be greater after a restart.
-  Timestamp get_max_external_commit_time() const { return max_external_commit_time_; }
 
   WorkQueue& get_queue() { return queue_; }
   const WorkQueue& get_queue() const { return queue_; }
@@ -101,7 +99,6 @@ class TransactionTable {
   std::map<ClientId, TransactionBody> staged_bodies_;
   WorkQueue queue_;
   Timestamp max_commit_time_;
-  Timestamp max_external_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;
   size_t unforgotten_count_ = 0;
   Timestamp next_sweep_time_;

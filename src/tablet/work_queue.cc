@@ -1,7 +1,6 @@
 #include "tablet/work_queue.h"
 
 #include <algorithm>
-#include <functional>
 #include <ranges>
 
 #include "common/check.h"
@@ -34,10 +33,6 @@ bool has_precedence(const Work& waiter, const Work& work) {
          std::tie(waiter.age, waiter.id) < std::tie(work.age, work.id);
 }
 
-bool is_excluded_by(const Work& work, const Work& reservation) {
-  return has_precedence(reservation, work) && are_conflicting(reservation, work);
-}
-
 }  // namespace
 
 const KeyFootprint& Work::get_footprint() const {
@@ -46,7 +41,7 @@ const KeyFootprint& Work::get_footprint() const {
 }
 
 bool Work::has_checked_keys() const {
-  return body.has_checked_rows || changes_tablet(body.scope) || reserved_keys.get_size() != 0;
+  return body.has_checked_rows || body.removes_tablet || reserved_keys.get_size() != 0;
 }
 
 size_t Work::get_memory_bytes() const {
@@ -58,19 +53,15 @@ Timestamp WorkQueue::get_first_undecided_time() const {
   return prepared_.empty() ? kMaxTimestamp : prepared_.begin()->first;
 }
 
-Timestamp WorkQueue::get_first_external_time() const {
-  for (const auto& [prepare_time, work] : prepared_) {
-    if (work.body.scope != CommitScope::kOneTable) return prepare_time;
-  }
-  return kMaxTimestamp;
-}
-
 Timestamp WorkQueue::get_first_unexecuted_time() const {
   return std::min(get_first_undecided_time(),
                   ordered_.empty() ? kMaxTimestamp : ordered_.begin()->first.first);
 }
 
 bool WorkQueue::has_conflict(const Work& work) const {
+  const auto is_excluded_by = [&](const Work& reservation) {
+    return has_precedence(reservation, work) && are_conflicting(reservation, work);
+  };
   // Otherwise overlapping votes could keep one of the keys of parked work locked forever.
   const auto would_delay = [&](const Work& parked) {
     return has_precedence(parked, work) && checks_key_of(work, parked);
@@ -78,16 +69,10 @@ bool WorkQueue::has_conflict(const Work& work) const {
   return std::ranges::any_of(prepared_ | std::views::values,
                              [&](const Work& other) { return are_conflicting(other, work); }) ||
          std::ranges::any_of(parked_, would_delay) ||
-         std::ranges::any_of(reservations_ | std::views::values,
-                             std::bind_front(is_excluded_by, std::cref(work))) ||
+         std::ranges::any_of(reservations_ | std::views::values, is_excluded_by) ||
          (work.has_checked_keys() &&
           std::ranges::any_of(ordered_ | std::views::values,
                               [&](const Work& other) { return checks_key_of(work, other); }));
-}
-
-uint32_t WorkQueue::count_excluding_reservations(const Work& work) const {
-  return static_cast<uint32_t>(std::ranges::count_if(
-      reservations_ | std::views::values, std::bind_front(is_excluded_by, std::cref(work))));
 }
 
 bool WorkQueue::is_locked_out(const Work& work) const {

@@ -48,17 +48,14 @@ class WorkQueue {
   bool is_empty() const {
     return prepared_.empty() && ordered_.empty() && reservations_.empty() && parked_.empty();
   }
-  /// These three return kMaxTimestamp if there is none. See StateSummary.
+  /// These two return kMaxTimestamp if there is none.
   Timestamp get_first_undecided_time() const;
-  Timestamp get_first_external_time() const;
   Timestamp get_first_unexecuted_time() const;
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   /// True if `work` cannot be prepared now: a lock or an older reservation excludes it, other
   /// work may change a key that it checks, or older parked work needs such a key.
   bool has_conflict(const Work& work) const;
-  /// Returns the number of older reservations that conflict with `work`.
-  uint32_t count_excluding_reservations(const Work& work) const;
 
   void add_local_work(Timestamp timestamp, Work work);
   void add_prepared_work(Timestamp prepare_time, Work work);

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "tablet/tablet.h"
-#include "tserver/flow/memory_budget.h"
+#include "tserver/memory_budget.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {
@@ -46,7 +46,6 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     callbacks_.on_unresolved_state(tablet.get_tablet_id());
   }
   bool admit_apply() override;
-  WriteDispatcher& get_write_dispatcher() override { return write_dispatcher_; }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
   /// Returns the pressure of the write buffers if they had `extra_bytes` more.
@@ -67,7 +66,6 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   const MemoryBudget& budget_;
   TabletServerMetrics& metrics_;
   const Callbacks callbacks_;
-  WriteDispatcher write_dispatcher_{environment_};
   absl::btree_map<TabletId, Tablet*> tablets_;
   size_t retry_record_bytes_ = 0;
   size_t held_bytes_ = 0;

@@ -7,13 +7,12 @@
 #include "common/machine_resources.h"
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
-#include "tserver/exchange/exchange_service.h"
-#include "tserver/maintenance/scrubber.h"
-#include "tserver/read/open_scans.h"
-#include "tserver/read/read_service.h"
-#include "tserver/transaction/decision_service.h"
-#include "tserver/transaction/transaction_resolver.h"
-#include "tserver/write/write_service.h"
+#include "tserver/decision_service.h"
+#include "tserver/open_scans.h"
+#include "tserver/read_service.h"
+#include "tserver/scrubber.h"
+#include "tserver/transaction_resolver.h"
+#include "tserver/write_service.h"
 
 namespace nyala {
 namespace {
@@ -45,7 +44,6 @@ class TabletServer final : public Server, public TabletService {
   TabletServer(Environment& environment, const TabletServerOptions& options)
       : environment_(environment),
         poll_interval_(options.maintenance.poll_interval),
-        slow_request_threshold_(options.slow_request_threshold),
         read_resident_bytes_(options.read_resident_bytes),
         release_free_memory_(options.release_free_memory),
         on_memory_shortage_(options.on_memory_shortage),
@@ -93,18 +91,12 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
-    write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
-                           slow_request_threshold_);
+    write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
+                           metrics_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
-                          scan_cache_.get(), metrics_, slow_request_threshold_);
-    exchange_service_.emplace(environment_, rpc_server, *read_service_,
-                              [this] { return member_->get_server_addresses(); });
+                          scan_cache_.get(), metrics_);
     const CommandTarget target{environment_.get_loop(), host, registry_};
-    const auto is_server_address = [this](const Address& address) {
-      return std::ranges::binary_search(member_->get_server_addresses(), address);
-    };
-    resolver_.emplace(environment_, target, metrics_,
-                      RecoveryOptions{master_addresses_, own_address_, is_server_address});
+    resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
@@ -144,23 +136,9 @@ class TabletServer final : public Server, public TabletService {
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:
-  /// Returns Backlog::write_cpu_share since the last call.
-  double measure_write_cpu_share() {
-    const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-    const Duration work_time = registry_.get_write_dispatcher().get_work_time();
-    const Duration elapsed = std::max(now - std::exchange(last_poll_time_, now), Duration(1));
-    return convert_to_seconds(work_time - std::exchange(last_write_work_time_, work_time)) /
-           convert_to_seconds(elapsed) /
-           static_cast<double>(environment_.get_executor().get_thread_count());
-  }
-
   void poll_tablets() {
-    Backlog backlog = scheduler_.poll_tablets(host_->read_clock());
-    backlog.max_snapshot_wait = read_service_->take_max_snapshot_wait();
-    backlog.write_cpu_share = measure_write_cpu_share();
-    write_service_->observe_backlog(backlog);
+    write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
     resolver_->poll_commits();
-    exchange_service_->poll_outputs();
     host_->set_storage_full(scheduler_.is_disk_full());
     balance_memory();
     update_tablet_metrics();
@@ -258,7 +236,6 @@ class TabletServer final : public Server, public TabletService {
 
   Environment& environment_;
   const Duration poll_interval_;
-  const Duration slow_request_threshold_;
   const std::function<size_t()> read_resident_bytes_;
   const std::function<void()> release_free_memory_;
   std::function<void()> on_memory_shortage_;
@@ -274,19 +251,16 @@ class TabletServer final : public Server, public TabletService {
   uint64_t last_activity_count_ = 0;
   /// As of the last poll.
   std::vector<pb::OpenScans> open_scans_;
-  MonotonicTime last_poll_time_;
-  Duration last_write_work_time_{};
   size_t sampled_bytes_ = 0;
   /// The most that was free since the last release of free memory in balance_memory.
   size_t free_bytes_at_release_ = 0;
   bool is_sample_scheduled_ = false;
   Address own_address_;
   std::vector<Address> master_addresses_;
-  /// These six are set by start_service.
+  /// These five are set by start_service.
   ReplicaHost* host_ = nullptr;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
-  std::optional<ExchangeService> exchange_service_;
   std::optional<TransactionResolver> resolver_;
   std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.

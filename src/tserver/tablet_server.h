@@ -1,15 +1,14 @@
-// The tablet server. docs/internals/tablet-server.md describes it.
+// The tablet server. docs/tablet-server.md describes it.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <optional>
 
-#include "exec/cache/scan_cache.h"
-#include "io/slow_event_log.h"
+#include "exec/scan_cache.h"
 #include "server/server.h"
 #include "storage/tablet_store.h"
-#include "tserver/maintenance/maintenance_policy.h"
+#include "tserver/maintenance_policy.h"
 
 namespace nyala {
 
@@ -23,8 +22,6 @@ struct TabletServerOptions {
   std::optional<size_t> scan_cache_bytes;
   /// Its limit_bytes is ignored.
   ScanCacheOptions scan_cache;
-  /// Requests, WAL writes and stalls of the event loop are logged from this duration on.
-  Duration slow_request_threshold = kDefaultSlowRequestThreshold;
   /// Returns the resident size of the process. Null where that says nothing about this server, as
   /// in simulation.
   std::function<size_t()> read_resident_bytes;

@@ -8,7 +8,7 @@
 #include "common/machine_resources.h"
 #include "io/descriptor_budget.h"
 #include "server/server_program.h"
-#include "tserver/flow/memory_budget.h"
+#include "tserver/memory_budget.h"
 #include "tserver/tablet_server.h"
 
 #ifdef NYALA_MIMALLOC
@@ -66,19 +66,12 @@ int main(int argc, char** argv) {
                    "Memory for cached partial aggregates; 0 turns the cache off (default: 1/32 of "
                    "the memory limit)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
-    app.add_option_function<uint32_t>(
-        "--slow-request-ms",
-        [&](uint32_t count) { options.slow_request_threshold = std::chrono::milliseconds(count); },
-        "Log where the time of each slower request went (default: 250)");
     app.add_option("--min-copy-rate", replication.min_copy_bytes_per_second,
                    "Bytes per second that replica copies may always use (default: 8MiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
     app.add_option("--max-copy-rate", replication.max_copy_bytes_per_second,
                    "Bytes per second that replica copies never exceed (default: 1GiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
-    app.add_option("--max-sync-rate", replication.max_syncs_per_second,
-                   "WAL syncs per second under concurrent writes, for a disk that many servers "
-                   "share (default: no limit)");
     app.add_option("--maintenance-rate-limit", options.maintenance.max_bytes_per_second,
                    "Bytes per second that flushes and merges may write, such as 50MiB (default: "
                    "no limit)")
@@ -90,7 +83,6 @@ int main(int argc, char** argv) {
   const auto start_server = [&](nyala::Environment& environment,
                                 nyala::ServerOptions server_options) {
     server_options.replication = replication;
-    environment.monitor_delays(options.slow_request_threshold);
     options.storage.max_open_file_count =
         std::min(options.storage.max_open_file_count,
                  nyala::DescriptorBudget::read_budget().max_cached_file_count);

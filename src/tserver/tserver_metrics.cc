@@ -22,8 +22,6 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                 "Blocks that scans skipped by their statistics")),
       scan_cache_hit_rows(get_counter(registry, "nyala_scan_cache_hit_rows_total",
                                       "Rows in the blocks that scan cache entries replaced")),
-      exchanged_bytes(get_counter(registry, "nyala_exchanged_bytes_total",
-                                  "Bytes of intermediate results sent to other tablet servers")),
       scan_cpu_seconds(get_counter(registry, "nyala_scan_cpu_seconds_total",
                                    "CPU time of scans, row stream chunks and checksums")),
       warming_scans(get_counter(registry, "nyala_warming_scans_total",
@@ -67,8 +65,6 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
           get_gauge(registry, "nyala_retry_record_bytes", "Memory of exactly-once retry records")),
       scan_memory_bytes(get_gauge(registry, "nyala_scan_memory_bytes", "Memory of running reads")),
       scan_cache_bytes(get_gauge(registry, "nyala_scan_cache_bytes", "Memory of the scan cache")),
-      exchange_memory_bytes(get_gauge(registry, "nyala_exchange_memory_bytes",
-                                      "Memory of retained and fetched intermediate results")),
       write_pressure(
           get_gauge(registry, "nyala_write_pressure",
                     "Write buffer use or backlog: writes slow from 0.7 and are rejected at 1")) {}

@@ -1,4 +1,4 @@
-// The tablet server's Prometheus metrics. docs/internals/tablet-server.md lists them.
+// The tablet server's Prometheus metrics. docs/tablet-server.md lists them.
 #pragma once
 
 #include "common/ids.h"
@@ -20,7 +20,6 @@ struct TabletServerMetrics {
   prometheus::Counter& scanned_rows;
   prometheus::Counter& pruned_blocks;
   prometheus::Counter& scan_cache_hit_rows;
-  prometheus::Counter& exchanged_bytes;
   prometheus::Counter& scan_cpu_seconds;
   prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;
@@ -51,7 +50,6 @@ struct TabletServerMetrics {
   prometheus::Gauge& retry_record_bytes;
   prometheus::Gauge& scan_memory_bytes;
   prometheus::Gauge& scan_cache_bytes;
-  prometheus::Gauge& exchange_memory_bytes;
   prometheus::Gauge& write_pressure;
 };
 

@@ -11,11 +11,8 @@ namespace nyala {
 namespace {
 
 /// Segments are released in bursts, as the flushes that they wait for complete.
-constexpr size_t kRetainedSpareFileCount = 4;
-/// Removing a large file can stall the disk for over 10 ms. See journal/wal-maintenance.md.
-constexpr size_t kMeanTicksPerRemoval = 128;
-constexpr uint64_t kMinZeroFillBytes = 64 << 10;
-constexpr uint64_t kZeroFillSyncBytes = 1 << 20;
+constexpr size_t kMaxSpareFileCount = 4;
+constexpr uint64_t kZeroFillBytes = 1 << 20;
 
 Result<void> remove_files(FileSystem& file_system, const std::string& directory,
                           const std::vector<std::string>& paths) {
@@ -24,22 +21,20 @@ Result<void> remove_files(FileSystem& file_system, const std::string& directory,
 }
 
 Result<std::shared_ptr<LogFile>> create_file(FileSystem& file_system, const std::string& directory,
-                                             const std::string& path, uint64_t size_bytes) {
+                                             const std::string& path, uint64_t size_bytes,
+                                             bool is_zero_filled) {
   ASSIGN_OR_RETURN(std::shared_ptr<File> file, file_system.open_file(path, OpenMode::kCreate));
   RETURN_IF_ERROR(file->resize_file(size_bytes));
+  const std::string zeros(is_zero_filled ? std::min(size_bytes, kZeroFillBytes) : 0, '\0');
+  for (uint64_t offset = 0; is_zero_filled && offset < size_bytes; offset += zeros.size()) {
+    RETURN_IF_ERROR(
+        file->write_bytes(offset, std::string_view(zeros).substr(0, size_bytes - offset)));
+    // Syncing each part keeps the log's own writes from queueing behind the whole file.
+    RETURN_IF_ERROR(file->sync_data());
+  }
   RETURN_IF_ERROR(file->sync_data());
   RETURN_IF_ERROR(file_system.sync_directory(directory));
   return std::make_shared<LogFile>(path, std::move(file), size_bytes);
-}
-
-Result<void> write_zeros(File& file, uint64_t begin, uint64_t end) {
-  const std::string zeros(std::min(end - begin, kZeroFillSyncBytes), '\0');
-  for (uint64_t offset = begin; offset < end; offset += zeros.size()) {
-    RETURN_IF_ERROR(file.write_bytes(offset, std::string_view(zeros).substr(0, end - offset)));
-    // Syncing each part keeps the log's own writes from queueing behind all of them.
-    RETURN_IF_ERROR(file.sync_data());
-  }
-  return {};
 }
 
 }  // namespace
@@ -63,12 +58,8 @@ uint64_t SegmentPool::get_spare_bytes() const {
 std::shared_ptr<LogFile> SegmentPool::take_file(uint64_t min_bytes) {
   const auto largest = std::ranges::max_element(spare_files_, {}, &LogFile::size_bytes);
   if (largest == spare_files_.end() || (*largest)->size_bytes < min_bytes) return nullptr;
-  return extract_spare_file(*largest);
-}
-
-std::shared_ptr<LogFile> SegmentPool::extract_spare_file(std::shared_ptr<LogFile> log_file) {
-  std::erase(spare_files_, log_file);
-  if (log_file == unfilled_file_) unfilled_file_.reset();
+  std::shared_ptr<LogFile> log_file = std::move(*largest);
+  spare_files_.erase(largest);
   return log_file;
 }
 
@@ -93,14 +84,13 @@ void SegmentPool::prepare_file(uint64_t size_bytes, bool is_zero_filled) {
   environment_.get_executor().submit_task(
       TaskPriority::kWrite, [this, path = std::move(path), size_bytes, is_zero_filled] {
         FileSystem& file_system = environment_.get_file_system();
-        auto created = create_file(file_system, directory_, path, size_bytes);
+        auto created = create_file(file_system, directory_, path, size_bytes, is_zero_filled);
         if (!created && !file_system.remove_path(path)) {
           remove_path_in_background(environment_, TaskPriority::kMaintenance, path);
         }
-        environment_.get_loop().post_task(
-            [this, is_zero_filled, created = std::move(created)]() mutable {
-              finish_creation(std::move(created), is_zero_filled);
-            });
+        environment_.get_loop().post_task([this, created = std::move(created)]() mutable {
+          finish_creation(std::move(created));
+        });
       });
 }
 
@@ -114,56 +104,20 @@ bool SegmentPool::finish_task(const Result<void>& result) {
   return result.has_value();
 }
 
-void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created, bool is_zero_filled) {
+void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
   if (!finish_task(created.transform([](const auto&) {}))) return;
-  unfilled_file_ = is_zero_filled ? *created : nullptr;
-  filled_bytes_ = 0;
-  spare_files_.push_back(*std::move(created));
+  // The other spare files are smaller.
+  for (std::shared_ptr<LogFile>& spare : spare_files_) remove_file(std::move(spare));
+  spare_files_ = {*std::move(created)};
   on_ready_();
 }
 
-void SegmentPool::continue_zero_fill(uint64_t size_bytes) {
-  is_task_running_ = true;
-  // The log must not take the file while zeros are being written to it.
-  std::shared_ptr<LogFile> log_file = extract_spare_file(unfilled_file_);
-  const uint64_t begin = filled_bytes_;
-  filled_bytes_ = std::min(log_file->size_bytes, begin + size_bytes);
-  environment_.get_executor().submit_task(
-      TaskPriority::kWrite,
-      [this, log_file = std::move(log_file), begin, end = filled_bytes_] mutable {
-        Result<void> written = write_zeros(*log_file->file, begin, end);
-        environment_.get_loop().post_task(
-            [this, log_file = std::move(log_file), written = std::move(written)] mutable {
-              if (!finish_task(written)) return remove_file(std::move(log_file));
-              if (filled_bytes_ < log_file->size_bytes) unfilled_file_ = log_file;
-              spare_files_.push_back(std::move(log_file));
-              on_ready_();
-            });
-      });
-}
-
 void SegmentPool::recycle_file(std::shared_ptr<LogFile> log_file, uint64_t size_bytes) {
-  if (log_file.use_count() > 1 || log_file->size_bytes < size_bytes) {
+  if (log_file.use_count() > 1 || log_file->size_bytes < size_bytes ||
+      log_file->size_bytes >= 4 * size_bytes || spare_files_.size() >= kMaxSpareFileCount) {
     return remove_file(std::move(log_file));
   }
   spare_files_.push_back(std::move(log_file));
-}
-
-void SegmentPool::handle_tick(uint64_t segment_bytes, uint64_t written_bytes) {
-  // At twice the log's rate, the file is filled well before the current segment is full.
-  if (unfilled_file_ && !is_task_running_ && written_bytes != 0) {
-    continue_zero_fill(std::max(2 * written_bytes, kMinZeroFillBytes));
-  }
-  if (spare_files_.size() < 2) return;
-  uint64_t spare_bytes = 0;
-  for (const auto& log_file : spare_files_) spare_bytes += log_file->size_bytes;
-  const auto smallest = std::ranges::min(spare_files_, {}, &LogFile::size_bytes);
-  // At random ticks, because servers that share a disk have surplus files at the same time.
-  if (smallest->size_bytes < segment_bytes ||
-      (spare_bytes > kRetainedSpareFileCount * segment_bytes &&
-       environment_.get_random().draw_below(kMeanTicksPerRemoval) == 0)) {
-    remove_file(extract_spare_file(smallest));
-  }
 }
 
 void SegmentPool::remove_file(std::shared_ptr<LogFile> log_file) {

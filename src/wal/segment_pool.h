@@ -12,8 +12,7 @@ namespace nyala {
 /// Thread ownership: the event loop. Files are created and removed on the executor.
 class SegmentPool {
  public:
-  /// `spare_file` may be null. `on_ready` runs after the cleanup and whenever a task has yielded a
-  /// spare file.
+  /// `spare_file` may be null. `on_ready` runs after the cleanup and after each creation.
   SegmentPool(Environment& environment, std::string directory,
               std::vector<std::string> unused_paths, std::shared_ptr<LogFile> spare_file,
               std::function<void()> on_ready);
@@ -25,16 +24,13 @@ class SegmentPool {
   /// Returns a spare file of at least `min_bytes`, or null.
   std::shared_ptr<LogFile> take_file(uint64_t min_bytes);
   /// Starts the cleanup if that is due. Otherwise starts to create a spare file, unless one of at
-  /// least `size_bytes` exists or a creation is in progress. With `is_zero_filled`, handle_tick
-  /// then fills it, so that the log's first pass of writes changes no file metadata.
+  /// least `size_bytes` exists or a creation is in progress. With `is_zero_filled`, the first pass
+  /// of writes costs as little as later ones, because they change no file metadata.
   void prepare_file(uint64_t size_bytes, bool is_zero_filled);
-  /// Keeps a released segment as a spare if it has at least `size_bytes` and no reader.
+  /// Keeps a released segment as a spare if it has `size_bytes` or somewhat more, and no reader.
   /// Otherwise removes it.
   void recycle_file(std::shared_ptr<LogFile> log_file, uint64_t size_bytes);
   void remove_file(std::shared_ptr<LogFile> log_file);
-  /// Continues the zero fill in proportion to the log's `written_bytes` since the last call, and
-  /// gradually removes the spare files that segments of `segment_bytes` do not need.
-  void handle_tick(uint64_t segment_bytes, uint64_t written_bytes);
   /// Set from a failure of prepare_file until a spare file is available.
   const std::optional<Error>& get_error() const { return error_; }
 
@@ -42,18 +38,13 @@ class SegmentPool {
   void clean_directory();
   /// Returns false if `result` is an error.
   bool finish_task(const Result<void>& result);
-  void finish_creation(Result<std::shared_ptr<LogFile>> created, bool is_zero_filled);
-  void continue_zero_fill(uint64_t size_bytes);
-  std::shared_ptr<LogFile> extract_spare_file(std::shared_ptr<LogFile> log_file);
+  void finish_creation(Result<std::shared_ptr<LogFile>> created);
 
   Environment& environment_;
   const std::string directory_;
   const std::vector<std::string> unused_paths_;
   const std::function<void()> on_ready_;
   std::vector<std::shared_ptr<LogFile>> spare_files_;
-  /// Null, or a spare file of which only the first filled_bytes_ have been written.
-  std::shared_ptr<LogFile> unfilled_file_;
-  uint64_t filled_bytes_ = 0;
   bool is_directory_clean_ = false;
   bool is_task_running_ = false;
   std::optional<Error> error_;

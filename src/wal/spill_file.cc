@@ -37,18 +37,17 @@ Result<std::shared_ptr<LogFile>> write_new_file(FileSystem& file_system,
 
 }  // namespace
 
-RecordLocation LogSpillFile::locate_record(WalPosition position) const {
+RecordLocation SpillFile::locate_record(WalPosition position) const {
   const auto found = std::ranges::lower_bound(positions, position);
   NYALA_CHECK(found != positions.end() && *found == position, "position={} path={}", position,
               log_file->path);
   return {log_file, offsets[found - positions.begin()], get_record_seed(kSpillSalt, position)};
 }
 
-Result<LogSpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
-                                      WalPosition segment_position,
-                                      std::vector<WalPosition> positions,
-                                      std::span<const RecordLocation> locations) {
-  LogSpillFile spill{.positions = std::move(positions)};
+Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
+                                   WalPosition segment_position, std::vector<WalPosition> positions,
+                                   std::span<const RecordLocation> locations) {
+  SpillFile spill{.positions = std::move(positions)};
   std::string bytes;
   ByteWriter writer(bytes);
   writer.write_fixed(SpillHeader{kSpillMagic, kSpillFormatVersion, locations.size()});
@@ -80,10 +79,10 @@ std::optional<WalPosition> parse_spill_file_name(std::string_view name) {
   return std::nullopt;
 }
 
-Result<LogSpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
-                                     const RecordVisitor& visit_record) {
+Result<SpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
+                                  const RecordVisitor& visit_record) {
   ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, log_file->size_bytes));
-  LogSpillFile spill{.log_file = std::move(log_file)};
+  SpillFile spill{.log_file = std::move(log_file)};
   ByteReader reader(bytes);
   const auto header = reader.read_fixed<SpillHeader>();
   if (header.magic != kSpillMagic || header.format_version != kSpillFormatVersion) {
@@ -101,7 +100,7 @@ Result<LogSpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
   if (reader.has_failed() || spill.positions.empty() ||
       spill.positions.size() != header.record_count) {
     return make_error(ErrorCode::kCorruption,
-                      "spill file is corrupt: path={} expected_records={} valid_records={}",
+                      "spill file is damaged: path={} expected_records={} valid_records={}",
                       spill.log_file->path, header.record_count, spill.positions.size());
   }
   return spill;

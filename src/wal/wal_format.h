@@ -1,4 +1,4 @@
-// The framing of batches and records. docs/internals/formats/wal.md specifies it.
+// The framing of batches and records. docs/formats/wal.md specifies it.
 #pragma once
 
 #include <functional>
@@ -75,7 +75,7 @@ struct LogFile {
   std::shared_ptr<File> file;
   uint64_t size_bytes = 0;
 
-  /// Derives from the random name of a segment, which survives any corruption of its contents.
+  /// Derives from the random name of a segment, which survives any damage to its contents.
   uint64_t get_key() const;
 };
 

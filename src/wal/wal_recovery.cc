@@ -19,7 +19,7 @@ struct ScanResult {
 struct DirectoryContents {
   /// The files that start with a batch header, ordered by its position.
   std::deque<Segment> segments;
-  /// Unused files, and files whose first header is torn or corrupt.
+  /// Unused files, and files whose first header is torn or damaged.
   std::vector<std::shared_ptr<LogFile>> headerless_files;
   std::vector<std::pair<WalPosition, std::string>> spill_paths;
   std::vector<std::string> other_paths;
@@ -101,7 +101,7 @@ Result<void> check_no_later_batch(const LogFile& log_file, std::string_view byte
     const std::optional<BatchHeader> header = parse_batch_header(bytes.substr(offset));
     if (header && header->position > end_position && is_authentic(*header, offset)) {
       return make_error(ErrorCode::kCorruption,
-                        "synced WAL data is corrupt or missing at position={}: {} has a batch with "
+                        "synced WAL data is damaged or missing at position={}: {} has a batch with "
                         "position={} at offset={}",
                         end_position, log_file.path, header->position, offset);
     }
@@ -147,7 +147,7 @@ Result<ScanResult> find_log_end(std::deque<Segment>& segments,
   }
   if (!torn_segment_position) return ScanResult{};
   return make_error(ErrorCode::kCorruption,
-                    "synced WAL data is corrupt or missing before position={}",
+                    "synced WAL data is damaged or missing before position={}",
                     torn_segment_position);
 }
 
@@ -166,7 +166,7 @@ Result<void> replay_segments(std::deque<Segment>& segments, const ScanResult& lo
   }
   if (position == log_range.end_position) return {};
   return make_error(ErrorCode::kCorruption,
-                    "synced WAL data is corrupt or missing at position={}: start_position={} "
+                    "synced WAL data is damaged or missing at position={}: start_position={} "
                     "end_position={}",
                     position, log_range.start_position, log_range.end_position);
 }
@@ -209,7 +209,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
       continue;
     }
     ASSIGN_OR_RETURN(auto log_file, open_log_file(file_system, std::move(path)));
-    ASSIGN_OR_RETURN(LogSpillFile spill_file, read_spill_file(std::move(log_file), visit_record));
+    ASSIGN_OR_RETURN(SpillFile spill_file, read_spill_file(std::move(log_file), visit_record));
     log.spill_files.push_back(std::move(spill_file));
   }
   RETURN_IF_ERROR(replay_segments(log.segments, log_range, visit_record));

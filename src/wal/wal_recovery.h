@@ -1,4 +1,4 @@
-// Reads a WAL directory after a restart, and tells a torn tail from corruption of synced data.
+// Reads a WAL directory after a restart, and tells a torn tail from damage to synced data.
 #pragma once
 
 #include <deque>
@@ -33,7 +33,7 @@ struct Segment {
 struct RecoveredLog {
   /// Contiguous and ascending.
   std::deque<Segment> segments;
-  std::vector<LogSpillFile> spill_files;
+  std::vector<SpillFile> spill_files;
   /// The files that hold nothing needed. They must be removed, durably, before the next write.
   std::vector<std::string> unused_paths;
   /// A segment file that can be reused, so that a start needs no free space. May be null.
@@ -41,7 +41,7 @@ struct RecoveredLog {
 };
 
 /// Passes the records of the spill files and then of the segments to `visit_record`, and makes them
-/// durable. Changes no file. Errors: kCorruption if synced data is corrupt or missing,
+/// durable. Changes no file. Errors: kCorruption if synced data is damaged or missing,
 /// kUnsupported, resource errors, and those of `visit_record`.
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
                                  const RecordVisitor& visit_record);

@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-/// A batch of this size amortizes its sync, so SyncRateLimit does not delay it.
+/// A batch of this size amortizes its sync without a commit delay.
 constexpr size_t kMaxDelayedBytes = 128 << 10;
 /// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
 /// than the factor, so that a steady load keeps one size and recycles its segments.
@@ -45,6 +45,7 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
               pool_.prepare_file(segment_bytes_, are_segments_zero_filled_);
             }),
       segment_bytes_(std::min(options_.min_segment_bytes, options_.max_segment_bytes)),
+      commit_delay_(options_.max_commit_delay),
       written_bytes_(get_counter(environment.get_metrics(), "nyala_wal_written_bytes_total",
                                  "Bytes written to the WAL, padding included.")),
       failed_writes_(get_counter(environment.get_metrics(), "nyala_wal_failed_writes_total",
@@ -155,12 +156,12 @@ bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
 }
 
 void WriteAheadLog::submit_records() {
-  sync_limit_.record_appends(append_count_);
   if (queued_batches_.empty() || submitted_position_ != durable_position_ || is_delaying_) {
     return;
   }
-  const Duration delay = sync_limit_.get_delay(environment_.get_loop().get_monotonic_time());
-  is_idle_ = false;
+  if (!std::exchange(is_idle_, false)) return write_batch();
+  first_append_count_ = append_count_;
+  const Duration delay = commit_delay_.get_delay();
   if (delay == Duration() || get_queued_bytes() >= kMaxDelayedBytes) return write_batch();
   is_delaying_ = true;
   environment_.get_loop().start_timer(delay, [this] {
@@ -181,7 +182,6 @@ void WriteAheadLog::write_batch() {
   segment.end_position = submitted_position_ = batch.position + submitted_bytes_.get_size();
   if (segment.get_salt(batch.position) != salt_) segment.salts[batch.position] = salt_;
   ++segment_write_count_;
-  sync_limit_.record_sync(environment_.get_loop().get_monotonic_time());
   start_write();
 }
 
@@ -213,9 +213,11 @@ void WriteAheadLog::finish_write(const Result<void>& result, MonotonicTime start
   const Duration write_time = environment_.get_loop().get_monotonic_time() - start_time;
   write_seconds_.Observe(std::chrono::duration<double>(write_time).count());
   written_bytes_.Increment(static_cast<double>(submitted_position_ - durable_position_));
-  tick_written_bytes_ += submitted_position_ - durable_position_;
   durable_position_ = submitted_position_;
   stalled_tick_count_ = idle_tick_count_ = 0;
+  if (const auto append_count = std::exchange(first_append_count_, std::nullopt)) {
+    commit_delay_.record_write(write_time, append_count_ != *append_count);
+  }
   is_idle_ = queued_batches_.empty();
   for (std::shared_ptr<LogFile>& log_file : batch.reusable_files) {
     pool_.recycle_file(std::move(log_file), segment_bytes_);
@@ -239,7 +241,6 @@ void WriteAheadLog::handle_tick() {
     get_open_batch();
   }
   submit_records();
-  pool_.handle_tick(segment_bytes_, std::exchange(tick_written_bytes_, 0));
 }
 
 RecordLocation WriteAheadLog::locate_record(WalPosition position) const {
@@ -252,7 +253,7 @@ RecordLocation WriteAheadLog::locate_record(WalPosition position) const {
             get_record_seed(segment.get_salt(position), position)};
   }
   const auto spill_file = std::ranges::lower_bound(
-      spill_files_, position, {}, [](const LogSpillFile& file) { return file.positions.back(); });
+      spill_files_, position, {}, [](const SpillFile& file) { return file.positions.back(); });
   NYALA_CHECK(spill_file != spill_files_.end(), "position={} was released", position);
   return spill_file->locate_record(position);
 }
@@ -265,7 +266,7 @@ void WriteAheadLog::spill_records(std::vector<WalPosition> positions,
       TaskPriority::kMaintenance,
       [this, segment_position = start_position_, positions = std::move(positions),
        locations = std::move(locations), on_done = std::move(on_done)]() mutable {
-        Result<LogSpillFile> written =
+        Result<SpillFile> written =
             write_spill_file(environment_.get_file_system(), options_.directory, segment_position,
                              std::move(positions), locations);
         locations.clear();

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "wal/group_commit_delay.h"
 #include "wal/segment_pool.h"
-#include "wal/sync_rate_limit.h"
 #include "wal/wal_recovery.h"
 
 namespace nyala {
@@ -18,11 +18,11 @@ struct WalOptions {
   uint64_t max_segment_bytes = 64 << 20;
   /// Runs after each write, with the time that the write took.
   std::function<void(Duration write_time)> on_durable;
+  /// Bounds GroupCommitDelay.
+  Duration max_commit_delay{};
   /// A batch takes no further record at this size. A larger one would gain no throughput, and delay
   /// its first records.
   size_t max_batch_bytes = 4 << 20;
-  /// See ReplicaHostOptions::max_syncs_per_second.
-  uint32_t max_syncs_per_second = 0;
 };
 
 /// Thread ownership: the event loop. A record is durable once get_durable_position() is above its
@@ -45,8 +45,8 @@ class WriteAheadLog {
   /// series of appends, and again after WalOptions::on_durable.
   void submit_records();
   /// To be called a few times a second. Retries a failed write or allocation. When the log has
-  /// become idle it writes an empty batch, so that corruption of the last records does not look
-  /// like a torn write.
+  /// become idle it writes an empty batch, so that damage to the last records does not look like a
+  /// torn write.
   void handle_tick();
 
   WalPosition get_durable_position() const { return durable_position_; }
@@ -77,7 +77,7 @@ class WriteAheadLog {
                      std::move_only_function<void(Result<void>)> on_done);
   /// Requires two segments. The file is reused once the records appended so far are durable.
   void release_oldest_segment();
-  const std::vector<LogSpillFile>& get_spill_files() const { return spill_files_; }
+  const std::vector<SpillFile>& get_spill_files() const { return spill_files_; }
   /// The file is removed once the records appended so far are durable.
   void release_spill_file(size_t index);
 
@@ -104,7 +104,7 @@ class WriteAheadLog {
   const WalOptions options_;
   const uint64_t salt_;
   std::deque<Segment> segments_;
-  std::vector<LogSpillFile> spill_files_;
+  std::vector<SpillFile> spill_files_;
   SegmentPool pool_;
   uint64_t segment_bytes_;
   bool are_segments_zero_filled_ = true;
@@ -121,13 +121,14 @@ class WriteAheadLog {
   WalPosition durable_position_;
   /// The end of the write in progress, or durable_position_.
   WalPosition submitted_position_;
-  SyncRateLimit sync_limit_{options_.max_syncs_per_second};
+  GroupCommitDelay commit_delay_;
   bool is_delaying_ = false;
   uint64_t append_count_ = 0;
-  /// submit_records has not yet seen a queued batch.
+  /// append_count_ when the log last stopped being idle, until the first write since then is
+  /// durable.
+  std::optional<uint64_t> first_append_count_;
   bool is_idle_ = true;
   size_t last_batch_bytes_ = 0;
-  uint64_t tick_written_bytes_ = 0;
   size_t stalled_tick_count_ = 0;
   size_t idle_tick_count_ = 0;
 

@@ -18,8 +18,8 @@ constexpr uint64_t kSegmentBytes = 8 * kDiskBlockBytes;
 
 class WalFixture {
  public:
-  explicit WalFixture(uint64_t seed = 1, uint64_t segment_bytes = kSegmentBytes)
-      : segment_bytes_(segment_bytes), simulation_(Simulation::create_simulation({.seed = seed})) {
+  explicit WalFixture(uint64_t seed = 1)
+      : simulation_(Simulation::create_simulation({.seed = seed})) {
     spdlog::set_level(spdlog::level::off);
     check_ok(reopen_log());
   }
@@ -34,7 +34,7 @@ class WalFixture {
     Records records;
     ASSIGN_OR_RETURN(wal, WriteAheadLog::open_log(
                               *environment_,
-                              {"/wal", segment_bytes_, segment_bytes_,
+                              {"/wal", kSegmentBytes, kSegmentBytes,
                                [this](Duration) { wal->submit_records(); }},
                               [&](WalPosition position, std::string_view contents) {
                                 EXPECT_TRUE(records.empty() || records.rbegin()->first < position);
@@ -71,7 +71,6 @@ class WalFixture {
   std::unique_ptr<WriteAheadLog> wal;
 
  private:
-  const uint64_t segment_bytes_;
   Environment* environment_ = nullptr;
   size_t record_count_ = 0;
   std::unique_ptr<Simulation> simulation_;
@@ -106,19 +105,15 @@ TEST(WriteAheadLog, groups_the_records_that_arrive_during_a_write) {
   EXPECT_EQ(fixture.wal->get_durable_position().value, 3 * kDiskBlockBytes);
 }
 
-TEST(SyncRateLimit, applies_only_to_concurrent_writers) {
-  for (const int arrivals_per_sync : {1, 2}) {
-    SyncRateLimit limit(100);
-    uint64_t append_count = 0;
-    int sync_count = 0;
-    for (MonotonicTime now; now < MonotonicTime(1s); now += 1ms, ++sync_count) {
-      for (int index = 0; index < arrivals_per_sync; ++index) limit.record_appends(++append_count);
-      limit.record_sync(now += limit.get_delay(now));
-    }
-    EXPECT_NEAR(sync_count, arrivals_per_sync == 1 ? 1000 : 100, 10);
+TEST(GroupCommitDelay, applies_only_while_more_records_usually_arrive) {
+  GroupCommitDelay delay(500us);
+  for (const bool had_arrivals : {false, true, false}) {
+    for (size_t count = 0; count < 100; ++count) delay.record_write(2ms, had_arrivals);
+    EXPECT_EQ(delay.get_delay(), had_arrivals ? 500us : 0us);
   }
 }
 
+// KUDU-2260.
 TEST(WriteAheadLog, drops_a_torn_or_zeroed_last_batch) {
   for (const size_t record_count : {1, 5, 9}) {
     for (const int64_t displacement : {kHeaderDisplacement, int64_t{0}, int64_t{10}}) {
@@ -134,7 +129,7 @@ TEST(WriteAheadLog, drops_a_torn_or_zeroed_last_batch) {
   }
 }
 
-TEST(WriteAheadLog, reports_corruption_of_any_synced_batch) {
+TEST(WriteAheadLog, reports_damage_to_any_synced_batch) {
   constexpr size_t kRecordCount = 19;
   for (size_t index = 0; index < kRecordCount; ++index) {
     for (const int64_t displacement : {kHeaderDisplacement, int64_t{0}, int64_t{10}}) {
@@ -299,12 +294,12 @@ TEST_F(VersionOneLog, drops_a_torn_first_batch_of_a_segment) {
   EXPECT_EQ(fixture_.reopen_log().value(), records_);
 }
 
-TEST_F(VersionOneLog, reports_a_corrupt_first_header) {
+TEST_F(VersionOneLog, reports_a_damaged_first_header) {
   zero_first_sector(0);
   EXPECT_EQ(fixture_.reopen_log().error().code, ErrorCode::kCorruption);
 }
 
-TEST_F(VersionOneLog, reports_a_corrupt_record) {
+TEST_F(VersionOneLog, reports_a_damaged_record) {
   check_ok(last_file_->write_bytes(100, "?"));
   EXPECT_EQ(fixture_.reopen_log().error().code, ErrorCode::kCorruption);
 }
@@ -321,34 +316,6 @@ TEST(WriteAheadLog, recycles_segments_without_replaying_their_old_records) {
   expected.erase(expected.begin(),
                  expected.lower_bound(fixture.wal->get_segments().front().begin_position));
   EXPECT_EQ(fixture.reopen_log().value(), expected);
-}
-
-TEST(WriteAheadLog, keeps_the_records_of_a_segment_whose_zero_fill_was_incomplete) {
-  for (size_t records_per_tick = 1; records_per_tick < 50; records_per_tick += 3) {
-    WalFixture fixture(records_per_tick, 5 * kSegmentBytes);
-    Records expected;
-    while (expected.size() < 200) {
-      expected.merge(fixture.write_records(records_per_tick));
-      fixture.get_machine().set_executor_delay(1ms * (expected.size() % 40));
-      fixture.wal->handle_tick();
-    }
-    fixture.get_simulation().run_for(1s);
-    EXPECT_EQ(fixture.reopen_log().value(), expected);
-  }
-}
-
-TEST(WriteAheadLog, removes_surplus_segments_gradually) {
-  WalFixture fixture;
-  fixture.write_records(160);
-  while (fixture.wal->get_segments().size() > 1) fixture.wal->release_oldest_segment();
-  fixture.sync_log();
-  const auto count_files_after_ticks = [&](size_t tick_count) {
-    for (; tick_count > 0; --tick_count) fixture.wal->handle_tick();
-    fixture.get_simulation().run_for(1s);
-    return fixture.count_files();
-  };
-  EXPECT_GT(count_files_after_ticks(8), 16);
-  EXPECT_LE(count_files_after_ticks(10'000), 6);
 }
 
 TEST(WriteAheadLog, keeps_spilled_records_until_their_file_is_released) {
@@ -473,7 +440,7 @@ TEST(WriteAheadLog, keeps_every_durable_record_through_repeated_power_loss) {
   }
 }
 
-TEST(WriteAheadLog, never_replays_a_corrupt_record) {
+TEST(WriteAheadLog, never_replays_a_damaged_record) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     WalFixture fixture(seed);
     const std::string contents(kDiskBlockBytes - 200, 'x');

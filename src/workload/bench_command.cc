@@ -166,10 +166,7 @@ void add_fault_options(CLI::App& command, FaultOptions& fault) {
                    {"pause-scans", FaultKind::kPauseScans},
                    {"overload", FaultKind::kOverload},
                    {"stutter", FaultKind::kStutter},
-                   {"busy-server", FaultKind::kBusyServer},
-                   {"slow-disk", FaultKind::kSlowDisk},
-                   {"send-delay", FaultKind::kSendDelay},
-                   {"packet-loss", FaultKind::kPacketLoss}},
+                   {"busy-server", FaultKind::kBusyServer}},
                   "Fault to inject");
   command
       .add_option("--fault-start", fault.start_seconds,

@@ -29,12 +29,7 @@ Result<void> check_free_space(const BenchmarkOptions& options) {
   constexpr uint64_t kMemoryBytesPerWrite = 2 * sizeof(Event);
   const auto write_count =
       static_cast<uint64_t>(options.writes.rows_per_second * options.duration_seconds);
-  // A server keeps the WAL of the last 200 s, up to 1 GiB.
-  constexpr uint64_t kWalBytesPerWrite = 400;
-  const uint64_t wal_bytes = std::min<uint64_t>(
-      std::min<uint64_t>(write_count, 200 * options.writes.rows_per_second) * kWalBytesPerWrite,
-      options.local_cluster.tablet_server_count.value_or(0) << 30);
-  const uint64_t disk_bytes = (options.row_count + write_count / 20) * kDiskBytesPerRow + wal_bytes;
+  const uint64_t disk_bytes = (options.row_count + write_count / 20) * kDiskBytesPerRow;
   const uint64_t memory_bytes =
       (options.local_cluster.memory_limit_bytes ? 0 : options.row_count * kMemoryBytesPerRow) +
       write_count * kMemoryBytesPerWrite;

@@ -12,7 +12,6 @@
 #include <future>
 
 #include "common/machine_resources.h"
-#include "io/impairment.h"
 #include "workload/sql_connection.h"
 
 namespace nyala::workload {
@@ -194,14 +193,6 @@ Result<FaultRecord> starve_server(const RunContext& context, int pid, Clock::tim
   return run_busy_processes(context, kBusyProcessesPerServer, end_time);
 }
 
-FaultRecord impair_server(const RunContext& context, int pid, Impairment impairment,
-                          Clock::time_point end_time) {
-  sigqueue(pid, kImpairmentSignal, {.sival_int = std::to_underlying(impairment)});
-  context.sleep_until(end_time);
-  sigqueue(pid, kImpairmentSignal, {.sival_int = std::to_underlying(Impairment::kNone)});
-  return {};
-}
-
 FaultRecord pause_repeatedly(const RunContext& context, int pid, Clock::time_point end_time) {
   while (Clock::now() < end_time) {
     pause_processes(context, {pid}, Clock::now() + kStutterPause);
@@ -238,11 +229,6 @@ Result<FaultRecord> inject_fault(RunContext& context, FaultKind fault, const std
   if (fault == FaultKind::kPauseScans) return pause_long_scans(context, fault_range.end);
   if (fault == FaultKind::kStutter) return pause_repeatedly(context, *server.pid, fault_range.end);
   if (fault == FaultKind::kBusyServer) return starve_server(context, *server.pid, fault_range.end);
-  for (const auto& [kind, impairment] : {std::pair(FaultKind::kSlowDisk, Impairment::kSlowDisk),
-                                         {FaultKind::kSendDelay, Impairment::kSendDelay},
-                                         {FaultKind::kPacketLoss, Impairment::kPacketLoss}}) {
-    if (fault == kind) return impair_server(context, *server.pid, impairment, fault_range.end);
-  }
   return run_busy_processes(context, kBusyProcessesPerCpu * get_available_cpu_count(),
                             fault_range.end);
 }

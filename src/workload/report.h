@@ -1,5 +1,4 @@
-// The figures of a run. The JSON keys are a stable interface, listed in
-// docs/reference/benchmark.md.
+// The figures of a run. The JSON keys are a stable interface, listed in docs/benchmark.md.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -134,11 +134,10 @@ Result<Timestamp> execute_sql_writes(SqlConnection& connection,
   return commit_timestamp;
 }
 
-Result<uint64_t> read_abort_count(SqlConnection& connection) {
+Result<uint64_t> read_conflict_count(SqlConnection& connection) {
   ASSIGN_OR_RETURN(
       const SqlResult result,
-      connection.execute_statement("SELECT current_setting('nyala.conflict_count')::bigint + "
-                                   "current_setting('nyala.commit_retry_count')::bigint"));
+      connection.execute_statement("SELECT current_setting('nyala.conflict_count')::bigint"));
   return std::get<int64_t>(result.parse_rows().front().front());
 }
 

@@ -19,7 +19,7 @@ std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& sche
 Result<Timestamp> execute_sql_writes(SqlConnection& connection,
                                      std::span<const SqlWrite> statements);
 
-/// Returns the number of aborted commit attempts of the session.
-Result<uint64_t> read_abort_count(SqlConnection& connection);
+/// Returns the number of commits of the session that a conflict has aborted.
+Result<uint64_t> read_conflict_count(SqlConnection& connection);
 
 }  // namespace nyala::workload

@@ -100,7 +100,7 @@ class Writer {
       for (Event& event : events) event.commit_timestamp = commit_timestamp;
       record_acknowledgement(events, commit_timestamp, due_time);
     }
-    ASSIGN_OR_RETURN(record_.aborted_commit_count, read_abort_count(connection));
+    ASSIGN_OR_RETURN(record_.aborted_commit_count, read_conflict_count(connection));
     return {};
   }
 

@@ -104,21 +104,6 @@ TEST_F(FailoverTest, the_latest_snapshot_does_not_wait_for_a_paused_leader) {
   EXPECT_GE(snapshot.timestamp, commit_timestamp);
 }
 
-TEST_F(FailoverTest, the_latest_snapshot_precedes_the_writes_that_wait_for_a_sync) {
-  const Timestamp commit_timestamp = increment_rows(0, kRowCount);
-  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_delay(80ms);
-  const WriteBatch batch = make_increments(0, kRowCount);
-  check_ok(session_->submit_write(table_, {&batch, 1}, {}, [](const WriteResult&) {}));
-  get_simulation().run_for(10ms);
-  const auto scanner = client_->open_scanner(table_, count_plan_);
-  check_ok(read_batch(*scanner));
-  EXPECT_GE(scanner->get_timestamp(), commit_timestamp);
-  EXPECT_LT(scanner->get_timing().snapshot_choice, 10ms);
-  EXPECT_LT(scanner->get_timing().server.snapshot_wait, 10ms);
-  EXPECT_EQ(session_->get_unfinished_count(), 1);
-  wait_until([&] { return session_->get_unfinished_count() == 0; });
-}
-
 TEST_F(FailoverTest, a_server_that_a_route_names_twice_is_no_majority) {
   auto table = std::make_shared<Table>(*client_->get_current_routes(table_));
   for (TabletRoute& route : table->tablets) route.replicas = {route.replicas[1], route.replicas[1]};
@@ -173,7 +158,7 @@ TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
   check_ok(read_batch(*scanner));
   const ScanTiming& timing = scanner->get_timing();
   EXPECT_EQ(timing.last_server, node.get_address());
-  EXPECT_GE(timing.server.queue_wait, 10ms);
+  EXPECT_GE(timing.queue_wait, 10ms);
   EXPECT_GT(timing.snapshot_choice, 0ms);
   EXPECT_LT(std::chrono::abs(get_time() - start_time - timing.get_total_time()), 100us);
 }

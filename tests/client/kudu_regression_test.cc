@@ -1,4 +1,4 @@
-// Bugs of Apache Kudu that involve a client. docs/internals/simulation.md lists the others.
+// Bugs of Apache Kudu that involve a client. docs/simulation.md lists the others.
 #include <algorithm>
 
 #include "client/client_fixture.h"

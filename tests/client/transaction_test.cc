@@ -132,66 +132,32 @@ TEST_F(TransactionTest, serializes_contended_increments_with_native_writes) {
 TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   start_cluster();
   int64_t applied_count = 0;
-  int64_t timed_out_count = 0;
-  WriteBatch checks = make_increments(0, 30);
-  checks.spec = {OperationKind::kUpdate, {{kCountColumn, UpdateAction::kKeep}}};
+  int64_t aborted_count = 0;
   for (Duration delay = 0us; delay < 20ms; delay += 250us) {
     const Committer& committer = start_commit(make_increments(0, 30));
     get_simulation().run_for(delay);
     committer.machine->kill_process();
     get_simulation().run_for(10ms);
     const MonotonicTime start_time = get_time();
-    const Counts early_counts = check_ok(read_counts());
-    const Duration scan_duration = get_time() - start_time;
-    EXPECT_FALSE(write_batches({checks}).error);
-    EXPECT_LT(get_time() - start_time, 1500ms);
     const Counts counts = check_ok(read_counts());
-    EXPECT_EQ(counts, early_counts);
+    EXPECT_LT(get_time() - start_time, 1500ms);
     const bool has_applied = !counts.empty() && counts.at(0) > applied_count;
-    applied_count += has_applied;
+    ++(has_applied ? applied_count : aborted_count);
     EXPECT_EQ(counts, applied_count == 0 ? Counts{} : make_counts(0, 30, applied_count));
-    if (has_applied) continue;
-    // A scan of the whole table does not wait for a commit that no tablet has executed.
-    EXPECT_LT(scan_duration, 100ms) << delay;
-    timed_out_count += get_time() - start_time > 500ms;
   }
   EXPECT_GT(applied_count, 0);
-  EXPECT_GT(timed_out_count, 0);
+  EXPECT_GT(aborted_count, 0);
 }
 
-TEST_F(TransactionTest, resolves_commits_after_a_restart_without_the_masters) {
-  start_cluster();
-  get_simulation().run_for(5s);
-  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().kill_process();
-  for (SimulatedNode& node : cluster_->get_tservers()) {
-    node.get_machine().kill_process();
-    check_ok(node.start_server());
-    get_simulation().run_for(10s);
-  }
-  increment_rows(0, 30);
-  for (Duration delay = 0us; delay < 10ms; delay += 250us) {
-    const Committer& committer = start_commit(make_increments(0, 30));
-    get_simulation().run_for(delay);
-    committer.machine->kill_process();
-    get_simulation().run_for(10ms);
-    increment_rows(0, 30);
-    const Counts counts = check_ok(read_counts());
-    EXPECT_EQ(counts, make_counts(0, 30, counts.at(0)));
-  }
-}
-
-/// The parameters are the replication factor, and whether the second read scans the whole table.
-class ShownCommitTest : public TransactionTest,
-                        public testing::WithParamInterface<std::tuple<uint32_t, bool>> {};
-INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ShownCommitTest,
-                         testing::Combine(testing::Values(1, 3), testing::Bool()));
+/// The parameter is the replication factor.
+class ShownCommitTest : public TransactionTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ShownCommitTest, testing::Values(1, 3));
 
 // The two groups share no server, so their clocks differ until a heartbeat spreads the greater one.
 TEST_P(ShownCommitTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
   CreateTable definition = make_count_table(2);
-  const auto [replication_factor, scans_table] = GetParam();
-  definition.replication_factor = replication_factor;
-  if (replication_factor == 3) cluster_options_.tserver_count = 6;
+  definition.replication_factor = GetParam();
+  if (GetParam() == 3) cluster_options_.tserver_count = 6;
   start_cluster(definition);
   const std::array keys{find_key(0), find_key(1)};
   SimulatedNode& late_node = find_leader(1);
@@ -230,9 +196,7 @@ TEST_P(ShownCommitTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
     });
     const bool shares_snapshot = committers_.size() % 2 == 0;
     shown_count = read_count(keys[0], shares_snapshot);
-    EXPECT_GE(scans_table ? check_ok(read_counts())[keys[1]] : read_count(keys[1], shares_snapshot),
-              shown_count)
-        << delay;
+    EXPECT_GE(read_count(keys[1], shares_snapshot), shown_count) << delay;
     wait_until([&] { return committer.result.has_value(); });
     get_simulation().run_for(300ms);
   }

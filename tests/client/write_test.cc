@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <deque>
 #include <ranges>
 
 #include "client/client_fixture.h"
@@ -28,25 +27,13 @@ class ClientWriteTest : public ClientTest {
       ++submission_count_;
       get_simulation().run_for(5ms);
     }
-    wait_for_session();
-    return max_latency;
-  }
-
-  /// The results are complete after wait_for_session.
-  OperationId submit_batch(const WriteBatch& batch) {
-    return check_ok(session_->submit_write(
-        table_, {&batch, 1}, {},
-        [&stored = results_.emplace_back()](WriteResult result) { stored = std::move(result); }));
-  }
-
-  void wait_for_session() {
     wait_until([&] { return session_->get_unfinished_count() == 0; });
+    return max_latency;
   }
 
   void schedule_fault(Task fault) { get_simulation().schedule_task(100ms, std::move(fault)); }
 
   int64_t submission_count_ = 0;
-  std::deque<WriteResult> results_;
 };
 
 TEST_F(ClientWriteTest, reports_outcomes_in_submission_order) {
@@ -89,70 +76,6 @@ TEST_F(ClientWriteTest, sends_one_call_per_server_for_concurrent_sessions) {
   wait_until([&] { return result_count == 10; });
   EXPECT_EQ(client_->get_statistics().call_count - previous_call_count, 4);
   EXPECT_EQ(read_counts(), make_counts(0, 500, 11));
-}
-
-TEST_F(ClientWriteTest, merges_the_queued_writes_of_a_session_into_one_log_entry) {
-  start_cluster(make_count_table(1));
-  for (int64_t key = 0; key < 3; ++key) submit_batch(make_increments(key, key + 2));
-  wait_for_session();
-  using enum RowOutcome;
-  EXPECT_THAT(results_[0].outcomes, ElementsAre(kInserted, kInserted));
-  EXPECT_THAT(results_[2].outcomes, ElementsAre(kUpdated, kInserted));
-  EXPECT_EQ(results_[0].max_commit_timestamp, results_[2].max_commit_timestamp);
-  EXPECT_EQ(read_counts(), (Counts{{0, 1}, {1, 2}, {2, 2}, {3, 1}}));
-}
-
-TEST_F(ClientWriteTest, merged_writes_apply_once_when_their_call_fails_at_any_time) {
-  start_cluster(make_count_table(1));
-  increment_rows(0, 1);
-  int64_t key = 1;
-  size_t stored_result_count = 0;
-  for (Duration delay = 20us; delay < 10ms; delay += 100us, key += 2) {
-    results_.clear();
-    submit_batch(make_increments(key, key + 1));
-    const OperationId cancelled_id = submit_batch(make_increments(0, 1));
-    submit_batch(make_increments(key, key + 2));
-    submit_batch(make_increments(key + 1, key + 2));
-    get_simulation().run_for(delay);
-    client_->cancel_operation(cancelled_id);
-    get_simulation().reset_connections("client");
-    wait_for_session();
-    using enum RowOutcome;
-    EXPECT_THAT(results_[0].outcomes, ElementsAre(kInserted));
-    EXPECT_THAT(results_[2].outcomes, ElementsAre(kUpdated, kInserted));
-    EXPECT_THAT(results_[3].outcomes, ElementsAre(kUpdated));
-    stored_result_count += results_[1].outcomes[0] == kUnknown &&
-                           results_[0].max_commit_timestamp == results_[3].max_commit_timestamp;
-  }
-  EXPECT_GT(stored_result_count, 0);
-  Counts counts = check_ok(read_counts());
-  counts.erase(0);
-  EXPECT_EQ(counts, make_counts(1, key, 2));
-}
-
-TEST_F(ClientWriteTest, bounds_the_calls_to_a_server_that_does_not_respond) {
-  start_cluster(make_count_table(8));
-  increment_rows(0, 100);
-  size_t other_index = 1;
-  while (&find_leader(other_index) == &find_leader(0)) ++other_index;
-  SimulatedMachine& machine = find_leader(0).get_machine();
-  machine.set_paused(true);
-  const uint64_t previous_call_count = client_->get_statistics().call_count;
-  for (int index = 0; index < 10; ++index) {
-    submit_batch(make_increments(0, 100));
-    get_simulation().run_for(5ms);
-  }
-  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count,
-            4 * cluster_options_.tserver_count);
-  // A submission that does not need that server is not delayed.
-  submit_batch(make_increments(find_key(other_index), find_key(other_index) + 1));
-  get_simulation().run_for(40ms);
-  EXPECT_THAT(results_.back().outcomes, ElementsAre(RowOutcome::kUpdated));
-  machine.set_paused(false);
-  wait_for_session();
-  Counts expected = make_counts(0, 100, 11);
-  ++expected[find_key(other_index)];
-  EXPECT_EQ(read_counts(), expected);
 }
 
 TEST_F(ClientWriteTest, splits_a_large_submission_and_keeps_its_order) {

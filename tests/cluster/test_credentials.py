@@ -1,4 +1,4 @@
-"""Revocation and rotation, as docs/guide/operations.md describes them."""
+"""Revocation and rotation, as docs/operations.md describes them."""
 
 import shutil
 

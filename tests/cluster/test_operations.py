@@ -1,4 +1,4 @@
-"""The procedures of docs/guide/operations.md, on real processes and under load."""
+"""The procedures of docs/operations.md, on real processes and under load."""
 
 import shutil
 

@@ -1,12 +1,13 @@
 """The companion process and the heap prefaulter of a tablet server."""
 
 import os
+import re
 import signal
 import socket
 from pathlib import Path
 
 import pytest
-from cluster_control import has_sanitizer, wait_until
+from cluster_control import wait_until
 
 
 def read_process_file(pid, name):
@@ -24,7 +25,7 @@ def has_memory(pid):
 def start_server(create_cluster):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="4GiB")
     node = cluster.get_node(cluster.list_node_names("tserver")[0])
-    if has_sanitizer(node["pid"]):
+    if re.search(r"lib[at]san", read_process_file(node["pid"], "maps")):
         pytest.skip("a sanitizer build has neither a companion process nor a prefaulter")
     return cluster, node
 

@@ -1,4 +1,4 @@
-"""Servers under limits on file descriptors and address space."""
+"""Servers under a hard limit on file descriptors."""
 
 import contextlib
 import resource
@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from cluster.checked_load import create_counters, run_checked_load, wait_until_healthy
-from cluster_control import BUILD_DIRECTORY, has_sanitizer, wait_until
+from cluster_control import BUILD_DIRECTORY, wait_until
 
 DESCRIPTOR_LIMIT = 128
 
@@ -51,7 +51,6 @@ def write_large_rows(connection, first_id):
 
 def test_clients_are_refused_before_storage_and_peers_lack_descriptors(create_cluster):
     cluster = create_cluster(masters=1, tservers=3)
-    cluster.configure_gateway("nyala.proxy_count = 0")
     create_counters(cluster)
     names = cluster.list_node_names("tserver")
     restart_with_descriptor_limit(cluster, *names)
@@ -102,30 +101,6 @@ def test_servers_recover_in_place_from_a_time_without_any_descriptor(create_clus
     assert get_process_ids(cluster) == process_ids
     wait_until_healthy(cluster)
     cluster.run_command("check")
-
-
-@pytest.mark.parametrize("is_lasting", [False, True])
-def test_a_server_that_is_refused_memory_waits_and_then_restarts(create_cluster, is_lasting):
-    cluster = create_cluster(masters=1, tservers=1, memory_limit=512 << 20)
-    node = cluster.get_node("tserver-0")
-    if has_sanitizer(node["pid"]):
-        pytest.skip("a sanitizer replaces the allocator")
-    log_path = Path(node["log_path"])
-    with cluster.open_connection() as connection, ThreadPoolExecutor(1) as pool:
-        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
-        write_large_rows(connection, 0)
-        limits = resource.prlimit(node["pid"], resource.RLIMIT_AS)
-        # This is enough for a new process, but less than the running one has reserved.
-        resource.prlimit(node["pid"], resource.RLIMIT_AS, (1 << 30, limits[1]))
-        insert = "INSERT INTO documents VALUES (-1, repeat('x', 15000000))"
-        write = pool.submit(connection.execute, insert)
-        wait_until(lambda: "out of memory: waiting" in log_path.read_text())
-        if not is_lasting:
-            resource.prlimit(node["pid"], resource.RLIMIT_AS, limits)
-        write.result()
-        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (501,)
-    assert ("out of memory: restarting" in log_path.read_text()) == is_lasting
-    assert cluster.get_node("tserver-0")["pid"] == node["pid"]
 
 
 @pytest.mark.parametrize("name", ["master-0", "tserver-0"])

@@ -1,7 +1,6 @@
-"""The statements behind the fixtures. Never change them: add to a new version.
+"""The statements behind the data directory fixtures. Never change them: add to a new version.
 
-`python -m compatibility.stored_table VERSION`, in tests/, writes the fixtures of the build in
-NYALA_BUILD: the directories of a killed cluster, and a backup.
+`python -m compatibility.stored_table VERSION`, in tests/, writes the fixture of the current build.
 """
 
 import sys
@@ -82,13 +81,7 @@ def kill_with_prepared_transaction(cluster, connection):
             cluster.stop_cluster()
 
 
-def write_archive(name, parent_directory, member_names):
-    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz", "w:xz") as archive:
-        for member_name in member_names:
-            archive.add(parent_directory / member_name, member_name)
-
-
-def write_fixtures(version):
+def write_fixture(version):
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster")
         cluster.start_cluster(**CLUSTER_OPTIONS)
@@ -100,19 +93,15 @@ def write_fixtures(version):
                 for statement in CHANGES:
                     connection.execute(statement)
                 connection.execute("CREATE VIEW stored_view AS SELECT * FROM stored")
-                if version != "0.1.0":
-                    connection.execute(f"CREATE {CREATE_GENERATED_TABLE} WITH (tablets = 2)")
-                    connection.execute(GENERATED_ROWS)
-                cluster.run_command("backup", cluster.directory / "backup")
-                if version in ("0.1.0", "0.2.0"):
-                    cluster.kill_nodes(*NODE_NAMES)
-                else:
-                    kill_with_prepared_transaction(cluster, connection)
+                connection.execute(f"CREATE {CREATE_GENERATED_TABLE} WITH (tablets = 2)")
+                connection.execute(GENERATED_ROWS)
+                kill_with_prepared_transaction(cluster, connection)
         finally:
             cluster.stop_cluster()
-        write_archive(f"data-{version}", cluster.directory, NODE_NAMES)
-        write_archive(f"backup-{version}", cluster.directory, ["backup"])
+        with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz", "w:xz") as archive:
+            for name in NODE_NAMES:
+                archive.add(cluster.get_node(name)["data_directory"], name)
 
 
 if __name__ == "__main__":
-    write_fixtures(sys.argv[1])
+    write_fixture(sys.argv[1])

@@ -1,4 +1,4 @@
-"""Data directories and backups that earlier releases wrote must open, whole."""
+"""Data directories that earlier releases wrote must open, whole."""
 
 import shutil
 import struct
@@ -28,18 +28,9 @@ def start_from_fixture(create_cluster, version):
     return cluster
 
 
-def restore_from_fixture(create_cluster, version):
-    cluster = create_cluster(**CLUSTER_OPTIONS)
-    with tarfile.open(FIXTURE_DIRECTORY / f"backup-{version}.tar.xz") as archive:
-        archive.extractall(cluster.directory, filter="data")
-    cluster.run_command("restore", cluster.directory / "backup")
-    return cluster
-
-
-@pytest.mark.parametrize("open_fixture", [start_from_fixture, restore_from_fixture])
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
-def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version, open_fixture):
-    cluster = open_fixture(create_cluster, version)
+def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
+    cluster = start_from_fixture(create_cluster, version)
     (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
     assert_refused(cluster, ["import", "stored", tmp_path / "rows.csv"], "stored_total_check")
 
@@ -52,11 +43,10 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version
         assert actual_rows == connection.execute("SELECT * FROM stored ORDER BY id").fetchall()
 
 
-@pytest.mark.parametrize("open_fixture", [start_from_fixture, restore_from_fixture])
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
-def test_generated_keys_continue_above_the_stored_ones(create_cluster, version, open_fixture):
+def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
     query = "SELECT * FROM generated WHERE number IS NOT NULL ORDER BY id"
-    with open_fixture(create_cluster, version).open_connection() as connection:
+    with start_from_fixture(create_cluster, version).open_connection() as connection:
         actual_rows = connection.execute(query).fetchall()
         (new_id,) = connection.execute(
             "INSERT INTO generated DEFAULT VALUES RETURNING id"

@@ -1,1 +1,1 @@
-"""Records what clients observe under faults, and checks it against the documented guarantees."""
+"""Records what clients of a running cluster observe, and checks it against docs/guarantees.md."""

@@ -35,8 +35,6 @@ def run_record(arguments: argparse.Namespace) -> int:
             changes_catalog=arguments.change_catalog,
             runs_transactions=arguments.transactions,
             runs_ddl_transactions=arguments.ddl_transactions,
-            runs_pipelines=arguments.pipelines,
-            runs_queries=arguments.queries,
             probe_dsn=arguments.probe_dsn or arguments.dsn,
         ),
     )
@@ -98,14 +96,6 @@ def parse_arguments() -> argparse.Namespace:
         "--ddl-transactions",
         action="store_true",
         help="also run DDL in transactions, and probe every gateway",
-    )
-    record.add_argument(
-        "--pipelines", action="store_true", help="also pipeline writes in C++; needs --dsn"
-    )
-    record.add_argument(
-        "--queries",
-        action="store_true",
-        help="also check the scan cache, an index and exchanges; needs --dsn",
     )
     record.add_argument("--probe-dsn", help="the gateways to probe, by default those of --dsn")
 

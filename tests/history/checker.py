@@ -14,8 +14,6 @@ from collections.abc import Callable, Iterator
 
 from history.ddl_checker import check_ddl_transactions
 from history.ledger_checker import check_ledger
-from history.pipeline_checker import check_pipelines
-from history.query_checker import check_queries
 from history.record import History, Outcome, Read, Request, Write
 from history.removals import Removals
 from history.schema import (
@@ -348,8 +346,6 @@ def find_violations(history: History) -> list[Violation]:
         _check_rows,
         check_ledger,
         check_ddl_transactions,
-        check_pipelines,
-        check_queries,
     )
     return [violation for check in checks for violation in check(history)]
 
@@ -372,12 +368,8 @@ def summarize_history(history: History) -> str:
     counts.update(f"DDL, {each.method}, {each.outcome}" for each in history.ddl_transactions)
     counts.update(f"ledger reads, {each.method}" for each in history.ledger_reads if not each.error)
     counts.update(f"probes, {each.client}" for each in history.ddl_probes if not each.error)
-    counts.update(f"comparisons, {each.method}" for each in history.comparisons if not each.error)
-    for burst in history.bursts:
-        counts.update(f"pipelined rows, {outcome}" for *_, outcome in burst.operations)
     operations: list[Request] = [*history.writes, *history.reads, *history.transactions]
     operations += [*history.ledger_reads, *history.ddl_transactions, *history.ddl_probes]
-    operations += [*history.burst_reads, *history.comparisons]
     for operation in operations:
         if operation.error is not None:
             counts[f"errors, {operation.client}, {operation.error.split(':')[0]}"] += 1

@@ -6,7 +6,6 @@ Each change gives its subject a new value, so a probe identifies the change that
 import bisect
 import itertools
 import math
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -16,8 +15,6 @@ from history.violation import Check, Violation
 # The subject that consists of rows. Unlike a catalog entry, it changes at one instant for everyone.
 CONTENTS = "contents"
 UNDEFINED_TABLE = "42P01"
-# A conflict, a repeated insert, an undefined column, or a snapshot from before a truncation.
-_RESTART_ERROR = re.compile("40001|23505|42703|72000.*truncated", re.DOTALL)
 
 
 def _check_subject(
@@ -58,13 +55,11 @@ def check_ddl_transactions(history: History) -> Iterator[Violation]:
     changes, probes = defaultdict(list), defaultdict(list)
     for change in history.ddl_transactions:
         changes[change.subject].append(change)
-        if change.method.startswith("failed_") and change.outcome == Outcome.APPLIED:
+        if change.method == "failed_reload" and change.outcome == Outcome.APPLIED:
             yield Violation(Check.DDL_ATOMICITY, f"{change} committed with a duplicate key")
     for probe in history.ddl_probes:
         if probe.error is None:
             probes[probe.subject].append(probe)
-        elif probe.subject == CONTENTS and _RESTART_ERROR.match(probe.error):
-            yield Violation(Check.STATEMENT_RESTART, f"{probe} is an autocommit statement")
     for request in (*history.ddl_probes, *history.transactions, *history.ledger_reads):
         if (request.error or "").startswith(UNDEFINED_TABLE):
             yield Violation(Check.UNDEFINED_TABLE, f"the tables of {request} always exist")

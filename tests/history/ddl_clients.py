@@ -1,7 +1,7 @@
 """One client that runs DDL in transactions, and probes that observe it through every gateway.
 
 | Subject | Changed by | Value |
-| CONTENTS | Copy-and-swap, TRUNCATE and reload, or a new column | The number in all rows |
+| CONTENTS | Copy-and-swap, or TRUNCATE and reload | The number in every row of two tables |
 | "sequence" | setval | nextval // _SEQUENCE_STEP |
 | A table's name | CREATE and GRANT, and then REVOKE or RENAME | 1 if a role can read it, else 0 |
 """
@@ -25,7 +25,6 @@ from history.session import Call, Client, Target
 from history.sql_session import SqlSession
 
 _METHODS = ["swap", "reload", "setval", "revoke", "swap", "failed_reload", "rename", "reload"]
-_METHODS += ["add_then_drop_column", "drop_then_add_column", "failed_column"]
 _ROW_COUNT = 64
 _SEQUENCE_STEP = 10**9
 _CHANGE_DELAY_SECONDS = 0.1
@@ -50,7 +49,6 @@ class DdlClients:
         self._items = f"{target.table}_items"
         # Has one row, which is written together with the DDL.
         self._marker = f"{target.table}_marker"
-        self._copies = f"{target.table}_copies"
         self._sequence = f"{target.table}_sequence"
         self._role = f"{target.table}_role"
         self._change_count = 0
@@ -64,8 +62,6 @@ class DdlClients:
             f"INSERT INTO {self._items} SELECT generate_series(1, {_ROW_COUNT}), 0 "
             "ON CONFLICT DO NOTHING",
             f"INSERT INTO {self._marker} VALUES (1, 0) ON CONFLICT DO NOTHING",
-            f"CREATE TABLE IF NOT EXISTS {self._copies} (client text, start bigint, id int, "
-            "value bigint, PRIMARY KEY (client, start, id)) WITH (tablets = 2)",
             f"CREATE SEQUENCE IF NOT EXISTS {self._sequence}",
             f"DO $$ BEGIN CREATE ROLE {self._role}; EXCEPTION WHEN duplicate_object THEN END $$",
         ]
@@ -81,7 +77,7 @@ class DdlClients:
                 native, [CONTENTS], partial(self._probe_native, native), delay_seconds
             ),
         }
-        methods = [CONTENTS, "copy", "rewrite", "sequence", "access"]
+        methods = [CONTENTS, "sequence", "access"]
         for index, dsn in enumerate(_split_dsn(probe_dsn)):
             session = SqlSession(replace(self._target, dsn=dsn))
             probe = partial(self._probe_gateway, session)
@@ -107,13 +103,6 @@ class DdlClients:
             f"INSERT INTO {items} SELECT generate_series(1, {_ROW_COUNT}), {number}",
             mark,
         ]
-        column_replacement = [
-            f"ALTER TABLE {items} DROP value",
-            f"ALTER TABLE {items} ADD value bigint DEFAULT {-number}",
-            f"UPDATE {items} SET value = -value",
-            mark,
-        ]
-        duplicate = f"INSERT INTO {self._marker} VALUES (1, 0)"
         match method:
             case "swap":
                 statements = [
@@ -127,20 +116,8 @@ class DdlClients:
             case "reload":
                 return execute_change(method, CONTENTS, number, reload)
             case "failed_reload":
+                duplicate = f"INSERT INTO {self._marker} VALUES (1, 0)"
                 return execute_change(method, CONTENTS, number, [*reload, duplicate])
-            case "add_then_drop_column":
-                statements = [
-                    f"ALTER TABLE {items} RENAME value TO old_value",
-                    f"ALTER TABLE {items} ADD value bigint DEFAULT -1",
-                    f"UPDATE {items} SET value = old_value - old_value + {number}",
-                    f"ALTER TABLE {items} DROP old_value",
-                    mark,
-                ]
-                return execute_change(method, CONTENTS, number, statements)
-            case "drop_then_add_column":
-                return execute_change(method, CONTENTS, number, column_replacement)
-            case "failed_column":
-                return execute_change(method, CONTENTS, number, [*column_replacement, duplicate])
             case "setval":
                 statement = f"SELECT setval('{self._sequence}', {number * _SEQUENCE_STEP})"
                 return execute_change(method, "sequence", number, [statement])
@@ -196,16 +173,6 @@ class DdlClients:
         if call.method == CONTENTS:
             query = f"SELECT value FROM {self._items} UNION ALL SELECT value FROM {self._marker}"
             probe.expected_row_count = _ROW_COUNT + 1
-        elif call.method == "copy":
-            # A restart after the first attempt had an effect would raise a duplicate key error.
-            rows = f"SELECT '{call.client}', {probe.start}, id, value FROM {self._items}"
-            query = f"INSERT INTO {self._copies} {rows} RETURNING value"
-            probe.subject, probe.expected_row_count = CONTENTS, _ROW_COUNT
-        elif call.method == "rewrite":
-            # Writing a value from before a reload would leave the table with two values.
-            key = call.generator.randint(1, _ROW_COUNT)
-            query = f"UPDATE {self._items} SET value = value WHERE id = {key} RETURNING value"
-            probe.subject = CONTENTS
         elif call.method == "sequence":
             query = f"SELECT nextval('{self._sequence}') / {_SEQUENCE_STEP}"
         elif table := self._granted_table:

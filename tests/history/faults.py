@@ -12,7 +12,6 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator, Sequence
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -41,16 +40,7 @@ def _list_child_pids(pid: int) -> list[int]:
     return child_pids
 
 
-def list_proxy_pids(gateway_pid: int) -> list[int]:
-    proxy_pids = []
-    for pid in _list_child_pids(gateway_pid):
-        with contextlib.suppress(OSError):
-            if b"nyala proxy worker" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                proxy_pids.append(pid)
-    return proxy_pids
-
-
-def send_signal(pids: list[int], signal_number: int) -> None:
+def _send_signal(pids: list[int], signal_number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
@@ -160,7 +150,7 @@ class FaultDriver:
         """Kills the sessions too, so that their commits lose the coordinator."""
         for gateway in self._gateways:
             with self._pause_gateway(gateway) as pids:
-                send_signal(pids, signal.SIGKILL)
+                _send_signal(pids, signal.SIGKILL)
             with self._kill_nodes([gateway]):
                 self._workload.wait_for_success(NATIVE_CLIENTS)
             self._workload.wait_for_success()
@@ -172,36 +162,6 @@ class FaultDriver:
                 time.sleep(_GATEWAY_PAUSE_SECONDS)
                 self._workload.wait_for_success(NATIVE_CLIENTS)
             self._workload.wait_for_success()
-
-    def terminate_proxy_workers(self) -> None:
-        """The sessions continue, and must repeat their calls without applying a write twice."""
-        self._end_proxy_workers(signal.SIGTERM)
-
-    def kill_proxy_workers(self) -> None:
-        """PostgreSQL then ends every session of the gateway, and recovers."""
-        self._end_proxy_workers(signal.SIGKILL)
-
-    def pause_proxy_workers(self) -> None:
-        """They later forward calls that their sessions have given up."""
-        for gateway in self._gateways:
-            with self._pause_proxy_workers(gateway), self._record_fault("pause_proxy", [gateway]):
-                time.sleep(_GATEWAY_PAUSE_SECONDS)
-                self._workload.wait_for_success(NATIVE_CLIENTS)
-            self._workload.wait_for_success()
-
-    def _end_proxy_workers(self, signal_number: int) -> None:
-        for gateway in self._gateways:
-            with self._record_fault("end_proxy", [gateway]):
-                with self._pause_proxy_workers(gateway) as pids:
-                    self._workload.wait_for_write_result()
-                    send_signal(pids, signal_number)
-                self._workload.wait_for_success()
-                wait_until(partial(self._accepts_connections, gateway))
-
-    def _accepts_connections(self, gateway: str) -> bool:
-        with contextlib.suppress(psycopg.OperationalError), self._cluster.open_connection(gateway):
-            return True
-        return False
 
     def restart_servers(self) -> None:
         for server in [*self._masters, *self._tservers]:
@@ -335,25 +295,25 @@ class FaultDriver:
         The two would form a majority that lacks acknowledged writes if the second could vote.
         """
         self.check_convergence()
-        lagging_node, corrupt_node, *intact_nodes = self._shuffle_nodes(nodes)
+        lagging_node, damaged_node, *intact_nodes = self._shuffle_nodes(nodes)
         image_directory = self._cluster.directory / "image"
         if has_image:
-            with self._pause_nodes([corrupt_node]):
-                self._cluster.save_disk(corrupt_node, image_directory)
+            with self._pause_nodes([damaged_node]):
+                self._cluster.save_disk(damaged_node, image_directory)
         with self._record_fault("kill", [lagging_node]):
             self._cluster.kill_nodes(lagging_node)
             self._create_table()
             self._workload.wait_for_success()
-        down_nodes = [corrupt_node, *intact_nodes, *absent_witnesses]
+        down_nodes = [damaged_node, *intact_nodes, *absent_witnesses]
         self._cluster.kill_nodes(*down_nodes)
         if has_image:
-            self._cluster.restore_disk(corrupt_node, image_directory)
+            self._cluster.restore_disk(damaged_node, image_directory)
             shutil.rmtree(image_directory)
         else:
-            self._cluster.wipe_node(corrupt_node)
+            self._cluster.wipe_node(damaged_node)
         name = "restore_disk" if has_image else "wipe_disk"
         with self._record_fault(name, down_nodes, are_down=True):
-            self._cluster.start_nodes(lagging_node, corrupt_node, wait=False)
+            self._cluster.start_nodes(lagging_node, damaged_node, wait=False)
             for _ in range(6):
                 self._workload.wait_for_write_result()
             if nodes is self._masters and not absent_witnesses:
@@ -376,11 +336,7 @@ class FaultDriver:
         def try_statement() -> psycopg.Cursor | None:
             try:
                 return connection.execute(statement)
-            except (
-                psycopg.errors.CannotConnectNow,
-                psycopg.errors.LockNotAvailable,
-                psycopg.errors.UndefinedTable,
-            ):
+            except (psycopg.errors.SerializationFailure, psycopg.errors.UndefinedTable):
                 if not self._workload.is_changing_catalog():
                     raise
                 return None
@@ -415,22 +371,12 @@ class FaultDriver:
         """Yields the IDs of its processes."""
         pids = [self._cluster.get_node(gateway)["pid"]]
         try:
-            send_signal(pids, signal.SIGSTOP)
+            _send_signal(pids, signal.SIGSTOP)
             pids += _list_child_pids(pids[0])
-            send_signal(pids, signal.SIGSTOP)
+            _send_signal(pids, signal.SIGSTOP)
             yield pids
         finally:
-            send_signal(pids, signal.SIGCONT)
-
-    @contextlib.contextmanager
-    def _pause_proxy_workers(self, gateway: str) -> Iterator[list[int]]:
-        """Yields their process IDs."""
-        pids = wait_until(partial(list_proxy_pids, self._cluster.get_node(gateway)["pid"]))
-        try:
-            send_signal(pids, signal.SIGSTOP)
-            yield pids
-        finally:
-            send_signal(pids, signal.SIGCONT)
+            _send_signal(pids, signal.SIGCONT)
 
     @contextlib.contextmanager
     def _pause_nodes(self, nodes: list[str]) -> Iterator[None]:
@@ -460,13 +406,7 @@ MINORITY_FAULTS = [
     FaultDriver.wipe_master_disk,
     FaultDriver.restore_master_disk,
 ]
-PROXY_FAULTS = [
-    FaultDriver.terminate_proxy_workers,
-    FaultDriver.pause_proxy_workers,
-    FaultDriver.kill_proxy_workers,
-]
 GATEWAY_FAULTS = [
-    *PROXY_FAULTS,
     FaultDriver.kill_gateways_in_turn,
     FaultDriver.pause_gateways_in_turn,
     FaultDriver.restart_gateways,

@@ -229,7 +229,7 @@ def check_ledger(history: History) -> Iterator[Violation]:
     transactions_by_group = defaultdict(list)
     for transaction in history.transactions:
         transactions_by_group[get_lower_key(transaction.number)].append(transaction)
-        is_conflict = (transaction.error or "").startswith("40001")
+        is_conflict = (transaction.error or "").startswith("40001: could not serialize access")
         if is_conflict and transaction.method in CONFLICT_FREE_METHODS:
             yield Violation(Check.STREAM_CONFLICT, str(transaction))
     reads_by_group = _split_reads(reads)

@@ -29,7 +29,6 @@ from history.session import Call, Client, Target, choose_recent_item
 from history.sql_session import SqlSession
 
 _STATEMENT_METHODS = ["statement", "statement_returning"]
-_ONE_TABLE_METHODS = [*_STATEMENT_METHODS, "native_one_table"]
 _SQL_WRITE_METHODS = [
     *_STATEMENT_METHODS,
     *("do_block", "upserts", "returning", "read_own_writes", "updates", "repeatable_read"),
@@ -37,7 +36,6 @@ _SQL_WRITE_METHODS = [
 ]
 _NATIVE_WRITE_METHODS = 8 * ["native", "native_version_guard", "native_request"] + ["native_staged"]
 _SQL_READ_METHODS = ["union", "followers", "repeatable_read", "past", "past_followers"]
-_FIRST_TABLE_KEY_COUNT = 4
 _COLUMNS = ["id", "value", "version"]
 # Above the size from which a tablet's rows are staged in chunks.
 _STAGED_PADDING_BYTES = 1200 * 1024
@@ -92,12 +90,6 @@ class LedgerClients:
         add_client(
             "row_reader", sessions[0], ["get_rows"], lambda _, call: self._read_rows(sessions, call)
         )
-        session = NativeSession(target, 30)
-        add_client("one_table_writer", session, ["native_one_table"], self._write_native)
-        scanners = [SqlSession(target), NativeSession(target, 30), NativeSession(target, 30)]
-        add_client(
-            "table_reader", scanners[0], ["scan"], lambda _, call: self._read_table(scanners, call)
-        )
         return clients
 
     def read_final_state(self, client: str) -> bool:
@@ -112,8 +104,7 @@ class LedgerClients:
     def _start_transaction(self, call: Call) -> Transaction:
         number, generator = next(self._numbers), call.generator
         lower_key = get_lower_key(number)
-        is_one_table = call.method in _ONE_TABLE_METHODS
-        offsets = range(_FIRST_TABLE_KEY_COUNT) if is_one_table else COUNTER_OFFSETS
+        offsets = COUNTER_OFFSETS[:4] if call.method in _STATEMENT_METHODS else COUNTER_OFFSETS
         keys = [lower_key + each for each in generator.sample(offsets, generator.randint(1, 4))]
         transaction = Transaction(call.client, call.method, time.monotonic_ns(), number, keys)
         if call.method.endswith("request"):
@@ -328,44 +319,12 @@ class LedgerClients:
             return False
         keys = 2 * self._started_transactions[-1].keys
         for session, key in zip(itertools.cycle(sessions), keys):
-            if not self._read_keys(session, call.client, range(key, key + 1)):
-                return False
-        return True
-
-    def _read_table(self, sessions: list[SqlSession | NativeSession], call: Call) -> bool:
-        """Mixes reads of one row with scans of the first table, which do not await its prepares."""
-        if not self._started_transactions or not all(each.connect() for each in sessions):
-            return False
-        for session in 2 * call.generator.sample(sessions, len(sessions)):
-            lower_key = get_lower_key(self._started_transactions[-1].number)
-            keys = range(lower_key, lower_key + _FIRST_TABLE_KEY_COUNT)
-            if call.generator.random() < 0.4:
-                keys = range(key := call.generator.choice(keys), key + 1)
-            if not self._read_keys(session, call.client, keys):
-                return False
-        return True
-
-    def _read_keys(self, session: SqlSession | NativeSession, client: str, keys: range) -> bool:
-        """Reads the latest state of `keys`, which are in one table."""
-        method = "get_rows" if len(keys) == 1 else "scan"
-        read = LedgerRead(client, method, time.monotonic_ns(), keys.start, keys.stop)
-        table = self._get_table(keys.start)
-        try:
-            if isinstance(session, SqlSession):
-                condition = (
-                    f"= {keys[0]}" if len(keys) == 1 else f"BETWEEN {keys[0]} AND {keys[-1]}"
-                )
-                query = f"SELECT id, value, version FROM {table} WHERE id {condition}"
-                read.rows = list(map(list, session.connection.execute(query)))
-            else:
-                if len(keys) == 1:
-                    rows = session.open_table(table).get_rows({"id": list(keys)}, _COLUMNS)
-                else:
-                    filters = [("id", ">=", keys.start), ("id", "<", keys.stop)]
-                    rows = session.open_table(table).scan(_COLUMNS, filters).read_all()
+            read = LedgerRead(call.client, call.method, time.monotonic_ns(), key, key + 1)
+            try:
+                rows = session.open_table(self._get_table(key)).get_rows({"id": [key]}, _COLUMNS)
                 read.rows = [list(row.values()) for row in rows.to_pylist()]
-        except psycopg.Error as error:
-            _, read.error = session.handle_error(error)
-        except (nyala.Error, pa.ArrowException, OSError) as error:
-            read.error = str(error)
-        return self._record_request(read)
+            except nyala.Error as error:
+                read.error = str(error)
+            if not self._record_request(read):
+                return False
+        return True

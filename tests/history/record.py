@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import StrEnum
 from pathlib import Path
-from typing import get_args
 
 from history.schema import DEFAULT_HISTORY_WINDOW_SECONDS, Row
 
@@ -169,64 +168,10 @@ class DdlProbe:
     error: str | None = None
 
 
-@dataclass
-class Burst:
-    """Submissions of one session that were in flight together, to keys from `lower_key` up."""
-
-    client: str
-    method: str
-    start: int
-    lower_key: int
-    # In submission order: the key, the OperationKind, the amount and the RowOutcome.
-    operations: list[tuple[int, str, int, str]] = field(default_factory=list)
-    end: int = 0
-    error: str | None = None
-
-
-@dataclass
-class BurstRead:
-    """A read of the keys in [lower_key, upper_key), after their bursts have ended."""
-
-    client: str
-    start: int
-    lower_key: int
-    upper_key: int
-    is_final: bool = False
-    end: int = 0
-    rows: list[Row] = field(default_factory=list)
-    error: str | None = None
-
-
-@dataclass
-class Comparison:
-    """The difference between the result of `query` and a reference (see query_clients.py)."""
-
-    client: str
-    method: str
-    start: int
-    query: str
-    timestamp: int | None = None
-    expected_row_count: int = 0
-    missing_rows: list[str] = field(default_factory=list)
-    unexpected_rows: list[str] = field(default_factory=list)
-    end: int = 0
-    error: str | None = None
-
-
-type Request = (
-    Write
-    | Read
-    | Transaction
-    | LedgerRead
-    | DdlTransaction
-    | DdlProbe
-    | Burst
-    | BurstRead
-    | Comparison
-)
+type Request = Write | Read | Transaction | LedgerRead | DdlTransaction | DdlProbe
 type Event = Header | CatalogChange | Fault | Request
 
-REQUEST_TYPES = get_args(Request.__value__)
+REQUEST_TYPES = (Write, Read, Transaction, LedgerRead, DdlTransaction, DdlProbe)
 _EVENT_TYPES = {
     event_type.__name__: event_type for event_type in (Header, CatalogChange, Fault, *REQUEST_TYPES)
 }
@@ -273,9 +218,6 @@ class History:
     ledger_reads: list[LedgerRead] = field(default_factory=list)
     ddl_transactions: list[DdlTransaction] = field(default_factory=list)
     ddl_probes: list[DdlProbe] = field(default_factory=list)
-    bursts: list[Burst] = field(default_factory=list)
-    burst_reads: list[BurstRead] = field(default_factory=list)
-    comparisons: list[Comparison] = field(default_factory=list)
 
 
 def load_history(path: Path) -> History:
@@ -295,7 +237,4 @@ def load_history(path: Path) -> History:
         [event for event in events if isinstance(event, LedgerRead)],
         [event for event in events if isinstance(event, DdlTransaction)],
         [event for event in events if isinstance(event, DdlProbe)],
-        [event for event in events if isinstance(event, Burst)],
-        [event for event in events if isinstance(event, BurstRead)],
-        [event for event in events if isinstance(event, Comparison)],
     )

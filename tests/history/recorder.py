@@ -17,8 +17,6 @@ from history.catalog_changer import CatalogChanger
 from history.ddl_clients import DdlClients
 from history.ledger_clients import LedgerClients
 from history.native_session import NativeSession, ProducerSession
-from history.pipeline_clients import PipelineClients
-from history.query_clients import QueryClients
 from history.record import Header, Outcome, Read, Write, append_event
 from history.schema import (
     DEFAULT_HISTORY_WINDOW_SECONDS,
@@ -58,8 +56,6 @@ class RecorderOptions:
     changes_catalog: bool
     runs_transactions: bool
     runs_ddl_transactions: bool
-    runs_pipelines: bool
-    runs_queries: bool
     probe_dsn: str | None
 
 
@@ -99,8 +95,6 @@ class Recorder:
         self._changer = CatalogChanger(target)
         self._ledger = LedgerClients(target, options.output_path, options.delay_seconds)
         self._ddl = DdlClients(target, options.output_path, options.delay_seconds)
-        self._pipelines = PipelineClients(target, options.output_path)
-        self._queries = QueryClients(target, options.output_path)
 
     def record_history(self) -> None:
         """Runs until the duration ends or `should_stop` is set, and then reads the whole table."""
@@ -113,10 +107,6 @@ class Recorder:
             clients |= self._ledger.make_clients()
         if options.runs_ddl_transactions:
             clients |= self._ddl.make_clients(options.probe_dsn or "")
-        if options.runs_pipelines:
-            clients |= self._pipelines.make_clients()
-        if options.runs_queries:
-            clients |= self._queries.make_clients()
         options.output_path.write_bytes(b"")
         header = Header(
             self._target.table,
@@ -150,8 +140,6 @@ class Recorder:
             )
         if options.runs_transactions:
             final_reads["ledger_final"] = self._ledger.read_final_state
-        if options.runs_pipelines:
-            final_reads["pipeline_final"] = self._pipelines.read_final_state
         for client, try_read in final_reads.items():
             deadline = time.monotonic() + options.outage_timeout_seconds
             while not try_read(client):
@@ -186,10 +174,6 @@ class Recorder:
             statements += self._ledger.list_creation_statements()
         if options.runs_ddl_transactions:
             statements += self._ddl.list_creation_statements()
-        if options.runs_pipelines:
-            statements += self._pipelines.list_creation_statements()
-        if options.runs_queries:
-            statements += self._queries.list_creation_statements()
         for statement in statements:
             while message := self._changer.session.execute_statement(statement):
                 if time.monotonic() > deadline:

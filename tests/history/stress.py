@@ -30,7 +30,6 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
     }
     # The shorter window makes the servers discard history, and the streams depend on leases.
     flags = [f"--seed={seed}", "--transactions", f"--history-window={generator.choice([10, 60])}"]
-    flags += ["--pipelines", "--queries"]
     faults = [*OPERATIONS, *MINORITY_FAULTS, *OUTAGE_FAULTS, *GATEWAY_FAULTS]
     if generator.random() < 0.5:
         flags.append(generator.choice(["--change-catalog", "--ddl-transactions"]))

@@ -1,30 +1,20 @@
 """Records and checks histories on real processes, under faults and administrative operations."""
 
 import contextlib
-import re
 
 import pytest
-from cluster.test_server_interfaces import fetch_page
-from cluster_control import wait_until
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from sql.proxied_gateway import ProxiedGateway
 
 from history.backup import back_up_table, restore_table
 from history.catalog_changer import CHANGE_KINDS
 from history.checker import find_violations
-from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, PROXY_FAULTS, FaultDriver
+from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.record import load_history
 from history.workload import DDL_PROBES, DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
 
 DDL_FLAGS = ["--transactions", "--ddl-transactions", "--preloaded-rows=64"]
 DDL_METHODS = ["swap", "reload", "setval", "revoke", "rename"]
-DDL_METHODS += ["add_then_drop_column", "drop_then_add_column"]
-FAILOVER_FAULTS = [
-    FaultDriver.pause_minority,
-    FaultDriver.kill_minority,
-    FaultDriver.kill_every_process,
-    FaultDriver.isolate_deposed_leaders,
-]
 
 
 def name_fault(inject_fault):
@@ -43,18 +33,6 @@ def list_failed_requests(history):
         for operation in latest_reads + history.writes
         if operation.client in DEFAULT_CLIENTS and operation.error and not is_conflict(operation)
     ]
-
-
-def wait_for_increase(cluster, metric):
-    status = cluster.get_status()
-    addresses = [node["http_address"] for node in status["nodes"] if node["role"] == "tserver"]
-
-    def fetch_total():
-        pages = [fetch_page(each, "/metrics", status["http_password"])[1] for each in addresses]
-        return sum(float(re.search(rf"^{metric} (\S+)", page, re.MULTILINE)[1]) for page in pages)
-
-    first_total = fetch_total()
-    wait_until(lambda: fetch_total() > first_total)
 
 
 @pytest.fixture
@@ -89,32 +67,6 @@ def test_an_outage_violates_no_guarantee(record_history, inject_fault):
     with record_history("--transactions", allows_failures=True) as (_, workload, driver):
         inject_fault(driver)
         workload.wait_for_success()
-
-
-def test_failures_of_proxy_workers_violate_no_guarantee(record_history):
-    flags = ["--transactions", "--preloaded-rows=64"]
-    with record_history(*flags, allows_failures=True) as (_, workload, driver):
-        for inject_fault in PROXY_FAULTS:
-            inject_fault(driver)
-            workload.wait_for_success()
-
-
-def test_pipelined_writes_apply_once_and_in_order_under_faults(record_history):
-    flags = ["--pipelines", "--preloaded-rows=64"]
-    with record_history(*flags, allows_failures=True) as (_, workload, driver):
-        for inject_fault in FAILOVER_FAULTS:
-            inject_fault(driver)
-            workload.wait_for_success()
-
-
-def test_the_scan_cache_an_index_and_exchanges_change_no_result_under_faults(record_history):
-    flags = ["--queries", "--preloaded-rows=64"]
-    with record_history(*flags, allows_failures=True) as (cluster, workload, driver):
-        for inject_fault in FAILOVER_FAULTS:
-            wait_for_increase(cluster, "nyala_scan_cache_hit_rows_total")
-            wait_for_increase(cluster, "nyala_exchanged_bytes_total")
-            inject_fault(driver)
-            workload.wait_for_success()
 
 
 def test_a_backup_and_its_restored_tables_are_one_snapshot(

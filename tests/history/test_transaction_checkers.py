@@ -194,10 +194,6 @@ INVALID_HISTORIES = {
     ),
     "truncated_but_not_loaded": (Check.DDL_ATOMICITY, [make_change(1, 10), make_probe(11)]),
     "undefined_table": (Check.UNDEFINED_TABLE, [make_read(error="42P01: the table was dropped")]),
-    "statement_without_a_restart": (
-        Check.STATEMENT_RESTART,
-        [DdlProbe("probe", 10, CONTENTS, error="40001: the table was changed")],
-    ),
     "missing_rows": (Check.DDL_ATOMICITY, [make_change(1, 10), make_probe(11, [1, 1])]),
     "ddl_without_its_write": (
         Check.DDL_ATOMICITY,

@@ -22,9 +22,6 @@ class Check(StrEnum):
     STALE_CATALOG = "stale_catalog"
     UNDEFINED_TABLE = "undefined_table"
     STREAM_CONFLICT = "stream_conflict"
-    STATEMENT_RESTART = "statement_restart"
-    SESSION_ORDER = "session_order"
-    QUERY_RESULT = "query_result"
     COVERAGE = "coverage"
 
 

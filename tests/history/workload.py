@@ -36,11 +36,6 @@ LEDGER_CLIENTS = [
     "ledger_sql_reader",
     "ledger_native_reader",
 ]
-_CLIENTS_BY_FLAG = {
-    "--transactions": LEDGER_CLIENTS,
-    "--pipelines": ["pipeline_writer"],
-    "--queries": ["query_writer", "query_cache", "query_index", "query_exchange"],
-}
 DDL_PROBES = ["ddl_probe_0", "ddl_probe_1", "ddl_probe_native"]
 
 
@@ -55,9 +50,9 @@ class Workload:
         self, process: subprocess.Popen[bytes], record_path: Path, flags: Sequence[str]
     ) -> None:
         self._changes_catalog = "--change-catalog" in flags or "--ddl-transactions" in flags
-        self._default_clients = DEFAULT_CLIENTS + [
-            client for flag in flags for client in _CLIENTS_BY_FLAG.get(flag, [])
-        ]
+        self._default_clients = DEFAULT_CLIENTS + (
+            LEDGER_CLIENTS if "--transactions" in flags else []
+        )
         self._process = process
         self._record_path = record_path
         self._reader = EventReader(record_path)

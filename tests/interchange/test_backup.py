@@ -193,10 +193,6 @@ def test_a_chosen_table_is_refused_without_the_objects_of_its_rules(cluster, con
     connection.execute(f"CREATE VIEW {name} AS SELECT")
     assert_refused(cluster, ["restore", tmp_path / "backup"], "a view or sequence is named")
     connection.execute(f"DROP VIEW {name}")
-    for signature in ("(text) RETURNS boolean", "(int) RETURNS date", "() RETURNS boolean"):
-        connection.execute(f"CREATE FUNCTION {function}{signature} LANGUAGE plpgsql AS 'BEGIN END'")
-        assert_refused(cluster, ["restore", tmp_path / "backup"], "(int4) returning bool")
-        connection.execute(f"DROP FUNCTION {function}")
     for kind, definition in definitions.items():
         assert_refused(cluster, ["restore", tmp_path / "backup"], f'lacks the {kind} "{schema}.')
         assert not list_tables(connection, name)
@@ -355,7 +351,7 @@ def truncate_file(path):
     path.write_bytes(path.read_bytes()[:-1])
 
 
-def test_corrupt_backup_or_existing_table_changes_nothing(cluster, connection, tmp_path):
+def test_damaged_backup_or_existing_table_changes_nothing(cluster, connection, tmp_path):
     tables = sorted(create_extreme_table(connection) for _ in range(2))
     expected_rows = read_rows(connection, tables[0])
     backup, copy = tmp_path / "backup", tmp_path / "copy"
@@ -369,9 +365,9 @@ def test_corrupt_backup_or_existing_table_changes_nothing(cluster, connection, t
     assert tables[0] not in initial_tables
 
     for name in ["MANIFEST", "table-2.parquet"]:
-        for corrupt_file in [flip_middle_byte, truncate_file, lambda path: path.unlink()]:
+        for damage_file in [flip_middle_byte, truncate_file, lambda path: path.unlink()]:
             shutil.copytree(backup, copy, dirs_exist_ok=True)
-            corrupt_file(copy / name)
+            damage_file(copy / name)
             assert_refused(cluster, ["restore", copy], name)
             assert list_tables(connection) == initial_tables
     cluster.run_command("restore", backup)

@@ -293,7 +293,7 @@ def test_export_replaces_only_regular_files(cluster, tmp_path, empty_table):
 
 
 @pytest.mark.parametrize("name", ["american.csv", "lines.jsonl", "orders.parquet"])
-def test_corrupt_files_never_crash(cluster, connection, write_file, tmp_path, name):
+def test_damaged_files_never_crash(cluster, connection, write_file, tmp_path, name):
     table = create_table(connection, ORDER_COLUMNS)
     path = tmp_path / name
     if name in EQUIVALENT_FILES:
@@ -303,8 +303,8 @@ def test_corrupt_files_never_crash(cluster, connection, write_file, tmp_path, na
         cluster.run_command("export", table, path)
     original, generator = path.read_bytes(), random.Random(1)
     for _ in range(25):
-        corrupt = bytearray(original)
+        damaged = bytearray(original)
         for _ in range(generator.randint(1, 3)):
-            corrupt[generator.randrange(len(corrupt))] = generator.choice(b'\0\xff\x7f",\n\r{[9e-:')
-        path.write_bytes(corrupt)
+            damaged[generator.randrange(len(damaged))] = generator.choice(b'\0\xff\x7f",\n\r{[9e-:')
+        path.write_bytes(damaged)
         assert cluster.run_command("import", table, path, check=False).returncode in (0, 1)

@@ -115,7 +115,7 @@ TEST_F(BrokenLinkTest, replicas_leave_a_broken_link_and_stay_away_until_it_works
 TEST_F(BrokenLinkTest, a_client_writes_and_reads_without_a_link_to_a_leader) {
   start_with_table(1, 3);
   set_link_broken("client", "tserver0", true);
-  expect_progress(1250ms);
+  expect_progress(3s);
   for (int round = 0; round < 30; ++round, run_for(1s)) expect_progress(3s);
   expect_progress(100ms);
   ASSERT_TRUE(wait_for_problem("a client or master has a broken link"));
@@ -138,17 +138,6 @@ TEST_F(BrokenLinkTest, a_client_and_a_server_reach_the_leading_master_through_an
   EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 18);
   EXPECT_EQ(get_status().health().under_replicated_count(), 0);
   EXPECT_EQ(find_leading_master().get_host_name(), leader);
-}
-
-TEST_F(BrokenLinkTest, the_master_repeats_its_commands_as_soon_as_it_has_a_relay) {
-  start_with_table(3, 3);
-  set_link_broken(find_leading_master().get_host_name(), "tserver0", true);
-  pb::TableChange change;
-  change.set_table_id(table_->id.value);
-  change.set_rename_table("renamed");
-  ASSERT_TRUE(change_table(change));
-  table_ = open_table("renamed");
-  expect_progress(1300ms);
 }
 
 TEST_F(BrokenLinkTest, masters_with_a_broken_link_all_follow_the_catalog) {

@@ -1,4 +1,4 @@
-// Servers that return with an empty, old, corrupt or foreign disk.
+// Servers that return with an empty, old, damaged or foreign disk.
 #include <algorithm>
 
 #include "master_fixture.h"
@@ -439,7 +439,7 @@ TEST_F(DiskTest, an_image_of_a_full_disk_does_not_reopen_closed_timestamps) {
   EXPECT_GT(check_ok(insert_rows(table_, 101, 1)), add_duration(start, 2min + 20s));
 }
 
-TEST_F(DiskTest, a_corrupt_identity_is_rebuilt) {
+TEST_F(DiskTest, a_damaged_identity_is_rebuilt) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(2);
   const uint64_t old_id = get_server_status(node).server_id();
@@ -449,7 +449,7 @@ TEST_F(DiskTest, a_corrupt_identity_is_rebuilt) {
   expect_rebuilt(node, old_id);
 }
 
-TEST_F(DiskTest, a_corrupt_wal_is_kept_until_the_rebuild_is_complete) {
+TEST_F(DiskTest, a_damaged_wal_is_kept_until_the_rebuild_is_complete) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(2);
   const uint64_t old_id = get_server_status(node).server_id();
@@ -595,45 +595,13 @@ TEST_F(DiskTest, an_empty_first_master_creates_no_cluster_while_the_others_are_d
   EXPECT_EQ(get_status().cluster_id(), cluster_id);
 }
 
-TEST_F(DiskTest, a_sole_voter_serves_after_a_reboot_but_waits_with_an_image_of_the_same_boot) {
-  start_cluster(1, 1);
-  pb::TableChange change = make_create_table("events", 4);
-  change.mutable_create_table()->set_replication_factor(1);
-  ASSERT_TRUE(change_table(change));
-  table_ = open_table("events");
-  add_rows();
-  SimulatedNode& node = get_tserver(0);
-  reboot_machine(node);
-  EXPECT_EQ(count_rows(table_), row_count_);
-
-  kill_masters();
-  const auto image = node.get_machine().save_disk();
-  add_rows();
-  restart_with_disk(node, image);
-  check_ok(get_master(0).start_server());
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
-    EXPECT_EQ(get_status().waiting_replicas_size(), 4);
-    node.get_machine().kill_process();
-    check_ok(node.start_server());
-  }
-  run_for(5s);
-  EXPECT_EQ(trust_disk(node), 4);
-  EXPECT_EQ(count_rows(table_), 100);
-}
-
-TEST_P(RecentImageTest, of_a_sole_master_stops_it_and_deletes_nothing) {
+TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
   start_with_rows(1);
   const auto image = get_master(0).get_machine().save_disk();
   const TableHandle newer_table = create_table("newer", 2);
   ASSERT_TRUE(insert_rows(newer_table, 0, 5));
-  if (GetParam()) get_master(0).get_machine().cut_power();
   restart_with_disk(get_master(0), image);
   EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
-  if (!GetParam()) {
-    EXPECT_EQ(trust_disk(get_master(0)), 1);
-    EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
-  }
   EXPECT_FALSE(get_master(0).get_machine().is_running());
   EXPECT_EQ(count_rows(newer_table), 5);
 }

@@ -34,12 +34,6 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
         REPOSITORY_DIRECTORY / "examples/cpp_producer",
     )
     run_program("cmake", "--build", producer)
-    headers = tmp_path / "headers.cc"
-    headers.write_text(
-        "".join(f'#include "{path}"\n' for path in package.glob("include/nyala/*/*"))
-    )
-    include_flags = [f"-I{package}/include", f"-I{package}/include/nyala"]
-    run_program(os.environ["CXX"], "-std=c++23", "-fsyntax-only", *include_flags, headers)
 
     def run_installed(*arguments):
         return run_program(*arguments, env=environment, cwd=tmp_path)

@@ -1,4 +1,4 @@
-"""The sizes in docs/reference/limits.md: each is accepted, and more is refused without effect."""
+"""The sizes in docs/limits.md: the limit is accepted, and more is refused without any effect."""
 
 import nyala
 import pyarrow as pa

@@ -20,12 +20,7 @@ void ClientHost::start_process() {
     readers_.clear();
     writers_.clear();
     process_.reset();
-    proxy_.reset();
   });
-  options_.proxy_path = environment.get_random().draw_below(3) == 0 ? host_name_ + ":1" : "";
-  if (!options_.proxy_path.empty()) {
-    check_ok(proxy_.emplace(environment).start_listening(options_.proxy_path));
-  }
   process_.emplace(workload_, environment, options_);
   if (workload_.scenario.has_schema_changes || is_gateway_) refresh_table();
   if (is_gateway_) {

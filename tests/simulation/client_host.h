@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "io/rpc_proxy.h"
 #include "simulation/cached_route_reader.h"
 #include "simulation/ledger_client.h"
 #include "simulation/reader.h"
@@ -31,11 +30,10 @@ class ClientHost {
 
   Workload& workload_;
   const std::string host_name_;
-  ClientOptions options_;
+  const ClientOptions options_;
   const bool is_gateway_;
   SimulatedMachine& machine_;
   ProducerLog producer_log_;
-  std::optional<RpcProxy> proxy_;
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;

@@ -320,7 +320,7 @@ void FaultInjector::destroy_data(FaultKind kind) {
   if (kind == FaultKind::kCorruption) {
     machine.corrupt_file(
         draw_element<std::string_view>(random_, {"", "tablets", "tablets", "wal"}));
-    // A restart empties the caches that would hide the corruption.
+    // A restart empties the caches that would hide the damage.
     if (random_.draw_bool(0.5)) crash_machine(fault_target.node->get_host_name(), false);
     return;
   }

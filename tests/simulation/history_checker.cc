@@ -1,7 +1,5 @@
 #include "simulation/history_checker.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <functional>
 #include <ranges>
@@ -166,20 +164,16 @@ class KeyChecker {
   /// Adds what any sequence of unknown writes can do directly before the event at `position`.
   void apply_unknown_writes(size_t position) {
     const Timestamp previous = position > 0 ? events_[position - 1].timestamp : Timestamp{};
-    // Inside one log entry there can only be a write that its session merged with the others.
-    const bool is_inside_entry = previous == events_[position].timestamp;
-    const WriteRecord* previous_write = position > 0 ? events_[position - 1].write : nullptr;
-    if (is_inside_entry && previous_write == nullptr) return;
+    if (previous == events_[position].timestamp) return;
     for (size_t index = 0; index < possibilities_.size(); ++index) {
       for (size_t bit = 0; bit < unknown_writes_.size(); ++bit) {
         const UnknownWrite& unknown = unknown_writes_[bit];
         if ((possibilities_[index].pending_mask >> bit & 1) == 0 ||
-            position < unknown.first_event || position > unknown.last_event ||
-            (is_inside_entry && unknown.write->session != previous_write->session)) {
+            position < unknown.first_event || position > unknown.last_event) {
           continue;
         }
         Possibility next = possibilities_[index];
-        apply_write(next.row, *unknown.write, is_inside_entry ? previous : previous + 1);
+        apply_write(next.row, *unknown.write, previous + 1);
         for (size_t fenced = 0; fenced <= bit; ++fenced) {
           if (unknown_writes_[fenced].write->session == unknown.write->session) {
             next.pending_mask &= ~(1U << fenced);
@@ -255,8 +249,6 @@ class KeyChecker {
     const ReadRecord& read = *event.read;
     text += fmt::format("read{} of {} keys", read.is_latest ? " latest" : "", read.keys.size());
     if (read.min_counter) text += fmt::format(" with c3>={}", *read.min_counter);
-    if (!read.counters.empty())
-      text += fmt::format(" with c3 in ({})", fmt::join(read.counters, ", "));
     if (read.aggregate) return text + " -> aggregate";
     const auto row = read.rows.find(key_);
     if (row == read.rows.end()) return text + " -> absent";

@@ -121,9 +121,7 @@ void LedgerClient::read_randomly() {
   read.keys = {draw_element(random_, writes).key};
   if (random_.draw_bool(0.3)) read.keys.push_back(draw_key());
   read_rows(std::move(read), [this, key = draw_element(random_, writes).key](const LedgerRead&) {
-    LedgerRead second_read{.keys = {key}};
-    if (random_.draw_bool(0.3)) second_read = {.table_indexes = {key.table_index}};
-    read_rows(std::move(second_read), [this](const LedgerRead&) { schedule_operation(); });
+    read_rows({.keys = {key}}, [this](const LedgerRead&) { schedule_operation(); });
   });
 }
 
@@ -221,63 +219,33 @@ void LedgerClient::change_scratch_table() {
 }
 
 void LedgerClient::commit_with_catalog_change() {
-  client_.get_master_client().send_call(
-      kListTablesMethod, {}, 3s, [this](const Result<pb::ListTablesResponse>& list) {
-        if (!list) return schedule_operation();
-        client_.open_table(
-            draw_element(random_, ledger_.tables)->name,
-            [this, position = list->catalog_version()](const Result<TableHandle>& table) {
-              if (!table || workload_.is_stopped) return schedule_operation();
-              LedgerTransaction& record = begin_transaction();
-              add_random_writes(record, 2);
-              pb::ChangeCatalogRequest request;
-              request.set_sql_payload("statement");
-              request.set_expected_position(position);
-              const LedgerKey& marker = record.writes.back().key;
-              if ((*table)->id == ledger_.tables[marker.table_index]->id) {
-                *request.add_changes() = write_new_column(*table, marker.key);
-              }
-              commit_batches(record, {.decide_in_catalog = make_decider(std::move(request))});
-            });
+  MasterClient& master = client_.get_master_client();
+  master.send_call(
+      kListTablesMethod, {}, 3s, [this, &master](const Result<pb::ListTablesResponse>& list) {
+        if (!list || workload_.is_stopped) return schedule_operation();
+        LedgerTransaction& record = begin_transaction();
+        add_random_writes(record, 2);
+        auto decide = [this, &master, position = list->catalog_version()](
+                          TransactionId id, Timestamp min_timestamp,
+                          Callback<Timestamp> on_decision) {
+          pb::ChangeCatalogRequest request;
+          request.set_request_id(random_.draw_uint64() | 1);
+          request.set_sql_payload("statement");
+          request.set_expected_position(position);
+          *request.mutable_transaction_id() = convert_to_message(id);
+          request.set_min_timestamp(min_timestamp.value);
+          master.send_call(kChangeCatalogMethod, request, 3s,
+                           [on_decision = std::move(on_decision)](
+                               Result<pb::ChangeCatalogResponse> response) mutable {
+                             if (response)
+                               return on_decision(Timestamp{response->entry().commit_timestamp()});
+                             if (response.error().code == ErrorCode::kTimedOut)
+                               response.error().code = ErrorCode::kOutcomeUnknown;
+                             on_decision(std::unexpected(response.error()));
+                           });
+        };
+        commit_batches(record, {.decide_in_catalog = std::move(decide)});
       });
-}
-
-pb::TableChange LedgerClient::write_new_column(const TableHandle& table, int64_t key) {
-  Schema schema = table->schema;
-  const ColumnId id{schema.columns.back().id.value + 1};
-  const ColumnSchema& column =
-      schema.columns.emplace_back(id, fmt::format("added_{}", id), Type{TypeKind::kInt64});
-  transaction_->change_columns(table, schema);
-  WriteBatch batch =
-      make_ledger_batch({OperationKind::kUpdate, {{id, UpdateAction::kIncrement}}}, key);
-  batch.rows.columns.emplace_back(column.type).append_int64(1);
-  batches_.push_back({table, std::move(batch)});
-  pb::TableChange change;
-  change.set_table_id(table->id.value);
-  change.set_skips_version(true);
-  change.mutable_add_column()->set_name(column.name);
-  change.mutable_add_column()->set_is_nullable(true);
-  ByteWriter type_writer(*change.mutable_add_column()->mutable_type());
-  write_type(type_writer, column.type);
-  return change;
-}
-
-CatalogDecider LedgerClient::make_decider(pb::ChangeCatalogRequest request) {
-  return [this, request = std::move(request)](TransactionId id, Timestamp min_timestamp,
-                                              Callback<Timestamp> on_decision) mutable {
-    request.set_request_id(random_.draw_uint64() | 1);
-    *request.mutable_transaction_id() = convert_to_message(id);
-    request.set_min_timestamp(min_timestamp.value);
-    client_.get_master_client().send_call(
-        kChangeCatalogMethod, request, 3s,
-        [on_decision = std::move(on_decision)](Result<pb::ChangeCatalogResponse> response) mutable {
-          if (response) return on_decision(Timestamp{response->entry().commit_timestamp()});
-          if (response.error().code == ErrorCode::kTimedOut) {
-            response.error().code = ErrorCode::kOutcomeUnknown;
-          }
-          on_decision(std::unexpected(response.error()));
-        });
-  };
 }
 
 void LedgerClient::commit_batches(LedgerTransaction& record, CommitOptions options,

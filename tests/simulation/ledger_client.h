@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "protocol/master.pb.h"
 #include "simulation/workload.h"
 
 namespace nyala::simulation {
@@ -37,9 +36,6 @@ class LedgerClient {
   void add_marker(LedgerTransaction& record);
   void write_natively();
   void commit_with_catalog_change();
-  /// Adds a write of a column that `table` lacks, and returns the change that adds the column.
-  pb::TableChange write_new_column(const TableHandle& table, int64_t key);
-  CatalogDecider make_decider(pb::ChangeCatalogRequest request);
   void change_scratch_table();
   /// `on_rejected` replaces the next operation if a row is rejected.
   void commit_batches(LedgerTransaction& record, CommitOptions options, Task on_rejected = nullptr);

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "exec/expression_builder.h"
-#include "simulation/exchange_plans.h"
 #include "simulation/test_table.h"
 
 namespace nyala::simulation {
@@ -19,40 +18,11 @@ std::vector<RowKey> make_key_interval(RowKey first, RowKey end) {
   return std::views::iota(first, end) | std::ranges::to<std::vector>();
 }
 
-/// Returns values that recent writes have assigned or added to the counter.
-std::vector<int64_t> draw_counters(const History& history, Random& random) {
-  const auto& writes = history.writes;
-  std::vector<int64_t> counters;
-  for (size_t count = writes.empty() ? 0 : 1 + random.draw_below(4); count > 0; --count) {
-    const WriteRecord& write =
-        writes[writes.size() - 1 - random.draw_below(std::min<size_t>(writes.size(), 500))];
-    for (const auto& [assignment, value] : std::views::zip(write.spec->assignments, write.values)) {
-      if (assignment.column == kCounterColumn && !is_null(value))
-        counters.push_back(std::get<int64_t>(value));
-    }
-  }
-  return counters;
-}
-
 }  // namespace
 
 RecordedScan::RecordedScan(ClientProcess& process, Request request, Callback<void> on_done)
     : process_(process), request_(std::move(request)), on_done_(std::move(on_done)) {
-  open_scanner();
-}
-
-void RecordedScan::open_scanner() {
-  ScanPlan plan = make_plan();
-  Random& random = process_.get_random();
-  if (request_.uses_exchange && request_.options.snapshot) {
-    DistributedPlan distributed = draw_distributed_plan(process_.table, plan, random);
-    group_key_count_ = distributed.plan.projections.size();
-    scanner_ = process_.client.open_scanner(std::move(distributed), request_.options);
-  } else {
-    if (request_.uses_exchange) plan = draw_grouped_plan(process_.table->schema, plan, random);
-    group_key_count_ = plan.projections.size();
-    scanner_ = process_.client.open_scanner(process_.table, std::move(plan), request_.options);
-  }
+  scanner_ = process_.client.open_scanner(process_.table, make_plan(), request_.options);
   read_batch();
 }
 
@@ -78,10 +48,6 @@ ScanPlan RecordedScan::make_plan() const {
     conditions.push_back(
         make_comparison(ExpressionKind::kGreaterOrEqual, counter, *record.min_counter));
   }
-  if (!record.counters.empty()) {
-    conditions.push_back(make_predicate(ExpressionKind::kIn, {counter},
-                                        {record.counters.begin(), record.counters.end()}));
-  }
   if (!conditions.empty()) plan.filter = make_predicate(ExpressionKind::kAnd, conditions);
   if (record.aggregate) {
     plan.is_aggregation = true;
@@ -97,12 +63,6 @@ ScanPlan RecordedScan::make_plan() const {
 
 void RecordedScan::read_batch() {
   scanner_->read_batch([this](const Result<std::optional<ColumnBatch>>& batch) {
-    if (!batch && batch.error().code == ErrorCode::kLimitExceeded &&
-        std::exchange(request_.uses_exchange, false)) {
-      // The exchange has failed too often. A gateway then also uses a plan without one.
-      process_.workload.check_error("exchange", {ErrorCode::kUnavailable, batch.error().message});
-      return open_scanner();
-    }
     if (!batch) return finish_scan(std::unexpected(batch.error()));
     request_.record.timestamp = scanner_->get_timestamp();
     if (!*batch) return finish_scan({});
@@ -115,13 +75,7 @@ void RecordedScan::read_batch() {
 void RecordedScan::record_rows(const ColumnBatch& batch) {
   ReadRecord& record = request_.record;
   if (record.aggregate) {
-    *record.aggregate = {};
-    auto& [row_count, counter_sum] = *record.aggregate;
-    for (size_t row = 0; row < batch.row_count; ++row) {
-      row_count += batch.columns[group_key_count_].get_int64(row);
-      counter_sum += batch.columns[group_key_count_ + 1].get_int128(row);
-    }
-    process_.workload.statistics["read.stages"] += scanner_->get_timing().exchange.stage_count;
+    *record.aggregate = {batch.columns[0].get_int64(0), batch.columns[1].get_int128(0)};
     return;
   }
   for (size_t row = 0; row < batch.row_count; ++row) {
@@ -183,13 +137,9 @@ RecordedScan::Request Reader::draw_request() {
     record.keys = make_key_interval(first, first + 1 + random_.draw_below(key_count - first));
   }
   if (random_.draw_bool(0.2)) record.min_counter = random_.draw_below(2'000'000);
-  if (!request.uses_key_list && random_.draw_bool(0.25))
-    record.counters = draw_counters(workload_.history, random_);
   if (random_.draw_bool(0.3)) request.options.replica_preference = ReplicaPreference::kFollower;
   if (random_.draw_bool(request.uses_key_list ? 0.1 : 0.5)) {
     record.aggregate.emplace();
-    request.uses_exchange = random_.draw_bool(0.25);
-    request.options.exchange_threshold = draw_element<uint32_t>(random_, {0, 4, 64});
   } else if (random_.draw_bool(0.1)) {
     request.limit = 1 + random_.draw_below(key_count);
   }

@@ -18,8 +18,6 @@ class RecordedScan {
     bool uses_key_list = false;
     std::optional<uint64_t> limit;
     bool allows_scan_cache = true;
-    /// Computes the aggregate with a plan of exchange_plans.h.
-    bool uses_exchange = false;
     ScanOptions options;
     /// The mean time that the consumer spends on each batch.
     Duration batch_delay{};
@@ -32,7 +30,6 @@ class RecordedScan {
 
  private:
   ScanPlan make_plan() const;
-  void open_scanner();
   void read_batch();
   void record_rows(const ColumnBatch& batch);
   void finish_scan(Result<void> result);
@@ -41,7 +38,6 @@ class RecordedScan {
   Request request_;
   Callback<void> on_done_;
   std::unique_ptr<Scanner> scanner_;
-  size_t group_key_count_ = 0;
 };
 
 /// Returns a request for every key and column at the latest snapshot.

@@ -1,7 +1,5 @@
 #include "simulation/row_model.h"
 
-#include <algorithm>
-
 #include <array>
 
 namespace nyala::simulation {
@@ -65,10 +63,7 @@ int64_t get_integer(const RowState& row, ColumnId column) {
 }
 
 bool is_selected(const RowState& row, const ReadRecord& read) {
-  if (!row.exists) return false;
-  const int64_t counter = get_integer(row, kCounterColumn);
-  return counter >= read.min_counter.value_or(counter) &&
-         (read.counters.empty() || std::ranges::contains(read.counters, counter));
+  return row.exists && (!read.min_counter || get_integer(row, kCounterColumn) >= *read.min_counter);
 }
 
 std::vector<Value> project_row(const RowState& row, const ReadRecord& read) {

@@ -160,7 +160,7 @@ std::string describe_scenario(const Scenario& scenario) {
   return fmt::format(
       "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
       "schema_changes={} truncation={} network_delay={} disk_delay={} segment_bytes={} "
-      "flush_threshold_bytes={} client_timeout={} "
+      "flush_threshold_bytes={} "
       "injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
@@ -168,9 +168,7 @@ std::string describe_scenario(const Scenario& scenario) {
       scenario.has_truncation, duration_cast<microseconds>(scenario.simulation.max_network_delay),
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
-      scenario.tablet_server.maintenance.flush_threshold_bytes,
-      duration_cast<milliseconds>(scenario.client.default_timeout),
-      scenario.simulation.injects_faults,
+      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,
       duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "),
       scenario.lasting_link.transform(describe_link).value_or("none"));
 }

@@ -47,9 +47,6 @@ pb::TableChange SchemaChanger::draw_change() {
   } else if (scenario.has_truncation && !has_truncated_ && random.draw_bool(0.4)) {
     has_truncated_ = true;
     change.mutable_truncate_table();
-  } else if (random.draw_bool(0.25)) {
-    const std::string& name = process_.table->schema.find_column(kCounterColumn)->name;
-    random.draw_bool(0.6) ? change.set_add_column_index(name) : change.set_drop_column_index(name);
   } else if (column_names_.empty() || random.draw_bool(0.5)) {
     const ColumnSchema column{.type = draw_type(random)};
     pb::AddColumn& addition = *change.mutable_add_column();

@@ -9,11 +9,9 @@
 #include <cstring>
 #include <fstream>
 #include <map>
-#include <regex>
 #include <thread>
 
 #include "common/check.h"
-#include "simulation/scenario.h"
 #include "simulation/simulator.h"
 
 namespace nyala::simulation {
@@ -27,7 +25,6 @@ struct Options {
   uint64_t seed_count = 1;
   size_t job_count = std::max(std::thread::hardware_concurrency(), 1U);
   size_t max_failure_count = 20;
-  std::string scenario_pattern;
   bool checks_determinism = false;
   bool prints_statistics = false;
   bool is_verbose = false;
@@ -47,15 +44,12 @@ class SeedRunner {
   explicit SeedRunner(const Options& options) : options_(options) {}
 
   /// Returns the number of failed seeds.
-  size_t run_seeds(const std::regex& scenario_pattern) {
+  size_t run_seeds() {
     uint64_t started_count = 0;
-    for (uint64_t index = 0;
-         index < options_.seed_count && failure_count_ < options_.max_failure_count; ++index) {
-      const uint64_t seed = options_.first_seed + index;
-      if (!std::regex_search(describe_scenario(draw_scenario(seed)), scenario_pattern)) continue;
+    for (; started_count < options_.seed_count && failure_count_ < options_.max_failure_count;
+         ++started_count) {
       if (children_.size() == options_.job_count) wait_for_child();
-      start_child(seed);
-      ++started_count;
+      start_child(options_.first_seed + started_count);
     }
     while (!children_.empty()) wait_for_child();
     if (options_.prints_statistics) {
@@ -126,19 +120,11 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.job_count, "The seeds that run at once")
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
-  app.add_option("--scenario", options.scenario_pattern,
-                 "Skip the seeds whose scenario does not match this regular expression");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare");
   app.add_flag("--statistics", options.prints_statistics,
                "Print the counts of faults and outcomes");
   app.add_flag("--verbose", options.is_verbose, "Print the log of every process");
   CLI11_PARSE(app, argc, argv);
-  std::regex scenario_pattern;
-  try {
-    scenario_pattern.assign(options.scenario_pattern);
-  } catch (const std::regex_error& error) {
-    return app.exit(CLI::ValidationError("--scenario", error.what()));
-  }
-  return nyala::simulation::SeedRunner(options).run_seeds(scenario_pattern) == 0 ? 0 : 1;
+  return nyala::simulation::SeedRunner(options).run_seeds() == 0 ? 0 : 1;
 }

@@ -19,10 +19,6 @@ INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorSeedTest,
                          testing::Range<uint64_t>(1, 200, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
-TEST(SimulatorTest, places_no_tablet_on_two_identities_of_one_server) {
-  EXPECT_EQ(run_simulation(73046345).violation.value_or(""), "");
-}
-
 TEST(SimulatorTest, equal_seeds_have_equal_traces) {
   uint64_t previous_hash = 0;
   for (uint64_t seed = 1000; seed < 1015; ++seed) {

@@ -10,7 +10,7 @@ from sql.tcp_proxy import TcpProxy
 class ProxiedGateway:
     """A gateway that reaches a cluster's only master through a proxy."""
 
-    def __init__(self, cluster, directory, *flags):
+    def __init__(self, cluster, directory):
         self.proxy = TcpProxy(cluster.get_node("master-0")["address"])
         self._directory = directory
         with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -22,7 +22,6 @@ class ProxiedGateway:
             f"--masters={self.proxy.address}",
             f"--password-file={cluster.directory}/credentials/gateway_password",
             f"--credentials={cluster.directory}/credentials/admin",
-            *flags,
         )
 
     def open_connection(self, **options):

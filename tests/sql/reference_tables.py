@@ -111,13 +111,12 @@ class ReferenceTables:
     def drop_tables(self):
         self.connection.execute(f"DROP SCHEMA {self.schema} CASCADE")
 
-    def create_table(self, name, columns, rows, tablet_count=3, hash_column_count=None):
+    def create_table(self, name, columns, rows, tablet_count=3):
         rows = list(rows)
-        options = f"tablets = {tablet_count}"
-        if hash_column_count:
-            options += f", hash_columns = {hash_column_count}"
         self.connection.execute(f"CREATE TEMPORARY TABLE {name} ({columns}) USING heap")
-        self.connection.execute(f"CREATE TABLE {self.schema}.{name} ({columns}) WITH ({options})")
+        self.connection.execute(
+            f"CREATE TABLE {self.schema}.{name} ({columns}) WITH (tablets = {tablet_count})"
+        )
         for schema in ("pg_temp", self.schema):
             with self.connection.cursor().copy(f"COPY {schema}.{name} FROM STDIN") as copy:
                 for row in rows:

@@ -72,11 +72,11 @@ def test_cut_off_gateway_serves_until_it_misses_ddl(proxied_cluster):
         gateway.open_connection(**CLERK).close()
 
         admin.execute("DROP OWNED BY clerk; DROP ROLE clerk")
-        assert observe_and_roll_back(snapshot_reader, "TABLE t") == "57P03"
-        assert observe_and_roll_back(cursor_reader, "FETCH early; SELECT get_secret()") == "57P03"
+        assert observe_and_roll_back(snapshot_reader, "TABLE t") == "40001"
+        assert observe_and_roll_back(cursor_reader, "FETCH early; SELECT get_secret()") == "40001"
         for statement in CHECKED_STATEMENTS:
-            assert (statement, observe_and_roll_back(clerk, statement)) == (statement, "57P03")
-        with pytest.raises(psycopg.errors.CannotConnectNow):
+            assert (statement, observe_and_roll_back(clerk, statement)) == (statement, "40001")
+        with pytest.raises(psycopg.errors.SerializationFailure):
             with clerk.cursor().copy("COPY t FROM STDIN") as copy:
                 copy.write_row((4, 4))
         with pytest.raises(psycopg.OperationalError, match="applied all DDL"):
@@ -84,7 +84,7 @@ def test_cut_off_gateway_serves_until_it_misses_ddl(proxied_cluster):
         assert fetch_rows(admin, "TABLE t") == [(1, 5)]
 
         gateway.proxy.is_blocked = False
-        wait_until(lambda: observe_statement(clerk, "TABLE t") != "57P03")
+        wait_until(lambda: observe_statement(clerk, "TABLE t") != "40001")
         assert observe_statement(clerk, "TABLE t") == "42501"
     with gateway.open_connection() as connection:
         assert fetch_rows(connection, "TABLE t") == [(1, 5)]
@@ -99,7 +99,7 @@ def test_cut_off_gateway_without_tables_repeats_no_sequence_value(proxied_cluste
         assert fetch_value(connection, "SELECT nextval('numbers')") == 2
         admin.execute("SELECT setval('numbers', 2)")
         assert fetch_value(admin, "SELECT nextval('numbers')") == 3
-        assert observe_statement(connection, "SELECT nextval('numbers')") == "57P03"
+        assert observe_statement(connection, "SELECT nextval('numbers')") == "40001"
 
 
 def test_write_that_was_buffered_while_cut_off_does_not_commit_later(proxied_cluster):
@@ -112,7 +112,7 @@ def test_write_that_was_buffered_while_cut_off_does_not_commit_later(proxied_clu
         clerk.execute("BEGIN")
         observe_statement(clerk, upsert)
         gateway.proxy.is_blocked = False
-        wait_until(lambda: observe_statement(observer, "TABLE t") != "57P03")
+        wait_until(lambda: observe_statement(observer, "TABLE t") != "40001")
         observe_statement(clerk, "COMMIT")
     assert fetch_rows(admin, "TABLE t") == [(1, 1)]
 

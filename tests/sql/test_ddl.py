@@ -38,11 +38,7 @@ REFUSED_STATEMENTS = [
     "CREATE VIEW u AS SELECT * FROM scratch",
     "CREATE VIEW u AS SELECT NULL::scratch",
     "CREATE SCHEMA refused CREATE TABLE u (id int)",
-    "CREATE UNIQUE INDEX ON t (value)",
-    "CREATE INDEX ON t (abs(value))",
-    "CREATE INDEX ON t (value) WHERE id > 0",
-    "CREATE INDEX ON t USING brin (value)",
-    "CREATE SCHEMA refused CREATE TABLE u (id int PRIMARY KEY) CREATE UNIQUE INDEX ON u (id)",
+    "CREATE INDEX ON t (value)",
     "CREATE DATABASE u",
     "CREATE EXTENSION hstore",
     "CREATE TYPE u AS ENUM ('a')",
@@ -151,13 +147,12 @@ def test_rollback_undoes_ddl(table):
         ["ALTER TABLE t RENAME value TO v", "ALTER TABLE t RENAME id TO value", "DELETE FROM t"],
         ["ALTER TABLE t ADD a int NOT NULL DEFAULT 1", "ALTER TABLE t ALTER a DROP NOT NULL"]
         + ["UPDATE t SET a = NULL WHERE id = 1"],
-        ["ALTER TABLE t ADD a text", "UPDATE t SET a = md5(value::text)", "CREATE INDEX ON t (a)"],
         ["ALTER TABLE t ADD CHECK (value < 15) NOT VALID", "UPDATE t SET value = 16 WHERE id = 1"],
         ["INSERT INTO t VALUES (3)", "TRUNCATE t", "INSERT INTO t VALUES (1, 1), (3, 3)"],
     ],
 )
 @pytest.mark.parametrize(
-    "beginning", [[], ["BEGIN"], ["BEGIN", "TRUNCATE t", "INSERT INTO t VALUES (1, 10), (2, 20)"]]
+    "beginning", [[], ["BEGIN", "TRUNCATE t", "INSERT INTO t VALUES (1, 10), (2, 20)"]]
 )
 def test_schema_changes_match_postgresql(comparison, statements, beginning):
     comparison.create_table("t", "id int PRIMARY KEY, value int")

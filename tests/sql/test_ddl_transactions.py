@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import psycopg
 import pytest
 from cluster_control import wait_until
 from sql.test_gateways import try_query
@@ -19,25 +20,7 @@ RELOADS = {
         CREATE TABLE next (LIKE t INCLUDING ALL); INSERT INTO next SELECT id, {version} FROM t;
         DROP TABLE t; ALTER TABLE next RENAME TO t
     """,
-    "backfill": """
-        ALTER TABLE t DROP value, ADD value int DEFAULT -1;
-        UPDATE t SET value = value + 1 + {version}
-    """,
 }
-COLUMN_CHANGES = [
-    ("ALTER TABLE t ADD note text; UPDATE t SET note = 'x'", [(1, 10, "x")]),
-    ("ALTER TABLE t DROP value; INSERT INTO t VALUES (2)", [(1,), (2,)]),
-    ("ALTER TABLE t ALTER value DROP NOT NULL; UPDATE t SET value = NULL", [(1, None)]),
-    (
-        "ALTER TABLE t ADD a int; ALTER TABLE t DROP a, ADD a text; UPDATE t SET a = 'x'",
-        [(1, 10, "x")],
-    ),
-    (
-        "ALTER TABLE t ADD a text; UPDATE t SET a = value + 1; ALTER TABLE t DROP value;"
-        " ALTER TABLE t RENAME a TO value",
-        [(1, "11")],
-    ),
-]
 STATE_QUERY = "SELECT count(*), min(value), max(value), (SELECT max(id) FROM versions) FROM t"
 
 
@@ -75,7 +58,6 @@ def describe_schema(connection):
         "DROP TABLE t",
         "ALTER TABLE t RENAME TO previous",
         "ALTER TABLE t DROP value",
-        *(statements for statements, _ in COLUMN_CHANGES),
         "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)",
         RELOADS["swap"].format(version=2),
         "GRANT SELECT ON t TO PUBLIC",
@@ -109,39 +91,6 @@ def test_writes_commit_with_the_ddl_of_existing_tables(tables):
     assert fetch_rows(tables, "TABLE ranged") == [(11,)]
 
 
-@pytest.mark.parametrize(("statements", "expected_rows"), COLUMN_CHANGES)
-def test_write_follows_a_column_change(tables, statements, expected_rows):
-    tables.execute(statements)
-    assert fetch_rows(tables, "TABLE t ORDER BY id") == expected_rows
-
-
-def test_column_of_a_failed_commit_leaves_its_number_free(tables):
-    statements = """
-        ALTER TABLE t ADD extra smallint DEFAULT 32767;
-        INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET extra = t.extra + 1
-    """
-    assert observe_statement(tables, statements) == "22003"
-    tables.execute("ALTER TABLE t ADD extra text DEFAULT 'a'; UPDATE t SET extra = extra || 'b'")
-    assert fetch_rows(tables, "TABLE t") == [(1, 10, "ab")]
-
-
-def test_savepoint_discards_an_added_column(tables):
-    tables.execute(
-        "BEGIN;" + 20 * "INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET value = 1;"
-    )
-    tables.execute("SAVEPOINT s; ALTER TABLE t ADD a int DEFAULT 1; TABLE t; ROLLBACK TO s")
-    tables.execute("ALTER TABLE t ADD b int DEFAULT 2")
-    assert fetch_rows(tables, "TABLE t") == [(1, 1, 2)]
-
-
-def test_staged_rows_use_an_added_column(tables):
-    tables.execute("""
-        ALTER TABLE t ADD note text;
-        INSERT INTO t SELECT generate_series(2, 20001), 0, repeat('x', 1000)
-    """)
-    assert fetch_value(tables, "SELECT sum(length(note)) FROM t") == 20_000_000
-
-
 def test_reloaded_table_gets_further_ranges(tables):
     tables.execute("TRUNCATE ranged; INSERT INTO ranged VALUES (2), (12)")
     tables.execute("SELECT nyala.add_range_partition('ranged', 20, 30)")
@@ -152,12 +101,12 @@ def test_reloaded_table_gets_further_ranges(tables):
 @pytest.mark.parametrize(
     ("first", "second"),
     [
+        ("ALTER TABLE t ADD note text", "UPDATE t SET note = 'x'"),
+        ("ALTER TABLE t DROP value", "INSERT INTO t VALUES (2)"),
+        ("ALTER TABLE t ALTER value DROP NOT NULL", "UPDATE t SET value = NULL"),
         ("SELECT nyala.add_range_partition('ranged', 20, 30)", "INSERT INTO ranged VALUES (20)"),
         ("SELECT nyala.drop_range_partition('ranged', 0, 10)", "INSERT INTO ranged VALUES (12)"),
-        ("INSERT INTO t VALUES (2, 20); ALTER TABLE t DROP value", "TABLE t"),
-        ("INSERT INTO t VALUES (2, 20); ALTER TABLE t DROP value", "DELETE FROM t WHERE id = 2"),
-        ("TRUNCATE t; INSERT INTO t VALUES (2, 20)", "ALTER TABLE t DROP value"),
-        ("ALTER TABLE t ADD a int; UPDATE t SET a = 1", "ALTER TABLE t DROP a"),
+        ("INSERT INTO t VALUES (2, 20)", "ALTER TABLE t DROP value"),
     ],
 )
 def test_combination_that_cannot_be_atomic_is_refused_at_its_statement(tables, first, second):
@@ -189,7 +138,11 @@ def test_other_gateway_sees_a_reload_at_one_timestamp(create_cluster, method):
         states = set()
         with cluster.open_connection("gateway-1") as connection:
             while not is_finished.is_set():
-                states.update(fetch_rows(connection, STATE_QUERY))
+                try:
+                    states.update(fetch_rows(connection, STATE_QUERY))
+                except psycopg.Error as error:
+                    # The tablets that the query had chosen were replaced meanwhile.
+                    assert error.sqlstate in ("40001", "72000")
             return states | set(fetch_rows(connection, STATE_QUERY))
 
     with cluster.open_connection("gateway-0") as connection, ThreadPoolExecutor(2) as pool:
@@ -289,7 +242,10 @@ def test_other_gateway_never_pairs_old_names_with_new_rows(create_cluster):
         states = set()
         with cluster.open_connection("gateway-1") as connection:
             while not is_finished.is_set():
-                states.add(fetch_value(connection, query))
+                try:
+                    states.add(fetch_value(connection, query))
+                except psycopg.errors.SerializationFailure:
+                    states.add("40001")
         return states
 
     with ThreadPoolExecutor() as pool:
@@ -305,6 +261,6 @@ def test_other_gateway_never_pairs_old_names_with_new_rows(create_cluster):
         finally:
             is_finished.set()
     for reader in readers:
-        assert reader.result() == {True}
+        assert reader.result() - {"40001"} == {True}
     assert bystander.result() == {True}
     writer.close()

@@ -226,20 +226,12 @@ def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, m
     session.execute("DROP SEQUENCE a_sequence")
     assert not try_create_table("renamed") and try_create_table("a_sequence")
 
-    # The index of a key gives its name up.
-    session.execute("CREATE TABLE keyed (id int CONSTRAINT a_key PRIMARY KEY)")
-    for name in ("a_key", "dependent_pkey", "dependent_pkey1"):
-        try_create_table(name).upsert(rows)
-        assert fetch_value(session, f"SELECT sum(id) FROM {name}") == 3
-    assert observe_statement(session, "INSERT INTO keyed VALUES (1), (1)") == "23505"
-
     # A table that PostgreSQL cannot represent does not block the DDL that follows it.
-    hidden_name = f"nyala.{schema_name}"
-    session.execute(f"CREATE VIEW {hidden_name} AS SELECT 1")
-    client.create_table(hidden_name, pa.schema({"id": pa.int64()}), "id")
-    session.execute(f"CREATE TABLE later (id int PRIMARY KEY); DROP VIEW {hidden_name}")
-    assert observe_statement(session, f"TABLE {hidden_name}") == "42P01"
-    client.drop_table(hidden_name)
+    session.execute("CREATE TABLE keyed (id int CONSTRAINT hidden PRIMARY KEY)")
+    client.create_table(f"{schema_name}.hidden", pa.schema({"id": pa.int64()}), "id")
+    session.execute("CREATE TABLE later (id int PRIMARY KEY); DROP TABLE keyed")
+    assert observe_statement(session, "TABLE hidden") == "42P01"
+    client.drop_table(f"{schema_name}.hidden")
 
 
 def test_gateway_requires_its_private_password(cluster, cluster_dsn):

@@ -1,13 +1,9 @@
 """Features of PostgreSQL that would otherwise depend on the gateway's own files."""
 
 import json
-from contextlib import closing
 from pathlib import Path
 
-import psycopg
-import pytest
 from cluster_control import wait_until
-from sql.proxied_gateway import ProxiedGateway
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 
@@ -62,24 +58,3 @@ def test_a_full_notification_queue_fails_before_the_commit(create_cluster):
             assert observe_statement(sender, statement) == "54000"
         sender.execute("INSERT INTO t VALUES (2)")
         assert fetch_rows(sender, "TABLE t") == [(2,)]
-
-
-def test_a_new_primary_gateway_replaces_an_unreachable_one(create_cluster, tmp_path):
-    cluster = create_cluster(masters=1, tservers=1)
-    with cluster.open_connection() as connection:
-        connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
-    with pytest.raises(RuntimeError, match="only one gateway can have --primary"):
-        ProxiedGateway(cluster, tmp_path / "second", "--primary").close()
-    cluster.kill_nodes("gateway-0")
-    lock_query = "SELECT pg_try_advisory_lock(1)"
-    with closing(ProxiedGateway(cluster, tmp_path / "old", "--primary")) as old_gateway:
-        old_session = old_gateway.open_connection()
-        assert fetch_value(old_session, lock_query)
-        old_gateway.proxy.is_blocked = True
-        cluster.start_nodes("gateway-0")
-        with cluster.open_connection() as connection:
-            assert fetch_value(connection, lock_query)
-        assert observe_statement(old_session, lock_query) == "57P03"
-        old_gateway.proxy.is_blocked = False
-        with pytest.raises(psycopg.errors.AdminShutdown):
-            wait_until(lambda: not old_session.execute("SELECT 1"))

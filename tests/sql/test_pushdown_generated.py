@@ -48,16 +48,16 @@ def test_generated_joins_agree_when_aggregated_first(sample_tables, seed):
     rewritten_count = 0
     # Only an expensive plan is compared with its second form.
     with sample_tables.use_setting("cpu_operator_cost", "10"):
-        for index in range(10 * QUERY_COUNT):
+        for _ in range(10 * QUERY_COUNT):
             query = generator.generate_composite_query(AGGREGATED_JOIN_QUERIES)
             expected = sample_tables.get_expected_outcome(query)
             if isinstance(expected, str):
                 continue
             sample_tables.assert_same_outcome(query, expected)
             rewritten_count += "column1" in str(sample_tables.explain_query(query))
-            if rewritten_count >= REWRITTEN_QUERY_COUNT and index >= QUERY_COUNT:
+            if rewritten_count == REWRITTEN_QUERY_COUNT:
                 break
-    assert rewritten_count >= REWRITTEN_QUERY_COUNT
+    assert rewritten_count == REWRITTEN_QUERY_COUNT
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -7,7 +7,6 @@ from sql.reference_tables import ReferenceTables
 from sql.test_read_scans import use_new_role
 
 ROW_COUNT = 40_000
-LATERAL_LOOKUP = "LATERAL (SELECT site FROM visits WHERE id = n OFFSET 0) t"
 
 
 @pytest.fixture(scope="session")
@@ -19,7 +18,6 @@ def tables(reference_tables) -> ReferenceTables:
     )
     reference_tables.connection.execute("CREATE INDEX ON pg_temp.visits (amount)")
     reference_tables.connection.execute("ANALYZE pg_temp.visits")
-    wait_until(lambda: reference_tables.explain_query("TABLE visits")[0]["Plan Rows"] == ROW_COUNT)
     reference_tables.connection.execute("ANALYZE visits")
     return reference_tables
 
@@ -39,8 +37,6 @@ def sum_property(tables, query, name):
         " AND NOT EXISTS (SELECT FROM visits b WHERE b.id = a.amount + 1 AND b.site > 5)",
         "SELECT id, (SELECT site FROM visits b WHERE b.id = a.amount) FROM visits a",
         "SELECT id, (SELECT avg(site) FROM visits b WHERE b.amount = a.id) FROM visits a",
-        "SELECT id, (SELECT max(site) FROM visits b WHERE b.amount = a.id * 0.5)"
-        " FROM visits a WHERE id < 400",
         "SELECT id, total FROM visits a,"
         " LATERAL (SELECT count(*) total FROM visits b WHERE b.amount = a.id) t",
     ],
@@ -134,70 +130,6 @@ def test_aggregation_before_a_join_checks_privileges(tables):
         assert tables.classify_execution(query.replace("sum(amount)", "count(*)")) == "pushed"
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             tables.connection.execute(query)
-        # The planner removes a left join to groups whose columns are unused.
-        with pytest.raises(psycopg.errors.InsufficientPrivilege):
-            tables.connection.execute(f"SELECT n FROM ({query}) t")
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        f"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r)"
-        f" SELECT site FROM r, {LATERAL_LOOKUP} LIMIT 5",
-        f"WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r)"
-        f" SELECT site FROM r, {LATERAL_LOOKUP} WHERE n < 9 LIMIT 5",
-        f"SELECT site FROM generate_series(1, 99) n, {LATERAL_LOOKUP}"
-        " WHERE 1 / (n - 50) < 5 LIMIT 5",
-        f"SELECT EXISTS (SELECT FROM generate_series(1, 99) n, {LATERAL_LOOKUP}"
-        " WHERE 1 / (n - 50) < 5)",
-        "SELECT (SELECT site FROM (SELECT count_call() n FROM visits) v,"
-        f" {LATERAL_LOOKUP} LIMIT 1), count_call()",
-        "SELECT site FROM (SELECT site, sum(1 / site) FROM (WITH unused AS (SELECT)"
-        " SELECT site FROM visits UNION ALL SELECT site FROM visits) u GROUP BY 1) t",
-    ],
-)
-def test_unneeded_rows_are_not_evaluated(tables, sample_tables, query):
-    with tables.use_setting("statement_timeout", "20s"):
-        assert not isinstance(tables.assert_same_outcome(query), str)
-
-
-def test_limit_of_a_join_to_a_join_in_nested_loops(sample_tables):
-    with sample_tables.connection.transaction():
-        for name in ("enable_hashjoin", "enable_mergejoin", "enable_material"):
-            sample_tables.connection.execute(f"SET LOCAL {name} = off")
-        sample_tables.assert_same_outcome(
-            "SELECT id FROM samples JOIN depots d ON small = d.depot_id"
-            " JOIN tariffs ON tariff_id = fee ORDER BY 1 LIMIT 8"
-        )
-
-
-@pytest.mark.parametrize("function", ["percentile_disc", "percentile_cont"])
-@pytest.mark.parametrize("value", ["medium", "measure DESC", "finished - started"])
-def test_percentiles_of_the_first_groups(sample_tables, function, value):
-    sample_tables.assert_execution(
-        f"SELECT small, {function}(0.1) WITHIN GROUP (ORDER BY {value}) FILTER (WHERE flag)"
-        " FROM samples GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 LIMIT 5"
-    )
-
-
-def test_eliminated_self_join(tables):
-    tables.assert_same_outcome("SELECT count(*) FROM visits a JOIN visits b USING (id, site)")
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT id FROM visits WHERE 1000 / amount > 5 AND site < 40",
-        "SELECT count(*) FROM visits WHERE 1000 / amount > 5",
-        "SELECT bound, count(*) FROM visits JOIN (VALUES (1, 10), (1, 9000)) v (site, bound)"
-        " USING (site) WHERE amount < bound GROUP BY 1",
-    ],
-)
-def test_filter_after_writes_of_the_transaction(tables, query):
-    with tables.connection.transaction(force_rollback=True):
-        for schema in ("pg_temp", tables.schema):
-            tables.connection.execute(f"DELETE FROM {schema}.visits WHERE amount = 0")
-        assert not isinstance(tables.assert_same_outcome(query), str)
 
 
 def test_lookup_sees_the_writes_of_its_transaction(session):
@@ -229,44 +161,3 @@ def test_statistics_appear_without_analyze(session, schema_name, key):
         return 75_000 < plan.fetchone()[0][0]["Plan"]["Plan Rows"] < 85_000
 
     wait_until(has_good_estimate)
-
-
-def test_explain_shows_the_fallback(sample_tables):
-    def list_fallback_lines(statement):
-        lines = [row[0] for row in sample_tables.connection.execute(statement)]
-        return "\n".join(lines).partition("NyalaFallback")[2]
-
-    join = "SELECT country, count(*) FROM samples JOIN depots USING (depot_id) GROUP BY 1"
-    plain = "SELECT sum(price) FROM samples WHERE small > (SELECT min(fee) FROM depots)"
-    assert "on samples" in list_fallback_lines(f"EXPLAIN {join}")
-    assert "NyalaScan" in list_fallback_lines(f"EXPLAIN VERBOSE {plain}")
-    assert not list_fallback_lines(f"EXPLAIN {plain}")
-    assert not list_fallback_lines(f"EXPLAIN ANALYZE {join}")
-
-
-def test_scan_that_expects_few_rows_returns_any_number(session):
-    session.execute("""CREATE TABLE t (id int PRIMARY KEY, a int, b int);
-        INSERT INTO t SELECT i, i, 0 FROM generate_series(1, 150000) i""")
-    wait_until(lambda: "rows=150000" in session.execute("EXPLAIN TABLE t").fetchone()[0])
-    for row_count in (0, 4095, 4096, 4097, 100_000):
-        rows = session.execute(f"SELECT id FROM t WHERE b + 1 = 1 AND a <= {row_count}")
-        assert sorted(row[0] for row in rows) == list(range(1, row_count + 1))
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        " UNION ALL ".join(f"SELECT sum(price) FROM samples WHERE small = {n}" for n in range(6)),
-        "SELECT coalesce((SELECT sum(medium) FROM samples), (SELECT sum(9 / small) FROM samples))",
-        "SELECT (SELECT sum(medium) FROM samples), (SELECT sum(9 / small) FROM samples)",
-        "SELECT (SELECT count(*) FROM depots), (SELECT sum(wide * wide) FROM samples)",
-        """SELECT (SELECT count(*) FROM depots), set_config('TimeZone', 'Asia/Tokyo', true),
-            (SELECT sum(extract(hour FROM started)) FROM samples)""",
-        """SELECT array_agg(n) FROM (
-            SELECT small, count(*) AS n FROM samples GROUP BY 1 ORDER BY 1 DESC) counts""",
-        """SELECT n, max(small) FROM (
-            SELECT small, count(*) AS n FROM samples GROUP BY 1 ORDER BY sum(id)) c GROUP BY 1""",
-    ],
-)
-def test_several_aggregations_keep_their_outcome(sample_tables, query):
-    sample_tables.assert_same_outcome(query)

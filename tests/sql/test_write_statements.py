@@ -23,7 +23,6 @@ UPSERT = "INSERT INTO items (id, version, label) VALUES (1, 11, 'x'), (2, 20, 'y
 UPSERT += " ON CONFLICT (id) DO UPDATE SET "
 
 BLIND_STATEMENTS = [
-    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
     "INSERT INTO items (id) VALUES (5)",
     "INSERT INTO items (label, id) VALUES (DEFAULT, 5), (NULL, 6) RETURNING *, id + 1, items",
     "INSERT INTO items (id) VALUES (1)",
@@ -123,7 +122,7 @@ BLIND_STATEMENTS += PROGRAM_STATEMENTS
 EVALUATED_STATEMENTS = [
     *(f"{statement} RETURNING old.id" for statement in PROGRAM_STATEMENTS),
     UPSERT + "label = (SELECT max(name) FROM pairs)",
-    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id + 1",
+    "INSERT INTO items (id) VALUES (1), (5) ON CONFLICT (id) DO NOTHING RETURNING id",
     UPSERT + "label = excluded.label RETURNING *, old.label, new.label",
     UPSERT + "version = greatest(items.version, excluded.version), label = items.label || '+'",
     UPSERT + "id = excluded.id",

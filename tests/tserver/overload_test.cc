@@ -1,5 +1,5 @@
 // The tablet server when memory, disk space or intact files run out.
-#include "tserver/flow/memory_budget.h"
+#include "tserver/memory_budget.h"
 #include "tserver_fixture.h"
 
 namespace nyala {
@@ -280,7 +280,7 @@ TEST_F(OverloadTest, rebuilds_a_replica_with_a_corrupt_block) {
   EXPECT_TRUE(wait_until_replicas_agree(timestamp));
 }
 
-TEST_F(OverloadTest, scrub_finds_corruption_that_no_read_reaches) {
+TEST_F(OverloadTest, scrub_finds_damage_that_no_read_reaches) {
   options_.tserver.maintenance.max_unflushed_age = 1s;
   options_.tserver.maintenance.scrub_interval = 10s;
   start_cluster();

@@ -3,8 +3,7 @@
 #include <numeric>
 
 #include "exec/expression_builder.h"
-#include "tserver/flow/query_admission.h"
-#include "tserver/read/follower_warmer.h"
+#include "tserver/query_admission.h"
 #include "tserver_fixture.h"
 
 namespace nyala {
@@ -320,34 +319,7 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   EXPECT_FALSE(is_overloaded());
 }
 
-TEST_F(ReadTest, admits_a_waiting_query_for_each_scan_that_ends) {
-  start_cluster();
-  const Timestamp timestamp = write_keys(0, 10);
-  SimulatedNode& leader = find_leader();
-  size_t finished_count = 0;
-  const auto send_scan = [&](const auto&...) {
-    send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
-                            [&](const auto&) { ++finished_count; });
-  };
-  leader.get_machine().set_executor_delay(200ms);
-  for (size_t count = 0; count < QueryAdmission::kOverloadJobCount; ++count) send_scan();
-  run_for(QueryAdmission::kSlowJobDuration + 10ms);
-  leader.get_machine().set_executor_delay(2ms);
-  constexpr size_t kQueryCount = 500;
-  for (size_t count = 0; count < kQueryCount; ++count) {
-    send_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,
-                                      LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
-                                      send_scan);
-  }
-  ASSERT_TRUE(wait_until([&] { return finished_count != 0; }));
-  EXPECT_EQ(leader.get_metric("nyala_delayed_queries_total"), kQueryCount);
-  for (int step = 0; step < 400; ++step, run_for(1ms)) {
-    ASSERT_LT(leader.get_metric("nyala_running_scans"), kQueryCount / 5);
-  }
-  EXPECT_EQ(finished_count, QueryAdmission::kOverloadJobCount + kQueryCount);
-}
-
-TEST_F(ReadTest, repeats_one_of_many_similar_scans_on_its_followers) {
+TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {
   start_cluster(6);
   write_keys(0, 600);
   SimulatedNode& node = find_leader();
@@ -356,14 +328,13 @@ TEST_F(ReadTest, repeats_one_of_many_similar_scans_on_its_followers) {
   ScanRequest request = make_scan(make_totals_plan(), latest.snapshot);
   request.tablets = latest.covered_tablets;
   const double initial_row_count = node.get_metric("nyala_scanned_rows_total");
-  constexpr uint32_t kScanCount = 300;
-  for (uint32_t count = 0; count < kScanCount; ++count, run_for(10ms)) {
-    if (count < FollowerWarmer::kMinScanCount) {
-      EXPECT_EQ(node.get_metric("nyala_warming_scans_total"), 0);
-    }
+  constexpr int kScanCount = 300;
+  for (int count = 0; count < kScanCount; ++count, run_for(10ms)) {
     check_ok(run_call<ScanResponse>(node, kScanMethod, request));
   }
-  EXPECT_EQ(node.get_metric("nyala_warming_scans_total"), 1);
+  const double warming_count = node.get_metric("nyala_warming_scans_total");
+  EXPECT_GE(warming_count, 1);
+  EXPECT_LE(warming_count, 4);
   EXPECT_GT(node.get_metric("nyala_scanned_rows_total"), (kScanCount + 1) * initial_row_count);
 }
 

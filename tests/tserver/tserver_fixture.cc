@@ -7,7 +7,7 @@
 
 #include "common/partition.h"
 #include "exec/expression_builder.h"
-#include "exec/plan/plan_codec.h"
+#include "exec/plan_codec.h"
 #include "exec/scan_merger.h"
 
 namespace nyala {

@@ -4,10 +4,10 @@
 #include <array>
 
 #include "common/type_categories.h"
-#include "exec/aggregate/top_groups.h"
 #include "exec/expression_builder.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "exec/testing/reference_evaluator.h"
+#include "exec/top_groups.h"
 
 namespace nyala::testing {
 

@@ -4,8 +4,8 @@
 
 #include "common/check.h"
 #include "exec/block_scan.h"
-#include "exec/plan/plan_codec.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_codec.h"
+#include "exec/plan_validation.h"
 #include "exec/scan_merger.h"
 #include "exec/testing/random_cursor.h"
 
@@ -28,18 +28,13 @@ Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Tabl
                             const BlockScanSetup& setup, std::span<ScanExecutor> executors,
                             Random& random) {
   exec::DirectoryList directories;
-  std::vector<ServerId> leader_ids;
   for (size_t tablet = 0; tablet < setup.layout->tablet_count; ++tablet) {
-    const ServerId leader_id{tablet % 2};
-    if (leader_id && setup.skips_followers) continue;
-    leader_ids.push_back(leader_id);
     directories.push_back(std::make_unique<TableDirectory>(table, *setup.layout, tablet, random()));
   }
   BlockScan scan(std::move(plan), std::move(directories),
                  {.cache = setup.cache,
                   .is_descending = random.draw_bool(0.5),
-                  .max_task_block_count = static_cast<uint32_t>(1 + random.draw_below(8)),
-                  .leader_ids = std::move(leader_ids)});
+                  .max_task_block_count = static_cast<uint32_t>(1 + random.draw_below(8))});
   std::list<std::pair<BlockScan::Worker, ScanExecutor*>> workers;
   for (ScanExecutor& executor : executors) workers.emplace_back(scan, &executor);
   while (!workers.empty()) {

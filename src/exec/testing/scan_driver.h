@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/result.h"
-#include "exec/cache/scan_cache.h"
+#include "exec/scan_cache.h"
 #include "exec/scan_executor.h"
 #include "exec/testing/random_table.h"
 #include "exec/testing/table_directory.h"
@@ -15,8 +15,6 @@ struct BlockScanSetup {
   ScanCache* cache = nullptr;
   /// If set, it receives BlockScan::get_counters.
   ScanCounters* counters = nullptr;
-  /// The tablets with odd indexes are followers.
-  bool skips_followers = false;
 };
 
 struct ScanOptions {

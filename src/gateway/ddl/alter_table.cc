@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "gateway/builtin_expression.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_rules.h"
@@ -59,19 +58,6 @@ pb::TableChange make_column_addition(const ColumnSchema& column) {
   return change;
 }
 
-pb::TableChange make_index_change(const std::string& column_name, bool is_indexed) {
-  pb::TableChange change;
-  is_indexed ? change.set_add_column_index(column_name) : change.set_drop_column_index(column_name);
-  return change;
-}
-
-/// True if the tablets that get this transaction's writes have the column already.
-bool is_stored_column(Oid relation_id, ColumnId id) {
-  const TableHandle table = open_stored_table(relation_id);
-  return table != nullptr && table->schema.find_column(id) != nullptr &&
-         !get_pending_definition(relation_id).is_truncated;
-}
-
 void record_differences(const TableDescription& before) {
   pg_call([] { CommandCounterIncrement(); });
   const TableDescription after = describe_table(before.relation_id);
@@ -81,15 +67,10 @@ void record_differences(const TableDescription& before) {
   };
   for (const ColumnSchema& old_column : before.schema.columns) {
     const ColumnSchema* column = after.schema.find_column(old_column.id);
-    if (column != nullptr && column->is_indexed != old_column.is_indexed)
-      record_change(make_index_change(old_column.name, column->is_indexed));
     pb::TableChange change;
     if (column == nullptr) {
-      if (get_transaction().get_writes().has_writes(before.relation_id) &&
-          !is_stored_column(before.relation_id, old_column.id)) {
-        throw_unsupported(
-            "cannot drop a column after a write in the transaction that added it, or that created "
-            "or truncated its table");
+      if (get_transaction().get_writes().has_writes(before.relation_id)) {
+        throw_unsupported("cannot drop a column of a table that this transaction has written");
       }
       change.set_drop_column(old_column.name);
     } else if (column->name != old_column.name) {
@@ -251,10 +232,6 @@ void rename_objects(Node* statement, const RunStatement& run_statement) {
     const Oid id = name == nullptr ? InvalidOid : RangeVarGetRelid(name, NoLock, true);
     return is_nyala_relation(id) ? lappend_oid(NIL, id) : NIL;
   });
-  record_table_differences(relation_ids, run_statement);
-}
-
-void record_table_differences(const List* relation_ids, const RunStatement& run_statement) {
   std::vector<TableDescription> tables;
   foreach_oid(relation_id, relation_ids) tables.push_back(describe_table(relation_id));
   run_statement();

@@ -8,7 +8,6 @@
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_objects.h"
-#include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -61,11 +60,6 @@ bool removes_tablets(const pb::TableChange& change) {
   return change.has_truncate_table() || change.has_drop_range();
 }
 
-/// True if rows can be valid after `change` that are not before it.
-bool changes_columns(const pb::TableChange& change) {
-  return change.has_add_column() || change.has_drop_column() || change.has_make_column_nullable();
-}
-
 }  // namespace
 
 CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
@@ -108,11 +102,9 @@ DdlCommit CatalogCommit::prepare_commit() {
     state_->entry = append_entry(state_->request);
     return {};
   }
-  DdlCommit commit{.write_targets = stage_tables(),
-                   .participants = list_removed_tablets(has_writes),
-                   .decide_in_catalog = make_decider()};
-  add_changed_schemas(commit);
-  return commit;
+  return {.write_targets = stage_tables(),
+          .participants = list_removed_tablets(has_writes),
+          .decide_in_catalog = make_decider()};
 }
 
 std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
@@ -166,22 +158,6 @@ std::vector<TableHandle> CatalogCommit::list_removed_tablets(bool includes_dropp
     tables.push_back(std::make_shared<const Table>(std::move(table)));
   }
   return tables;
-}
-
-void CatalogCommit::add_changed_schemas(DdlCommit& commit) {
-  for (auto [change, relation_id] :
-       std::views::zip(*state_->request.mutable_changes(), relation_ids_)) {
-    // A staged table has the final schema already.
-    if (!changes_columns(change) || commit.write_targets.contains(relation_id) ||
-        !get_transaction().get_writes().has_writes(relation_id)) {
-      continue;
-    }
-    change.set_skips_version(true);
-    commit.write_targets[relation_id] =
-        get_or_throw(fetch_table({change.table_id()}, kMasterTimeout, kTabletCreationTimeout));
-    commit.changed_schemas[relation_id] =
-        get_relation_table(OpenRelation(relation_id, NoLock).get_relation())->schema;
-  }
 }
 
 CatalogDecider CatalogCommit::make_decider() const {

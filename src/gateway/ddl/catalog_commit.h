@@ -16,7 +16,6 @@ namespace nyala {
 struct PendingChange {
   Oid relation_id = InvalidOid;
   pb::TableChange change;
-  bool follows_write = false;
 };
 
 class CatalogCommit {
@@ -47,7 +46,6 @@ class CatalogCommit {
 
   std::map<Oid, TableHandle> stage_tables();
   std::vector<TableHandle> list_removed_tablets(bool includes_dropped_tables) const;
-  void add_changed_schemas(DdlCommit& commit);
   CatalogDecider make_decider() const;
 
   /// The relation of each change of the request.

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 #include <map>
 #include <sstream>
@@ -43,8 +42,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kPollInterval = 1s;
 constexpr auto kMasterTimeout = 3s;
-/// The masters evict a primary gateway that has been killed well within this time.
-constexpr std::chrono::seconds kPrimaryRoleTimeout = 10s;
 constexpr auto kRouteRefreshInterval = 5s;
 constexpr size_t kMaxRouteRefreshesPerPoll = 16;
 
@@ -166,39 +163,17 @@ void leave_cluster(int, Datum) {
   cpp_call(LogFollower::leave_cluster);
 }
 
-/// Stops the gateway once the masters have kept its primary role for another one for too long.
-class PrimaryRoleMonitor {
- public:
-  void check_poll_result(const Result<LogProgress>& result) {
-    if (result || result.error().code != ErrorCode::kAlreadyExists) return deadline_.reset();
-    // A gateway that has lost the role cannot regain it.
-    if (!deadline_) deadline_ = Clock::now() + (is_gateway_ready() ? 0s : kPrimaryRoleTimeout);
-    if (Clock::now() < *deadline_) return;
-    pg_call([&] {
-      ereport(LOG, errmsg("stopping, because only one gateway can have --primary: %s",
-                          result.error().message.c_str()));
-    });
-    kill(PostmasterPid, SIGINT);
-    deadline_ = Clock::now() + kPrimaryRoleTimeout;
-  }
-
- private:
-  std::optional<Clock::time_point> deadline_;
-};
-
 [[noreturn]] void run_worker() {
   run_transaction(bootstrap_database);
   LogFollower follower;
   get_backend_client();
   pg_call([] { before_shmem_exit(leave_cluster, 0); });
   TableCacheRefresher refresher;
-  PrimaryRoleMonitor role_monitor;
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const Result<LogProgress> progress = follower.follow_log(is_ready ? kPollInterval : 0s);
-    role_monitor.check_poll_result(progress);
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
     if (progress && (progress->has_restored_entries || progress->has_native_drop))
       are_sql_objects_reconciled = false;

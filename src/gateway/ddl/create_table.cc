@@ -16,7 +16,6 @@
 #include "protocol/sql_rules_message.h"
 
 extern "C" {
-#include <catalog/dependency.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_collation.h>
 }
@@ -105,16 +104,16 @@ void record_created_table(Relation relation, const TableOptions& options,
     record_table_change(relation_id, get_table_name(relation_id), std::move(rule_change));
 }
 
-/// Requires PostgreSQL mode.
-int count_constraint_indexes(Relation relation) {
-  int count = 0;
-  foreach_oid(index_id, RelationGetIndexList(relation)) {
-    if (OidIsValid(get_index_constraint(index_id))) ++count;
-  }
-  return count;
+bool has_user_function(Node* node, void*) {
+  if (node == nullptr) return false;
+  const auto is_user_function = [](Oid id, void*) { return id >= FirstNormalObjectId; };
+  return check_functions_in_node(node, is_user_function, nullptr) ||
+         expression_tree_walker(node, has_user_function, nullptr);
 }
 
 }  // namespace
+
+bool is_builtin_expression(Node* expression) { return !has_user_function(expression, nullptr); }
 
 Oid find_created_relation(const RangeVar* name) {
   return pg_call([&] {
@@ -144,7 +143,7 @@ void check_table_definition(Relation relation) {
         "Declare a PRIMARY KEY that is not deferrable in CREATE TABLE itself, such as \"id "
         "bigserial PRIMARY KEY\", or use CREATE TEMPORARY TABLE.");
   }
-  if (pg_call([&] { return count_constraint_indexes(relation); }) != 1) {
+  if (list_length(pg_call([&] { return RelationGetIndexList(relation); })) != 1) {
     throw_unsupported("UNIQUE and EXCLUDE constraints are not supported by Nyala",
                       "Only the primary key is unique.");
   }

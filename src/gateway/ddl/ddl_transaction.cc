@@ -10,7 +10,6 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
-#include "gateway/transaction/gateway_transaction.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -98,7 +97,6 @@ class RecordedDdl final : public PendingDdl {
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry);
     }
-    discard_ddl(TopSubTransactionId);
     running_commit->wait_until_in_force();
   }
   void discard_subtransaction(SubTransactionId id) override {
@@ -160,8 +158,7 @@ void record_statement(LoggedStatement statement) {
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
-  pending_changes.append_element(
-      {relation_id, std::move(change), get_transaction().get_writes().has_writes(relation_id)});
+  pending_changes.append_element({relation_id, std::move(change)});
 }
 
 PendingDefinition get_pending_definition(Oid relation_id) {
@@ -172,8 +169,9 @@ PendingDefinition get_pending_definition(Oid relation_id) {
     definition.is_truncated |= pending.change.has_truncate_table();
     definition.has_added_column |= pending.change.has_add_column();
     definition.is_created |= pending.change.has_create_table();
-    definition.has_dropped_written_column |=
-        pending.change.has_drop_column() && pending.follows_write;
+    definition.needs_new_tablet_schema |= pending.change.has_add_column() ||
+                                          pending.change.has_drop_column() ||
+                                          pending.change.has_make_column_nullable();
     definition.has_added_range |= pending.change.has_add_range();
     definition.has_dropped_range |= pending.change.has_drop_range();
     const pb::PartitionSchema& partition_schema = pending.change.create_table().partition_schema();

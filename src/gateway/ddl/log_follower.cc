@@ -5,7 +5,6 @@
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/local_features.h"
 #include "gateway/shared_state.h"
 #include "protocol/ddl_entry.h"
 
@@ -32,20 +31,13 @@ void remove_reader(uint64_t reader_id) {
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
 
-pb::ReadDdlLogRequest make_poll_request(uint64_t after_position) {
-  pb::ReadDdlLogRequest request;
-  request.set_reader_id(get_shared_state().reader_id);
-  request.set_after_position(after_position);
-  request.set_primary_name(get_primary_name());
-  request.set_has_served_as_primary(get_registration().generation != 0);
-  return request;
-}
-
 /// Keeps the masters waiting, so that a long replay does not get this gateway evicted.
 void report_progress() {
   // DDL need not wait for a gateway that is still starting.
   if (!get_shared_state().is_serving) return;
-  const pb::ReadDdlLogRequest request = make_poll_request(kEndOfDdlLog);
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_after_position(kEndOfDdlLog);
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
 
@@ -62,7 +54,9 @@ LogFollower::LogFollower() {
 
 Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time) {
   SharedState& shared_state = get_shared_state();
-  pb::ReadDdlLogRequest request = make_poll_request(shared_state.applied_position);
+  pb::ReadDdlLogRequest request;
+  request.set_reader_id(shared_state.reader_id);
+  request.set_after_position(shared_state.applied_position);
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
   ASSIGN_OR_RETURN(

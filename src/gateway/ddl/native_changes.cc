@@ -17,9 +17,7 @@
 #include "gateway/sql_execution.h"
 
 extern "C" {
-#include <catalog/index.h>
 #include <catalog/namespace.h>
-#include <commands/defrem.h>
 }
 
 namespace nyala {
@@ -68,17 +66,6 @@ Oid find_table_relation(TableId table_id) {
   return InvalidOid;
 }
 
-/// Does nothing unless the relation is an index. The masters do not know the names of those.
-void rename_conflicting_index(Oid relation_id) {
-  if (pg_call([&] { return get_rel_relkind(relation_id); }) != RELKIND_INDEX) return;
-  const std::string new_name = pg_call([&] {
-    return ChooseRelationName(get_rel_name(IndexGetRelation(relation_id, false)), nullptr, "pkey",
-                              get_rel_namespace(relation_id), true);
-  });
-  execute_sql(fmt::format("ALTER INDEX {} RENAME TO {}", get_relation_sql(relation_id),
-                          quote_name(new_name)));
-}
-
 std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules) {
   for (const pb::SqlRules::Check& check : rules.checks()) {
     if (!check.column_type().empty() && std::ranges::contains(check.column_ids(), column.id.value))
@@ -116,15 +103,10 @@ void create_relation(const pb::TableDefinition& table) {
     key_names.push_back(quote_name(schema.find_column(id)->name));
   }
   name.create_schema();
-  rename_conflicting_index(name.find_relation());
   execute_sql(fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})) WITH (tablets = {}){}",
                           name.get_sql(), fmt::join(definitions, ", "), fmt::join(key_names, ", "),
                           table.partition_schema().bucket_count(), gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
-  for (const ColumnSchema& column : schema.columns) {
-    if (!column.is_indexed) continue;
-    execute_sql(fmt::format("CREATE INDEX ON {} ({})", name.get_sql(), quote_name(column.name)));
-  }
   // Only a restored table has rules here. One fails if it uses a function that this cluster lacks.
   const pb::SqlRules rules =
       create_default_sequences(name.find_relation(), schema, table.sql_rules());
@@ -138,7 +120,6 @@ void create_relation(const pb::TableDefinition& table) {
 void rename_relation(Oid relation_id, const pb::TableDefinition& table) {
   const QualifiedName name(table.name());
   name.create_schema();
-  rename_conflicting_index(name.find_relation());
   for (const std::string& action : {fmt::format("RENAME TO \"table {}\"", table.table_id()),
                                     "SET SCHEMA " + quote_name(name.schema_name),
                                     "RENAME TO " + quote_name(name.relation_name)}) {

@@ -64,53 +64,7 @@ List* list_function_names() {
   return names;
 }
 
-/// Unlike format_type_be, this does not depend on the session's settings.
-const char* get_type_name(Oid type) {
-  const HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, type);
-  return tuple != nullptr ? NameStr(static_cast<Form_pg_type>(GETSTRUCT(tuple))->typname) : "";
-}
-
-List* append_signature(List* signatures, const FormData_pg_proc& function) {
-  foreach_node(String, name, append_name(NIL, function.pronamespace, function.proname)) {
-    const char* arguments = "";
-    for (int index = 0; index < function.pronargs; ++index) {
-      arguments = psprintf("%s%s%s", arguments, index > 0 ? ", " : "",
-                           get_type_name(function.proargtypes.values[index]));
-    }
-    signatures =
-        lappend(signatures, makeString(psprintf("%s(%s) returning %s", name->sval, arguments,
-                                                get_type_name(function.prorettype))));
-  }
-  return signatures;
-}
-
-List* list_function_signatures() {
-  List* signatures = NIL;
-  visit_user_objects<FormData_pg_proc>(
-      ProcedureRelationId, ProcedureOidIndexId,
-      [&](const auto& row) { signatures = append_signature(signatures, row); });
-  return signatures;
-}
-
-bool add_called_signatures(Node* node, List** signatures) {
-  if (node == nullptr) return false;
-  if (IsA(node, FuncExpr) && castNode(FuncExpr, node)->funcid >= FirstNormalObjectId) {
-    const HeapTuple tuple = SearchSysCacheCopy1(PROCOID, castNode(FuncExpr, node)->funcid);
-    if (tuple != nullptr)
-      *signatures = append_signature(*signatures, *static_cast<Form_pg_proc>(GETSTRUCT(tuple)));
-  }
-  return expression_tree_walker(node, add_called_signatures, signatures);
-}
-
 }  // namespace
-
-std::vector<std::string> list_called_signatures(const char* node_text) {
-  List* signatures = NIL;
-  pg_call([&] { add_called_signatures(static_cast<Node*>(stringToNode(node_text)), &signatures); });
-  std::vector<std::string> texts;
-  foreach_node(String, signature, signatures) texts.emplace_back(signature->sval);
-  return texts;
-}
 
 pb::SqlObjectNames read_sql_object_names() {
   const auto copy_sorted = [](const List* source, auto& names) {
@@ -120,7 +74,6 @@ pb::SqlObjectNames read_sql_object_names() {
   pb::SqlObjectNames objects;
   copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
-  copy_sorted(pg_call(list_function_signatures), *objects.mutable_function_signatures());
   return objects;
 }
 

@@ -2,9 +2,6 @@
 // refuse a native table's name, and a restore refuses a table's rules. Requires C++ mode.
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "common/result.h"
 #include "io/event_loop.h"
 
@@ -16,9 +13,6 @@ class SqlObjectNames;
 
 /// Reads the local catalog. Requires a transaction.
 pb::SqlObjectNames read_sql_object_names();
-
-/// Returns the SqlObjectNames::function_signatures that the serialized expression calls.
-std::vector<std::string> list_called_signatures(const char* node_text);
 
 /// Corrects the masters' list: version 0.2.0 kept none, and a restore or a native drop leaves it
 /// outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.

@@ -6,12 +6,10 @@
 #include <map>
 
 #include "gateway/backend_client.h"
-#include "gateway/builtin_expression.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/default_sequences.h"
-#include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -53,18 +51,11 @@ std::string format_expression(Relation relation, const char* node_text) {
   });
 }
 
-/// `rule` is a Check or a Default.
-void set_rule_expression(Relation relation, const char* node_text, auto& rule) {
-  rule.set_expression(format_expression(relation, node_text));
-  for (const std::string& signature : list_called_signatures(node_text))
-    rule.add_function_signatures(signature);
-}
-
 void add_check(Relation relation, const Schema& schema, const ConstrCheck& check,
                pb::SqlRules& rules) {
   pb::SqlRules::Check& rule = *rules.add_checks();
   rule.set_name(check.ccname);
-  set_rule_expression(relation, check.ccbin, rule);
+  rule.set_expression(format_expression(relation, check.ccbin));
   const Bitmapset* attributes = pg_call([&] {
     Bitmapset* members = nullptr;
     pull_varattnos(static_cast<Node*>(stringToNode(check.ccbin)), 1, &members);
@@ -105,7 +96,7 @@ pb::SqlRules read_rule_expressions(Relation relation) {
        std::span(constraints->defval, constraints->num_defval)) {
     pb::SqlRules::Default& rule = *rules.add_defaults();
     rule.set_column_id(get_column_id(column_default.adnum).value);
-    set_rule_expression(relation, column_default.adbin, rule);
+    rule.set_expression(format_expression(relation, column_default.adbin));
   }
   for (const ColumnSchema& column : table->schema.columns) {
     const int index = get_attribute_number(column.id) - 1;

@@ -22,6 +22,8 @@ constexpr std::array kSharedObjectTypes = {OBJECT_COLUMN,    OBJECT_FUNCTION, OB
 
 const char* get_refusal_hint(Node* statement) {
   switch (nodeTag(statement)) {
+    case T_IndexStmt:
+      return "Nyala tables have a primary key and no other index or unique constraint.";
     case T_CreateEnumStmt:
       return "Use a text column, with a CHECK constraint that lists the values.";
     case T_CreateTableAsStmt:
@@ -34,7 +36,7 @@ const char* get_refusal_hint(Node* statement) {
     case T_LockStmt:
       return "A lock would not exclude other gateways or native clients.";
     default:
-      return "docs/reference/sql-reference.md lists the supported statements.";
+      return "docs/sql-reference.md lists the supported statements.";
   }
 }
 
@@ -245,7 +247,6 @@ bool is_cluster_statement(Node* statement) {
     case T_DropRoleStmt:
     case T_GrantRoleStmt:
     case T_GrantStmt:
-    case T_IndexStmt:
     case T_ReassignOwnedStmt:
     case T_TruncateStmt:
     case T_ViewStmt:
@@ -259,7 +260,8 @@ bool is_cluster_statement(Node* statement) {
     case T_CommentStmt:
       return is_shared(castNode(CommentStmt, statement)->objtype);
     case T_DropStmt:
-      return is_shared(castNode(DropStmt, statement)->removeType);
+      return is_shared(castNode(DropStmt, statement)->removeType) &&
+             !castNode(DropStmt, statement)->concurrent;
     case T_RenameStmt:
       return is_shared(castNode(RenameStmt, statement)->renameType);
     default:
@@ -271,13 +273,12 @@ bool is_cluster_statement(Node* statement) {
 
 void wait_for_table_users(Node* statement) {
   if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt)) return;
-  const LOCKMODE lock_mode = IsA(statement, IndexStmt) ? ShareLock : AccessExclusiveLock;
   for (const RangeVar* name : list_target_relations(statement)) {
     const Oid relation_id = find_relation(name);
     if (!OidIsValid(relation_id)) continue;
     LOCKTAG tag;
     SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
-    pg_call([&] { WaitForLockers(tag, lock_mode, false); });
+    pg_call([&] { WaitForLockers(tag, AccessExclusiveLock, false); });
   }
 }
 

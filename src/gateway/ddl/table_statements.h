@@ -15,16 +15,8 @@ using RunStatement = std::function<void()>;
 void create_table(CreateStmt* statement, const RunStatement& run_statement);
 void alter_table(AlterTableStmt* statement, const RunStatement& run_statement);
 void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement);
-void create_index(IndexStmt* statement, const RunStatement& run_statement);
-/// For DROP of any object.
-void drop_objects(DropStmt* statement, const RunStatement& run_statement);
-/// Turns CREATE and DROP INDEX CONCURRENTLY into their plain forms, because the tablets build every
-/// index in the background. Needs no DDL lock.
-void remove_concurrently(Node* statement, bool is_top_level);
 /// For ALTER ... RENAME and ALTER ... SET SCHEMA of any object.
 void rename_objects(Node* statement, const RunStatement& run_statement);
-/// Runs the statement, and records how it has changed the Nyala relations `relation_ids`.
-void record_table_differences(const List* relation_ids, const RunStatement& run_statement);
 /// Call before PostgreSQL drops a Nyala relation, for whichever reason.
 void record_dropped_table(Oid relation_id);
 
@@ -36,5 +28,8 @@ Oid find_created_relation(const RangeVar* name);
 
 /// Throws if the relation has a feature that Nyala cannot honor.
 void check_table_definition(Relation relation);
+
+/// True if `expression` calls no user-defined function. Requires PostgreSQL mode.
+bool is_builtin_expression(Node* expression);
 
 }  // namespace nyala

@@ -90,10 +90,6 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       return create_table(castNode(CreateStmt, statement), run_statement);
     case T_AlterTableStmt:
       return alter_table(castNode(AlterTableStmt, statement), run_statement);
-    case T_IndexStmt:
-      return create_index(castNode(IndexStmt, statement), run_statement);
-    case T_DropStmt:
-      return drop_objects(castNode(DropStmt, statement), run_statement);
     case T_CreateSeqStmt:
       return create_sequence(castNode(CreateSeqStmt, statement), run_statement);
     case T_AlterSeqStmt:
@@ -195,7 +191,6 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
   cpp_call([&] {
     const RunStatement run_statement = [&] { pg_call(run_in_postgres); };
     if (is_subcommand) return run_subcommand(planned->utilityStmt, run_statement);
-    remove_concurrently(planned->utilityStmt, context == PROCESS_UTILITY_TOPLEVEL);
     run_logged_statement(planned, query_string, run_statement);
   });
 }

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "exec/plan/plan_codec.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/aggregate_translation.h"
-#include "gateway/read/fallback_node.h"
-#include "gateway/read/independent_scan.h"
 #include "gateway/read/joined_input.h"
 #include "gateway/read/lookup_cache.h"
 #include "gateway/read/percentiles.h"
@@ -33,11 +30,6 @@ struct Groups {
 
 bool is_percentile(const OutputColumn& output) {
   return output.function == AggregateFunction::kPercentile;
-}
-
-/// Requires a relation_index of 0.
-PlanState& get_subquery(const CustomScanState& node, const ScanDescription& description) {
-  return *static_cast<PlanState*>(list_nth(node.custom_ps, list_length(description.join_types)));
 }
 
 struct GroupCursor {
@@ -69,17 +61,12 @@ class AggregateScan {
         description_(unpack_description(*castNode(CustomScan, node.ss.ps.plan))),
         remote_(node, relation, castNode(CustomScan, node.ss.ps.plan)->custom_exprs),
         lookups_(node, description_, remote_, /*is_aggregation=*/true,
-                 [this](LookupCache::Request& request) { complete_lookup_request(request); }) {
-    if (is_independent_aggregation(*castNode(CustomScan, node.ss.ps.plan), description_)) {
-      independent_scan_.emplace(node.ss.ps.state, [this] { start_scan_early(); });
-    }
-  }
+                 [this](LookupCache::Request& request) { complete_lookup_request(request); }) {}
 
   void record_changed_parameters() { lookups_.record_changed_parameters(); }
 
   /// Runs the scan to its end. Returns false if the fallback must compute the result.
   bool load_groups();
-  DistributedInput translate_groups();
   const Groups& get_groups() const { return groups_; }
   void explain_scan(ExplainState* output) const {
     explain_execution(remote_, fallback_count_, output);
@@ -88,12 +75,10 @@ class AggregateScan {
  private:
   /// Returns false after an evaluation error, which precedes every group.
   bool try_read_groups(ScanPlan plan);
-  void start_scan_early();
   bool try_read_percentiles(const ScanPlan& plan);
   void complete_lookup_request(LookupCache::Request& request);
   void copy_cached_groups(RowRange rows);
   std::optional<ScanPlan> make_plan();
-  void translate_subquery(ExpressionTranslator& translator);
   void add_outputs(ExpressionTranslator& translator, ScanPlan& plan);
 
   CustomScanState& node_;
@@ -105,20 +90,9 @@ class AggregateScan {
   std::vector<ValueView> empty_input_values_;
   Groups groups_;
   uint64_t fallback_count_ = 0;
-  std::optional<IndependentScan> independent_scan_;
-  /// The encoded plan of start_scan_early, until its result is needed.
-  std::optional<std::string> early_plan_;
 };
 
-void AggregateScan::start_scan_early() {
-  std::optional<ScanPlan> plan = make_plan();
-  if (!plan) return;
-  early_plan_ = encode_scan_plan(*plan);
-  remote_.start_scan(*std::move(plan));
-}
-
 bool AggregateScan::load_groups() {
-  if (independent_scan_) independent_scan_->start_other_scans();
   groups_ = {};
   if (const std::optional<RowRange> rows = lookups_.find_rows()) {
     copy_cached_groups(*rows);
@@ -140,8 +114,7 @@ bool AggregateScan::load_groups() {
 /// Groups by the keys as well, which decorrelates a subquery.
 void AggregateScan::complete_lookup_request(LookupCache::Request& request) {
   require_support(request.has_all_filters && !request.keys.empty() &&
-                  description_.relation_index != 0 && description_.join_types == NIL &&
-                  !lookups_.is_varying(description_.group_keys) &&
+                  description_.join_types == NIL && !lookups_.is_varying(description_.group_keys) &&
                   !lookups_.is_varying(description_.aggregates) &&
                   !remote_.get_runtime_values().has_pending_subquery());
   ScanPlan& plan = request.plan;
@@ -174,7 +147,9 @@ bool AggregateScan::try_read_percentiles(const ScanPlan& plan) try {
   ColumnBatch rows = remote_.read_all_rows(plan);
   if (rows.row_count == 0) return true;
   std::vector<OutputColumn> outputs = groups_.outputs;
-  find_percentiles(remote_, plan, outputs, rows);
+  for (OutputColumn& output : outputs) {
+    if (is_percentile(output)) find_percentile(remote_, plan, output, rows);
+  }
   groups_.outputs = std::move(outputs);
   groups_.batches.push_back(std::move(rows));
   return true;
@@ -184,9 +159,7 @@ bool AggregateScan::try_read_percentiles(const ScanPlan& plan) try {
 
 bool AggregateScan::try_read_groups(ScanPlan plan) {
   if (std::ranges::any_of(groups_.outputs, is_percentile)) return try_read_percentiles(plan);
-  // A setting that the plan depends on may have changed since the early start.
-  const std::optional<std::string> started_plan = std::exchange(early_plan_, std::nullopt);
-  if (!started_plan || *started_plan != encode_scan_plan(plan)) remote_.start_scan(std::move(plan));
+  remote_.start_scan(std::move(plan));
   for (;;) {
     Result<std::optional<ColumnBatch>> result = remote_.read_batch();
     if (!result && is_evaluation_error(result.error())) return false;
@@ -199,11 +172,15 @@ bool AggregateScan::try_read_groups(ScanPlan plan) {
 std::optional<ScanPlan> AggregateScan::make_plan() try {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
-  if (description_.relation_index == 0) translate_subquery(translator);
-  TranslatedJoins joins =
-      translate_joined_inputs(node_, description_, translator, remote_, kMaxCopyCount);
+  TranslatedJoins joins = translate_joined_inputs(node_, description_, translator, kMaxCopyCount);
   remote_.set_copy_count(joins.copy_count);
-  std::vector<Expression> conjuncts = translate_filters(description_, translator);
+  std::vector<Expression> conjuncts;
+  foreach_ptr(Node, filter, description_.filters) {
+    const Expression& conjunct =
+        conjuncts.emplace_back(translator.translate_expression(filter).value);
+    translator.add_guard(ExpressionTranslator::GuardKind::kTrue, conjunct);
+    if (is_constant(conjunct) && conjunct != make_boolean(true)) break;
+  }
   for (const Expression& filter : joins.filters) {
     translator.add_guard(ExpressionTranslator::GuardKind::kTrue, filter);
   }
@@ -215,32 +192,6 @@ std::optional<ScanPlan> AggregateScan::make_plan() try {
   return plan;
 } catch (const UnsupportedExpression&) {
   return std::nullopt;
-}
-
-void AggregateScan::translate_subquery(ExpressionTranslator& translator) {
-  DistributedInput rows = translate_distributed_input(get_subquery(node_, description_));
-  foreach_ptr(Node, column, description_.source_outputs) {
-    std::optional<Operand>& output = rows.outputs[foreach_current_index(column)];
-    if (output && IsA(column, Var)) {
-      translator.add_joined_column(*castNode(Var, column), *std::move(output));
-    }
-  }
-  remote_.set_source(std::move(rows.source));
-}
-
-DistributedInput AggregateScan::translate_groups() {
-  std::optional<ScanPlan> plan = make_plan();
-  require_support(plan && !description_.is_regrouped && description_.is_grouped &&
-                  plan->group_filter.has_value() == (node_.ss.ps.plan->qual != NIL) &&
-                  !plan->limit);
-  DistributedInput groups;
-  const std::vector<Type> types = get_output_types(*plan);
-  for (const OutputColumn& output : groups_.outputs) {
-    groups.outputs.push_back(translate_output(output, types, kFirstDerivedColumn));
-  }
-  groups.source.input = std::make_shared<const DistributedPlan>(
-      complete_plan(remote_.copy_source(), *std::move(plan)));
-  return groups;
 }
 
 void AggregateScan::add_outputs(ExpressionTranslator& translator, ScanPlan& plan) {
@@ -318,10 +269,7 @@ void begin_aggregate_scan(CustomScanState* node, EState* statement, int flags) {
     state.second_level = static_cast<PlanState*>(llast(node->custom_ps));
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
 
-  const Relation relation = node->ss.ss_currentRelation =
-      description.relation_index != 0
-          ? ExecOpenScanRelation(statement, get_relation_index(plan), flags)
-          : find_scanned_relation(get_subquery(*node, description));
+  const Relation relation = ExecOpenScanRelation(statement, get_relation_index(plan), flags);
   state.scan = cpp_call(
       [&] { return create_in_context<AggregateScan>(statement->es_query_cxt, *node, relation); });
   if (PlanState* leaf = state.second_level) {
@@ -386,14 +334,10 @@ void restart_aggregate_scan(CustomScanState* node) {
 
 void explain_aggregate_scan(CustomScanState* node, List* ancestors, ExplainState* output) {
   CustomScan& plan = *castNode(CustomScan, node->ss.ps.plan);
-  if (unpack_description(plan).relation_index != 0) {
-    const Oid relation_id = rt_fetch(get_relation_index(plan), output->rtable)->relid;
-    ExplainPropertyText("Relation Name", get_rel_name(relation_id), output);
-  }
+  const Oid relation_id = rt_fetch(get_relation_index(plan), output->rtable)->relid;
+  ExplainPropertyText("Relation Name", get_rel_name(relation_id), output);
   explain_description(plan, plan.custom_exprs, ancestors, output);
   if (const AggregateScan* scan = get_state(node).scan) scan->explain_scan(output);
-  explain_fallback(*node, unpack_description(plan), static_cast<Plan*>(linitial(plan.custom_plans)),
-                   *output);
 }
 
 const CustomExecMethods kAggregateExecutorMethods = {.CustomName = "NyalaAggregate",
@@ -404,10 +348,6 @@ const CustomExecMethods kAggregateExecutorMethods = {.CustomName = "NyalaAggrega
                                                      .ExplainCustomScan = explain_aggregate_scan};
 
 }  // namespace
-
-DistributedInput translate_aggregate_scan(CustomScanState& node) {
-  return get_state(&node).scan->translate_groups();
-}
 
 const CustomScanMethods kAggregateScanMethods = {
     .CustomName = "NyalaAggregate",

@@ -5,7 +5,6 @@
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/regrouping.h"
-#include "gateway/read/remote_scan.h"
 #include "gateway/read/table_conditions.h"
 
 extern "C" {
@@ -95,10 +94,9 @@ List* get_clauses(List* conditions) {
 /// Sets the filters and joins of `scan`, and returns the conditions that are not pushed. Returns
 /// nothing if the servers would aggregate hidden rows, whose groups EXPLAIN ANALYZE would count.
 std::optional<List*> describe_source(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
-  // The plan of a subquery has its own conditions.
-  List* own_conditions = source.scope.relation_index != 0 ? source.table->baserestrictinfo : NIL;
-  const DividedConditions divided = divide_conditions(
-      root, source.table, source.scope, list_concat_copy(own_conditions, source.conditions));
+  const DividedConditions divided =
+      divide_conditions(root, source.table, source.scope,
+                        list_concat_copy(source.table->baserestrictinfo, source.conditions));
   if (divided.has_local_security_condition) return std::nullopt;
   scan.description.relation_index = source.scope.relation_index;
   scan.description.security_filter_count = divided.pushed_security_count;
@@ -135,7 +133,6 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
   parent->consider_parallel = false;
   ScanPath* scan = make_scan_path(kAggregatePathMethods, parent, grouping.target);
   scan->base.custom_paths = lappend(NIL, grouping.fallback);
-  scan->scope = &source->scope;
   const std::optional<List*> unpushed_conditions = describe_source(root, *source, *scan);
   if (!unpushed_conditions) return;
   List* local_conditions = *unpushed_conditions;
@@ -148,14 +145,7 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
   Path& path = scan->base.path;
   path.rows = grouping.fallback->rows;
   path.startup_cost += kRoundTripCost + source->table->rows * kRemoteRowCost;
-  // Each row of a subquery is a group that the servers have to build first.
-  if (source->scope.relation_index == 0) path.startup_cost += source->table->rows * cpu_tuple_cost;
   path.total_cost = path.startup_cost + path.rows * cpu_tuple_cost;
-  // Lookups of a few keys can be cheaper than any scan of a large input.
-  if (source->needs_distribution && path.total_cost > grouping.fallback->total_cost &&
-      get_max_gateway_row_count() > 0) {
-    return;
-  }
   output->pathlist = lappend(NIL, &path);
   output->partial_pathlist = NIL;
   output->consider_parallel = false;

@@ -43,6 +43,17 @@ Oid get_sum_function(const Node* argument) {
       ->function;
 }
 
+/// `total` is a sum of counts, and NULL if there are none.
+Node* convert_to_count(Node* total) {
+  CoalesceExpr* count = makeNode(CoalesceExpr);
+  count->coalescetype = INT8OID;
+  count->args =
+      lappend(lappend(NIL, make_cast(total, INT8OID)),
+              makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
+  count->location = -1;
+  return reinterpret_cast<Node*>(count);
+}
+
 /// The executor indexes the calls of an Agg node by these numbers.
 Node* number_call(Node* node, AggregateRewrite& rewrite) {
   Aggref* call = castNode(Aggref, node);
@@ -184,16 +195,6 @@ Node* rewrite_call(const Aggref& call, AggregateRewrite& rewrite) {
 }
 
 }  // namespace
-
-Node* convert_to_count(Node* total) {
-  CoalesceExpr* count = makeNode(CoalesceExpr);
-  count->coalescetype = INT8OID;
-  count->args =
-      lappend(lappend(NIL, make_cast(total, INT8OID)),
-              makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, true));
-  count->location = -1;
-  return reinterpret_cast<Node*>(count);
-}
 
 Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
   Aggref* call = makeNode(Aggref);

@@ -23,9 +23,6 @@ struct AggregateRewrite {
 /// *.
 Node* make_aggregate_call(Oid function, Node* argument, Expr* filter = nullptr);
 
-/// `total` is a sum of counts, and NULL if there are none.
-Node* convert_to_count(Node* total);
-
 /// Returns the computation of `call` from the results of calls over parts of its input, or nullptr
 /// if there is none. `add_partial_call` returns the expression that holds such a result.
 Node* combine_partial_aggregates(const Aggref& call,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/numeric_functions.h"
@@ -57,6 +57,34 @@ void add_variance(ScanPlan& plan, Operand argument, const std::optional<Expressi
       plan, {AggregateKind::kSum, make_node(ExpressionKind::kMultiply, square_type, value, value),
              filter});
   output.value_index = add_plan_aggregate(plan, {AggregateKind::kSum, value, filter});
+}
+
+/// Returns the SQL value of `output` as an expression over the outputs of a plan, if it has one.
+std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types) {
+  const auto refer_to_output = [&](uint32_t index) {
+    return Expression{
+        .kind = ExpressionKind::kColumn, .type = types[index], .column = ColumnId{index + 1}};
+  };
+  Operand value{refer_to_output(output.value_index)};
+  if (output.function == AggregateFunction::kVariance ||
+      output.function == AggregateFunction::kPercentile || output.day_count_index) {
+    return {};
+  }
+  if (output.display_scale_index)
+    value.display_scale = refer_to_output(*output.display_scale_index);
+  if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
+    return Operand{cast_expression(std::move(value.value), get_pushed_type(output.type))};
+  }
+  if (output.function != AggregateFunction::kAverage) return value;
+  Expression count = refer_to_output(*output.count_index);
+  if (output.type == FLOAT8OID) {
+    return Operand{make_node(ExpressionKind::kDivide, kDoubleType, std::move(value.value),
+                             cast_expression(std::move(count), kDoubleType))};
+  }
+  if (value.display_scale) return {};
+  const Type count_type = make_decimal_type(get_integer_digit_count(kBigintType), 0);
+  return make_decimal_arithmetic(ExpressionKind::kDivide, std::move(value),
+                                 {cast_expression(std::move(count), count_type)});
 }
 
 template <class Integer>
@@ -224,35 +252,6 @@ std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& trans
   return outputs;
 }
 
-std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types,
-                                        ColumnId first_column) {
-  const auto refer_to_output = [&](uint32_t index) {
-    return Expression{.kind = ExpressionKind::kColumn,
-                      .type = types[index],
-                      .column = ColumnId{first_column.value + index}};
-  };
-  Operand value{refer_to_output(output.value_index)};
-  if (output.function == AggregateFunction::kVariance ||
-      output.function == AggregateFunction::kPercentile || output.day_count_index) {
-    return {};
-  }
-  if (output.display_scale_index)
-    value.display_scale = refer_to_output(*output.display_scale_index);
-  if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
-    return Operand{cast_expression(std::move(value.value), get_pushed_type(output.type))};
-  }
-  if (output.function != AggregateFunction::kAverage) return value;
-  Expression count = refer_to_output(*output.count_index);
-  if (output.type == FLOAT8OID) {
-    return Operand{make_node(ExpressionKind::kDivide, kDoubleType, std::move(value.value),
-                             cast_expression(std::move(count), kDoubleType))};
-  }
-  if (value.display_scale) return {};
-  const Type count_type = make_decimal_type(get_integer_digit_count(kBigintType), 0);
-  return make_decimal_arithmetic(ExpressionKind::kDivide, std::move(value),
-                                 {cast_expression(std::move(count), count_type)});
-}
-
 Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator translator,
                                   const ScanDescription& description,
                                   std::span<const OutputColumn> outputs) {
@@ -260,7 +259,7 @@ Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator tra
   const OutputColumn* output = outputs.data();
   for (const List* nodes : {description.group_keys, description.aggregates}) {
     foreach_ptr(Node, node, nodes) {
-      translator.add_group_output(node, translate_output(*output++, types, ColumnId{1}));
+      translator.add_group_output(node, translate_output(*output++, types));
     }
   }
   std::vector<Expression> conjuncts;

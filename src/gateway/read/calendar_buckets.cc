@@ -8,7 +8,6 @@
 
 extern "C" {
 #include <catalog/pg_collation.h>
-#include <optimizer/optimizer.h>
 #include <utils/fmgroids.h>
 }
 
@@ -56,26 +55,17 @@ const char* find_field_unit(std::string_view field) {
   return is_daily ? kUnits[0] : nullptr;
 }
 
-Node* make_local_truncation(const char* unit, Node* time) {
-  void* local_time = time;
-  if (exprType(time) == TIMESTAMPTZOID) {
-    local_time = makeFuncExpr(F_TIMESTAMP_TIMESTAMPTZ, TIMESTAMPOID, lappend(NIL, time), InvalidOid,
-                              InvalidOid, COERCE_EXPLICIT_CAST);
+Node* make_local_truncation(const char* unit, Var* column) {
+  void* local_time = column;
+  if (column->vartype == TIMESTAMPTZOID) {
+    local_time = makeFuncExpr(F_TIMESTAMP_TIMESTAMPTZ, TIMESTAMPOID, lappend(NIL, column),
+                              InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST);
   }
   Const* unit_name =
       makeConst(TEXTOID, -1, DEFAULT_COLLATION_OID, -1, CStringGetTextDatum(unit), false, false);
   return reinterpret_cast<Node*>(makeFuncExpr(F_DATE_TRUNC_TEXT_TIMESTAMP, TIMESTAMPOID,
                                               lappend(lappend(NIL, unit_name), local_time),
                                               InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
-}
-
-/// Returns the column if `time` uses one timestamp column and no other, as AT TIME ZONE does.
-Var* find_timestamp_column(Node* time) {
-  const List* inputs = pull_var_clause(
-      time, PVC_INCLUDE_AGGREGATES | PVC_INCLUDE_WINDOWFUNCS | PVC_INCLUDE_PLACEHOLDERS);
-  if (list_length(inputs) != 1 || !IsA(linitial(inputs), Var)) return nullptr;
-  Var* column = linitial_node(Var, inputs);
-  return column->vartype == TIMESTAMPOID || column->vartype == TIMESTAMPTZOID ? column : nullptr;
 }
 
 }  // namespace
@@ -90,14 +80,13 @@ CalendarBucket find_calendar_bucket(Node* expression) {
       function == F_EXTRACT_TEXT_TIMESTAMP || function == F_EXTRACT_TEXT_TIMESTAMPTZ ||
       function == F_DATE_PART_TEXT_TIMESTAMP || function == F_DATE_PART_TEXT_TIMESTAMPTZ;
   if (!is_format && !is_extraction) return {};
-  auto* time = static_cast<Node*>(list_nth(call->args, is_format ? 0 : 1));
-  Var* column = find_timestamp_column(time);
+  auto* column = static_cast<Node*>(list_nth(call->args, is_format ? 0 : 1));
   auto* option = static_cast<Node*>(list_nth(call->args, is_format ? 1 : 0));
-  if (column == nullptr || !IsA(option, Const) || castNode(Const, option)->constisnull) return {};
+  if (!IsA(column, Var) || !IsA(option, Const) || castNode(Const, option)->constisnull) return {};
   const char* name = text_to_cstring(DatumGetTextPP(castNode(Const, option)->constvalue));
   const char* unit = is_format ? find_format_unit(name) : find_field_unit(name);
   if (unit == nullptr) return {};
-  return {column, make_local_truncation(unit, time)};
+  return {castNode(Var, column), make_local_truncation(unit, castNode(Var, column))};
 }
 
 }  // namespace nyala

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "exec/expression/comparison_kinds.h"
+#include "exec/comparison_kinds.h"
 
 namespace nyala {
 namespace {
@@ -119,41 +119,6 @@ Expression compare_expressions(ExpressionKind kind, Expression left, Expression 
   }
   return make_node(kind, kBooleanType, convert_representation(std::move(left), type),
                    convert_representation(std::move(right), type));
-}
-
-Expression make_bucket_number(const Expression& operand, std::span<const Expression> bounds) {
-  constexpr Type kNumberType{TypeKind::kInt32};
-  constexpr size_t kMaxBranchCount = 256;
-  constexpr int64_t kMaxInt64 = std::numeric_limits<int64_t>::max();
-  const Expression key = remove_lossless_casts(operand);
-  if (get_physical_type(key.type) != PhysicalType::kInt64) {
-    require_support(bounds.size() <= kMaxBranchCount);
-    std::vector<Expression> branches = {make_null_test(key), make_constant(kNumberType, {})};
-    for (int64_t number = 0; const Expression& bound : bounds) {
-      branches.push_back(compare_expressions(ExpressionKind::kLess, key, bound));
-      branches.push_back(make_constant(kNumberType, number++));
-    }
-    branches.push_back(make_constant(kNumberType, std::ssize(bounds)));
-    return make_operation(ExpressionKind::kCase, kNumberType, std::move(branches));
-  }
-  std::vector<Value> ends;
-  std::vector<Value> numbers;
-  for (int64_t number = 0; number <= std::ssize(bounds); ++number) {
-    Int128 end = kMaxInt64;
-    if (number < std::ssize(bounds)) {
-      const Expression& bound = bounds[number];
-      const RoundedValue rounded = needs_rounding(key.type, bound.type)
-                                       ? round_constant(key.type, bound)
-                                       : RoundedValue{get_integer_value(bound)};
-      end = rounded.value + (rounded.has_remainder ? 1 : 0);
-      require_support(end >= -kMaxInt64 - 1 && end < kMaxInt64);
-    }
-    if (!ends.empty() && std::get<int64_t>(ends.back()) == end) continue;
-    ends.emplace_back(static_cast<int64_t>(end));
-    numbers.emplace_back(number);
-  }
-  ends.append_range(numbers);
-  return make_operation(ExpressionKind::kRangeLookup, kNumberType, {key}, std::move(ends));
 }
 
 std::optional<Value> find_equal_value(Type type, const Expression& constant) {

@@ -28,10 +28,6 @@ std::optional<Value> find_equal_value(Type type, const TypedDatum& constant);
 /// many integers that lie close together, the servers scan their range instead of seeking each.
 Expression make_key_filter(Expression key, std::vector<Value> values);
 
-/// Returns width_bucket(operand, bounds): how many of the ascending constants are at most
-/// `operand`.
-Expression make_bucket_number(const Expression& operand, std::span<const Expression> bounds);
-
 /// Returns operand IN (constants). Requires at least one constant.
 Expression make_membership_test(Expression operand, std::span<const Expression> constants);
 

@@ -6,11 +6,9 @@
 #include "gateway/error_bridge.h"
 
 extern "C" {
-#include <catalog/pg_collation_d.h>
 #include <utils/array.h>
 #include <utils/numeric.h>
 #include <utils/timestamp.h>
-#include <utils/typcache.h>
 #include <utils/uuid.h>
 }
 
@@ -132,14 +130,6 @@ std::vector<TypedDatum> get_array_elements(const TypedDatum& array) {
     elements.push_back({element_type, {values[index], null_flags[index]}});
   }
   return elements;
-}
-
-bool is_datum_less(const TypedDatum& left, const TypedDatum& right) {
-  return pg_call([&] {
-    FmgrInfo& compare = lookup_type_cache(left.type, TYPECACHE_CMP_PROC_FINFO)->cmp_proc_finfo;
-    return DatumGetInt32(FunctionCall2Coll(&compare, C_COLLATION_OID, left.datum.value,
-                                           right.datum.value)) < 0;
-  });
 }
 
 TypedDatum make_sample_constant(Oid type) {

@@ -28,8 +28,6 @@ Expression translate_compared_constant(const TypedDatum& constant);
 
 /// Requires an array that is not NULL.
 std::vector<TypedDatum> get_array_elements(const TypedDatum& array);
-/// Compares two values of one type that are not NULL, in its default order and by bytes.
-bool is_datum_less(const TypedDatum& left, const TypedDatum& right);
 
 /// Returns a value that stands in for a parameter during planning, and that every pushed function
 /// accepts, except as a time zone name.

@@ -40,7 +40,6 @@ ErrorRisk get_operation_risk(const Expression& expression) {
     }
     case ExpressionKind::kAddMonths:
     case ExpressionKind::kDateBin:
-    case ExpressionKind::kMathFunction:
     case ExpressionKind::kMonthBin:
     case ExpressionKind::kMonthNumber:
     case ExpressionKind::kRangeLookup:
@@ -179,11 +178,6 @@ Expression cast_expression(Expression operand, Type type) {
     return cast_expression(std::move(operand.arguments[0]), type);
   }
   return make_node(ExpressionKind::kCast, type, std::move(operand));
-}
-
-bool uses_copy_index(const Expression& expression) {
-  return expression.kind == ExpressionKind::kCopyIndex ||
-         std::ranges::any_of(expression.arguments, uses_copy_index);
 }
 
 size_t count_nodes(const Expression& expression) {

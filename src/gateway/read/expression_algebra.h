@@ -96,7 +96,6 @@ uint32_t add_distinct_element(std::vector<T>& elements, T element) {
 }
 
 size_t count_nodes(const Expression& expression);
-bool uses_copy_index(const Expression& expression);
 
 /// Ordered by severity.
 enum class ErrorRisk : uint8_t {

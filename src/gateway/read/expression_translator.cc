@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/comparisons.h"
@@ -67,19 +67,13 @@ std::optional<Type> find_joined_column_type(const Var& column) {
   return column.vartype == BPCHAROID ? kTextType : find_type(column.vartype, column.vartypmod);
 }
 
-std::optional<Type> find_planned_column_type(const Var& column) {
-  constexpr Type kTypicalNumeric{.kind = TypeKind::kDecimal, .precision = 18, .scale = 2};
-  return column.vartype == NUMERICOID && column.vartypmod < 0 ? kTypicalNumeric
-                                                              : find_joined_column_type(column);
-}
-
 const TimeZoneRules& get_zone_for_types(Type first, Type second) {
   const bool has_zone =
       first.kind == TypeKind::kTimestampTz || second.kind == TypeKind::kTimestampTz;
   return has_zone ? get_session_zone_rules() : get_utc_rules();
 }
 
-void ExpressionTranslator::add_joined_column(const Var& column, Operand lookup) {
+void ExpressionTranslator::add_joined_column(const Var& column, Expression lookup) {
   joined_columns_.push_back({column.varno, column.varattno, std::move(lookup)});
 }
 
@@ -131,11 +125,6 @@ Operand ExpressionTranslator::translate_group_key(const void* expression) {
     return {translate_column(*column)};
   }
   return translate_expression(expression);
-}
-
-Operand ExpressionTranslator::translate_output(const void* expression) {
-  return IsA(expression, Var) ? translate_column_operand(*static_cast<const Var*>(expression))
-                              : translate_expression(expression);
 }
 
 std::optional<TypedDatum> ExpressionTranslator::find_constant(const void* expression) const {
@@ -192,7 +181,7 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
   switch (nodeTag(node)) {
     case T_Var:
       require_support(!is_stored_as_text(get_node<Var>(node).vartype));
-      return translate_column_operand(get_node<Var>(node));
+      return {translate_column(get_node<Var>(node))};
     case T_RelabelType: {
       Operand operand = translate_operand(get_node<RelabelType>(node).arg);
       const Type type = get_pushed_type(get_node<RelabelType>(node).resulttype);
@@ -245,13 +234,14 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
   }
 }
 
-Operand ExpressionTranslator::translate_column_operand(const Var& column) const {
+Expression ExpressionTranslator::translate_column(const Var& column) const {
   require_support(group_outputs_.empty());
   if (column.varno == relation_index_) {
     const std::optional<Type> type =
         is_stored_as_text(column.vartype) ? kTextType : find_type(column.vartype, column.vartypmod);
     require_support(column.varattno > 0 && type.has_value());
-    return {make_column_reference({.id = get_column_id(column.varattno), .type = *type})};
+    return {
+        .kind = ExpressionKind::kColumn, .type = *type, .column = get_column_id(column.varattno)};
   }
   const auto joined = std::ranges::find_if(joined_columns_, [&](const JoinedColumn& candidate) {
     return candidate.relation_index == column.varno && candidate.attribute == column.varattno;

@@ -65,7 +65,7 @@ class ExpressionTranslator {
   void add_guard(GuardKind kind, const Expression& expression);
 
   /// Defines a column of a joined input as an expression over the scanned relation.
-  void add_joined_column(const Var& column, Operand lookup);
+  void add_joined_column(const Var& column, Expression lookup);
 
   /// Makes `value` the translation of the nodes that equal `node`, and leaves no column available.
   /// That translates an expression over group keys and aggregates.
@@ -77,9 +77,6 @@ class ExpressionTranslator {
   /// The same for a group key, which may also be a column of type char(n).
   Operand translate_group_key(const void* expression);
 
-  /// The same for a value that is only passed on, which may be a column of any type.
-  Operand translate_output(const void* expression);
-
   /// Returns the value of a Const or a placeholder.
   std::optional<TypedDatum> find_constant(const void* expression) const;
 
@@ -87,7 +84,7 @@ class ExpressionTranslator {
   struct JoinedColumn {
     int relation_index = 0;
     AttrNumber attribute = 0;
-    Operand lookup;
+    Expression lookup;
   };
 
   bool is_reached(int runtime_value_index) const;
@@ -95,10 +92,7 @@ class ExpressionTranslator {
   Expression translate_value(const void* expression) { return translate_operand(expression).value; }
   std::vector<Operand> translate_operands(const List* expressions);
   Operand dispatch_node(const Node* node);
-  Operand translate_column_operand(const Var& column) const;
-  Expression translate_column(const Var& column) const {
-    return translate_column_operand(column).value;
-  }
+  Expression translate_column(const Var& column) const;
   Operand translate_case(const CaseExpr& selection);
   Operand translate_coalesce(const CoalesceExpr& selection);
   Operand translate_null_if(const NullIfExpr& selection);
@@ -119,7 +113,6 @@ class ExpressionTranslator {
   Operand translate_function(const FuncExpr& call);
   Operand translate_cast(const FuncExpr& call);
   Expression translate_rounding(std::string_view name, const FuncExpr& call);
-  Expression translate_width_bucket(const FuncExpr& call);
   Expression translate_datetime_function(std::string_view name, const FuncExpr& call);
   /// Returns nothing for a function that is no text function.
   std::optional<Expression> translate_text_function(const FuncExpr& call);
@@ -160,8 +153,6 @@ class ExpressionTranslator {
 
 /// Returns the type of the pushed values of a column of a joined input, if it has one.
 std::optional<Type> find_joined_column_type(const Var& column);
-/// The same for planning. It guesses the scale of a numeric that a subquery computes.
-std::optional<Type> find_planned_column_type(const Var& column);
 
 /// Returns the name of an operator that is part of PostgreSQL. Throws for any other.
 std::string_view get_builtin_operator_name(Oid operator_id);

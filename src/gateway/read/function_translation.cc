@@ -4,13 +4,11 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
-#include "gateway/read/comparisons.h"
 #include "gateway/read/datetime_functions.h"
 #include "gateway/read/expression_translator.h"
 #include "gateway/read/numeric_functions.h"
 
 extern "C" {
-#include <utils/array.h>
 #include <utils/fmgroids.h>
 #include <utils/timestamp.h>
 }
@@ -39,47 +37,9 @@ std::optional<Rounding> find_rounding(std::string_view name) {
   return name == "trunc" ? std::optional(Rounding::kTowardZero) : std::nullopt;
 }
 
-std::optional<MathFunction> find_math_function(Oid function) {
-  switch (function) {
-    case F_ROUND_FLOAT8:
-      return MathFunction::kRound;
-    case F_SQRT_FLOAT8:
-      return MathFunction::kSquareRoot;
-    case F_LN_FLOAT8:
-      return MathFunction::kNaturalLogarithm;
-    case F_LOG_FLOAT8:
-    case F_LOG10_FLOAT8:
-      return MathFunction::kDecimalLogarithm;
-    case F_EXP_FLOAT8:
-      return MathFunction::kExponential;
-    case F_DPOW:
-    case F_POW_FLOAT8_FLOAT8:
-    case F_POWER_FLOAT8_FLOAT8:
-      return MathFunction::kPower;
-    default:
-      return std::nullopt;
-  }
-}
-
-Operand make_math_function(MathFunction function, std::vector<Operand> operands) {
-  Expression call =
-      make_operation(kMathFunction, kDoubleType, {}, {int64_t{std::to_underlying(function)}});
-  for (Operand& operand : operands) call.arguments.push_back(std::move(operand.value));
-  return {std::move(call)};
-}
-
 Operand make_arithmetic(ExpressionKind kind, Type type, Operand left, Operand right) {
   if (is_decimal(type)) return make_decimal_arithmetic(kind, std::move(left), std::move(right));
   return {make_node(kind, type, std::move(left.value), std::move(right.value))};
-}
-
-/// Returns the operand if `expression` converts floating point to numeric. The scale of that
-/// depends on the value, so it can only be pushed together with a rounding.
-const void* find_converted_float(const void* expression) {
-  const auto* call = static_cast<const FuncExpr*>(expression);
-  const bool is_conversion = IsA(expression, FuncExpr) &&
-                             (call->funcid == F_NUMERIC_FLOAT4 || call->funcid == F_NUMERIC_FLOAT8);
-  return is_conversion ? linitial(call->args) : nullptr;
 }
 
 Interval get_interval(const TypedDatum& constant) {
@@ -92,9 +52,6 @@ Interval get_interval(const TypedDatum& constant) {
 Operand ExpressionTranslator::translate_operator(const OpExpr& operation) {
   if (std::optional<Expression> value = translate_json_operator(operation)) {
     return {*std::move(value)};
-  }
-  if (const std::optional<MathFunction> function = find_math_function(operation.opfuncid)) {
-    return make_math_function(*function, translate_operands(operation.args));
   }
   const std::string_view name = get_builtin_operator_name(operation.opno);
   const Type type = get_pushed_type(operation.opresulttype);
@@ -141,20 +98,7 @@ Operand ExpressionTranslator::translate_function(const FuncExpr& call) {
   const std::string_view name = get_builtin_function_name(call.funcid);
   require_support(call.args != NIL);
   if (std::optional<Expression> value = translate_text_function(call)) return {*std::move(value)};
-  if (const std::optional<MathFunction> function = find_math_function(call.funcid)) {
-    return make_math_function(*function, translate_operands(call.args));
-  }
   if (std::ranges::contains(kCastNames, name)) return translate_cast(call);
-  if (call.funcid == F_WIDTH_BUCKET_ANYCOMPATIBLE_ANYCOMPATIBLEARRAY) {
-    return {translate_width_bucket(call)};
-  }
-  if (call.funcid == F_WIDTH_BUCKET_FLOAT8_FLOAT8_FLOAT8_INT4) {
-    const auto get_datum = [&](int index) {
-      return require_constant(list_nth(call.args, index)).datum.value;
-    };
-    return {make_uniform_bucket(translate_value(linitial(call.args)), DatumGetFloat8(get_datum(1)),
-                                DatumGetFloat8(get_datum(2)), DatumGetInt32(get_datum(3)))};
-  }
   if (name == "abs") return make_absolute_value(translate_operand(linitial(call.args)));
   if (name == "mod") {
     return make_arithmetic(kModulo, get_pushed_type(call.funcresulttype),
@@ -169,17 +113,13 @@ Operand ExpressionTranslator::translate_function(const FuncExpr& call) {
 }
 
 Operand ExpressionTranslator::translate_cast(const FuncExpr& call) {
-  const void* converted_float =
-      call.funcid == F_NUMERIC_NUMERIC_INT4 ? find_converted_float(linitial(call.args)) : nullptr;
-  Expression operand =
-      translate_value(converted_float != nullptr ? converted_float : linitial(call.args));
+  Expression operand = translate_value(linitial(call.args));
   const Type source = operand.type;
   Type type = get_pushed_type(call.funcresulttype);
   if (call.funcid == F_NUMERIC_NUMERIC_INT4) {
     const int32 modifier = DatumGetInt32(require_constant(lsecond(call.args)).datum.value);
     const std::optional<Type> decimal_type = find_type(NUMERICOID, modifier);
     require_support(decimal_type.has_value());
-    if (converted_float != nullptr) return {make_node(kCast, *decimal_type, std::move(operand))};
     return {cast_expression(std::move(operand), *decimal_type)};
   }
   require_support(list_length(call.args) == 1);
@@ -198,10 +138,6 @@ Expression ExpressionTranslator::translate_rounding(std::string_view name, const
   const auto* argument = static_cast<const Node*>(linitial(call.args));
   const bool has_scale = list_length(call.args) == 2;
   const int scale = has_scale ? DatumGetInt32(require_constant(lsecond(call.args)).datum.value) : 0;
-  if (const void* operand = find_converted_float(argument); operand != nullptr && name == "round") {
-    return make_node(kCast, make_decimal_type(kMaxDecimalPrecision, scale),
-                     translate_value(operand));
-  }
   if (name == "round") return round_decimal(translate_value(argument), scale);
   require_support(scale == 0);
   const Rounding rounding = *find_rounding(name);
@@ -211,22 +147,6 @@ Expression ExpressionTranslator::translate_rounding(std::string_view name, const
                                   translate_value(lsecond(division->args)));
   }
   return round_to_integer(rounding, translate_value(argument));
-}
-
-Expression ExpressionTranslator::translate_width_bucket(const FuncExpr& call) {
-  const Expression operand = translate_value(linitial(call.args));
-  const std::optional<TypedDatum> array = find_constant(lsecond(call.args));
-  require_support(array && !is_text(operand.type));
-  if (array->datum.isnull) return make_constant({TypeKind::kInt32}, {});
-  require_support(pg_call([&] { return ARR_NDIM(DatumGetArrayTypeP(array->datum.value)); }) <= 1);
-  const std::vector<TypedDatum> elements = get_array_elements(*array);
-  std::vector<Expression> bounds;
-  for (const TypedDatum& element : elements) {
-    require_support(!element.datum.isnull);
-    bounds.push_back(translate_compared_constant(element));
-  }
-  require_support(std::ranges::is_sorted(elements, is_datum_less));
-  return make_bucket_number(operand, bounds);
 }
 
 Expression ExpressionTranslator::translate_datetime_function(std::string_view name,

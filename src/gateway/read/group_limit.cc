@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "exec/expression/scalar_operations.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
+#include "exec/scalar_operations.h"
 #include "gateway/read/group_numbering.h"
 #include "gateway/read/pushdown_scope.h"
 #include "gateway/read/remote_scan.h"
@@ -50,7 +50,7 @@ void limit_groups(PlannerInfo* root, RelOptInfo* input, List* partition, List* o
     return;
   }
   foreach_ptr(Path, path, input->pathlist) {
-    path = skip_projections(path);
+    while (IsA(path, ProjectionPath)) path = castNode(ProjectionPath, path)->subpath;
     if (!IsA(path, CustomPath) || castNode(CustomPath, path)->methods != &kRowPathMethods) continue;
     auto& scan = *reinterpret_cast<ScanPath*>(path);
     if (scan.local_conditions != NIL) continue;
@@ -70,6 +70,22 @@ bool has_other_window_function(Node* node, void* /*context*/) {
   }
   const Oid function = castNode(WindowFunc, node)->winfnoid;
   return function != F_ROW_NUMBER && function != F_RANK_ && function != F_DENSE_RANK_;
+}
+
+/// Returns a rank above which a run condition of a WindowAgg is false, or 0.
+int64_t find_max_rank(const OpExpr* condition) {
+  const bool is_rank_left = IsA(linitial(condition->args), WindowFunc);
+  const void* bound = list_nth(condition->args, is_rank_left ? 1 : 0);
+  const std::string_view name = get_opname(condition->opno);
+  if (condition->opno >= FirstGenbkiObjectId || !IsA(bound, Const) ||
+      !(is_rank_left ? name == "<" || name == "<=" : name == ">" || name == ">=")) {
+    return 0;
+  }
+  const auto* constant = static_cast<const Const*>(bound);
+  if (constant->constisnull) return 0;
+  if (constant->consttype == INT2OID) return DatumGetInt16(constant->constvalue);
+  if (constant->consttype == INT4OID) return DatumGetInt32(constant->constvalue);
+  return constant->consttype == INT8OID ? DatumGetInt64(constant->constvalue) : 0;
 }
 
 /// Returns the `rank`-th best of the distinct values that `best_values` has in each group, or NULL.
@@ -95,21 +111,6 @@ std::vector<Value> find_thresholds(const GroupNumbering& groups, const Column& b
 }
 
 }  // namespace
-
-int64_t find_max_rank(const OpExpr* condition) {
-  const bool is_rank_left = IsA(linitial(condition->args), WindowFunc);
-  const void* bound = list_nth(condition->args, is_rank_left ? 1 : 0);
-  const std::string_view name = get_opname(condition->opno);
-  if (condition->opno >= FirstGenbkiObjectId || !IsA(bound, Const) ||
-      !(is_rank_left ? name == "<" || name == "<=" : name == ">" || name == ">=")) {
-    return 0;
-  }
-  const auto* constant = static_cast<const Const*>(bound);
-  if (constant->constisnull) return 0;
-  if (constant->consttype == INT2OID) return DatumGetInt16(constant->constvalue);
-  if (constant->consttype == INT4OID) return DatumGetInt32(constant->constvalue);
-  return constant->consttype == INT8OID ? DatumGetInt64(constant->constvalue) : 0;
-}
 
 void push_rank_limit(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output) {
   if (list_length(root->parse->windowClause) != 1 || output->pathlist == NIL ||

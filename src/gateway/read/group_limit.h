@@ -17,8 +17,6 @@ class RemoteScan;
 /// require PostgreSQL mode.
 void push_rank_limit(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output);
 void push_distinct_on(PlannerInfo* root, RelOptInfo* input);
-/// Returns a rank above which a run condition of a WindowAgg is false, or 0.
-int64_t find_max_rank(const OpExpr* condition);
 
 /// Runs the first scan and adds the threshold to `plan`, which has all of the scan's filters.
 /// Changes nothing if that is not possible. Requires C++ mode.

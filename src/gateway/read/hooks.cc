@@ -2,17 +2,15 @@
 
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/aggregate_paths.h"
-#include "gateway/read/group_estimates.h"
 #include "gateway/read/group_limit.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/limit_pushdown.h"
-#include "gateway/read/memoize_keys.h"
 #include "gateway/read/query_rewrites.h"
 #include "gateway/read/read_ahead.h"
 #include "gateway/read/remote_scan.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/snapshot_statements.h"
-#include "gateway/read/speculation_node.h"
+#include "gateway/read/statistics_worker.h"
 #include "gateway/read/table_paths.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/snapshot.h"
@@ -20,7 +18,6 @@
 extern "C" {
 #include <optimizer/paths.h>
 #include <optimizer/plancat.h>
-#include <optimizer/planmain.h>
 #include <optimizer/planner.h>
 #include <utils/plancache.h>
 }
@@ -51,14 +48,10 @@ PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_optio
   const bool reads_ahead = can_read_ahead(query);
   const bool previous_value = std::exchange(is_read_ahead_planned, reads_ahead);
   PlannedStmt* planned = plan_cheaper_form(query, [&](Query* form) {
-    PlannedStmt* plan = next_planner(form, query_string, cursor_options, parameters);
-    if (reads_ahead) add_read_ahead_nodes(plan, (cursor_options & CURSOR_OPT_FAST_PLAN) != 0);
-    return plan;
+    return next_planner(form, query_string, cursor_options, parameters);
   });
   is_read_ahead_planned = previous_value;
-  if ((cursor_options & CURSOR_OPT_SCROLL) != 0 && !ExecSupportsBackwardScan(planned->planTree)) {
-    planned->planTree = materialize_finished_plan(planned->planTree);
-  }
+  if (reads_ahead) add_read_ahead_nodes(planned);
   return planned;
 }
 
@@ -81,7 +74,6 @@ void handle_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, R
   if (previous_join_paths_hook != nullptr) {
     previous_join_paths_hook(root, join, outer, inner, type, details);
   }
-  replace_failing_memoize_keys(join);
   if (is_pushdown_enabled) analyze_join(root, join, outer, inner, type, *details);
 }
 
@@ -92,7 +84,6 @@ void handle_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* 
   }
   if (!is_pushdown_enabled) return;
   if (stage == UPPERREL_GROUP_AGG) push_grouping(root, input, output);
-  if (stage == UPPERREL_GROUP_AGG) estimate_bucket_groups(root, input, output);
   if (stage == UPPERREL_WINDOW) push_rank_limit(root, input, output);
   if (stage == UPPERREL_DISTINCT && root->parse->hasDistinctOn) push_distinct_on(root, input);
   if (stage == UPPERREL_DISTINCT) push_distinct(root, input, output);
@@ -115,11 +106,11 @@ void install_read_hooks() {
   define_scan_settings();
   install_snapshot_hooks();
   install_snapshot_statements();
+  register_statistics_worker();
   RegisterCustomScanMethods(&kRowScanMethods);
   RegisterCustomScanMethods(&kAggregateScanMethods);
   RegisterCustomScanMethods(&kGroupScanMethods);
   RegisterCustomScanMethods(&kReadAheadMethods);
-  RegisterCustomScanMethods(&kSpeculationMethods);
   next_planner = std::exchange(planner_hook, plan_query);
   if (next_planner == nullptr) next_planner = standard_planner;
   previous_relation_info_hook = std::exchange(get_relation_info_hook, handle_relation_info);

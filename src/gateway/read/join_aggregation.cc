@@ -5,7 +5,6 @@
 // later.
 #include <algorithm>
 #include <array>
-#include <string_view>
 
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
@@ -13,7 +12,6 @@
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/partial_aggregation.h"
 #include "gateway/read/query_rewrites.h"
-#include "gateway/read/range_conditions.h"
 #include "gateway/relation_table.h"
 
 extern "C" {
@@ -36,9 +34,6 @@ struct TableGrouping {
   /// Over the table at kInputIndex. The outputs are keys and Aggrefs, in any order.
   List* conditions = NIL;
   List* outputs = NIL;
-  /// The columns of range conditions, and the outputs that replace them.
-  List* range_columns = NIL;
-  List* range_representatives = NIL;
   bool has_failed = false;
 };
 
@@ -74,6 +69,39 @@ Node* move_into_subquery(Node* node, void* /*context*/) {
                                          column->vartypmod, column->varcollid, 0));
 }
 
+/// The subquery also computes the aggregates of rows that join nothing, which must raise no error.
+bool can_fail(Node* node, void* /*context*/) {
+  constexpr std::array<Oid, 6> kSafeFunctions = {F_NUMERIC_ADD,  F_NUMERIC_SUB,  F_NUMERIC_MUL,
+                                                 F_NUMERIC_INT2, F_NUMERIC_INT4, F_NUMERIC_INT8};
+  if (node == nullptr) return false;
+  switch (nodeTag(node)) {
+    case T_FuncExpr:
+      if (!std::ranges::contains(kSafeFunctions, castNode(FuncExpr, node)->funcid)) return true;
+      break;
+    case T_OpExpr: {
+      const Oid operator_id = castNode(OpExpr, node)->opno;
+      if (!is_builtin_comparison(operator_id) &&
+          !std::ranges::contains(kSafeFunctions, get_opcode(operator_id))) {
+        return true;
+      }
+      break;
+    }
+    case T_BoolExpr:
+    case T_CaseExpr:
+    case T_CoalesceExpr:
+    case T_Const:
+    case T_List:
+    case T_NullTest:
+    case T_RelabelType:
+    case T_TargetEntry:
+    case T_Var:
+      break;
+    default:
+      return true;
+  }
+  return expression_tree_walker(node, can_fail, nullptr);
+}
+
 /// Returns the column of the subquery that has `expression`.
 Node* add_output(Node* expression, const Bitmapset* nulling_joins, TableGrouping& grouping) {
   Node* output = move_into_subquery(expression, nullptr);
@@ -95,15 +123,6 @@ bool has_identical_equal_values(const Node* key) {
          (collation == InvalidOid || get_collation_isdeterministic(collation));
 }
 
-/// True for a constant that date_trunc accepts.
-bool is_truncation_unit(const void* node) {
-  constexpr std::array<std::string_view, 8> kUnits = {"second", "minute", "hour",    "day",
-                                                      "week",   "month",  "quarter", "year"};
-  const auto* unit = static_cast<const Const*>(node);
-  return IsA(node, Const) && !unit->constisnull &&
-         std::ranges::contains(kUnits, std::string_view(TextDatumGetCString(unit->constvalue)));
-}
-
 /// Returns the column if `node` is one, or truncates a timestamp column. Otherwise returns nullptr.
 const Var* find_key_column(Node* node) {
   if (IsA(node, Var)) return castNode(Var, node);
@@ -113,7 +132,7 @@ const Var* find_key_column(Node* node) {
                              call->funcid == F_DATE_TIMESTAMPTZ ||
                              ((call->funcid == F_DATE_TRUNC_TEXT_TIMESTAMP ||
                                call->funcid == F_DATE_TRUNC_TEXT_TIMESTAMPTZ) &&
-                              is_truncation_unit(linitial(call->args)));
+                              IsA(linitial(call->args), Const));
   return is_truncation && IsA(llast(call->args), Var) ? llast_node(Var, call->args) : nullptr;
 }
 
@@ -121,9 +140,8 @@ const Var* find_key_column(Node* node) {
 Node* divide_aggregate(Aggref* call, TableGrouping& grouping) {
   auto* arguments = reinterpret_cast<Node*>(call->args);
   auto* filter = reinterpret_cast<Node*>(call->aggfilter);
-  // The subquery also computes the aggregates of rows that join nothing, which must raise no error.
-  if (uses_other_input(reinterpret_cast<Node*>(call), &grouping) ||
-      can_expression_fail(arguments) || can_expression_fail(filter)) {
+  if (uses_other_input(reinterpret_cast<Node*>(call), &grouping) || can_fail(arguments, nullptr) ||
+      can_fail(filter, nullptr)) {
     return nullptr;
   }
   // The row that an outer join adds must count for count(*), and for nothing else.
@@ -147,11 +165,6 @@ Node* divide_aggregate(Aggref* call, TableGrouping& grouping) {
 
 Node* refer_to_groups(Node* node, TableGrouping* grouping) {
   if (node == nullptr) return nullptr;
-  foreach_ptr(Node, column, grouping->range_columns) {
-    if (column != node) continue;
-    return static_cast<Node*>(
-        list_nth(grouping->range_representatives, foreach_current_index(column)));
-  }
   if (const Var* column = find_key_column(node); column != nullptr && column->varlevelsup == 0) {
     grouping->has_failed |= rt_fetch(column->varno, grouping->query->rtable)->rtekind == RTE_JOIN;
     if (column->varno == grouping->table_index) {
@@ -171,15 +184,6 @@ Node* refer_to_groups(Node* node, TableGrouping* grouping) {
   return expression_tree_mutator(node, refer_to_groups, grouping);
 }
 
-void add_range_condition(const RangeCondition& range, TableGrouping& grouping) {
-  grouping.conditions =
-      lappend(grouping.conditions, move_into_subquery(range.restriction, nullptr));
-  foreach_ptr(Node, key, range.group_keys) add_output(key, nullptr, grouping);
-  grouping.range_columns = lappend(grouping.range_columns, range.column);
-  grouping.range_representatives =
-      lappend(grouping.range_representatives, add_output(range.representative, nullptr, grouping));
-}
-
 /// Moves the conjuncts on the table alone into the subquery, and returns the others.
 Node* move_conditions(Node* condition, TableGrouping& grouping) {
   if (condition == nullptr) return nullptr;
@@ -191,10 +195,6 @@ Node* move_conditions(Node* condition, TableGrouping& grouping) {
     return condition;
   }
   if (uses_other_input(condition, &grouping) || !contain_vars_of_level(condition, 0)) {
-    if (const auto range =
-            analyze_range_condition(condition, *grouping.query, grouping.table_index)) {
-      add_range_condition(*range, grouping);
-    }
     return condition;
   }
   grouping.conditions = lappend(grouping.conditions, move_into_subquery(condition, nullptr));
@@ -217,32 +217,15 @@ bool visit_joins(Node* node, TableGrouping& grouping) {
   return true;
 }
 
-/// True if a row that joins nothing may make the subquery raise an error.
-bool can_grouping_fail(const TableGrouping& grouping) {
-  foreach_ptr(Node, output, grouping.outputs) {
-    if (IsA(output, Aggref)) {
-      const Oid function = castNode(Aggref, output)->aggfnoid;
-      if (function == F_SUM_FLOAT4 || function == F_SUM_FLOAT8 || function == F_SUM_INTERVAL)
-        return true;
-    } else if (can_expression_fail(output)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void replace_table(Query* query, const TableGrouping& grouping) {
   RangeTblEntry* table = rt_fetch(grouping.table_index, query->rtable);
   Node* condition = grouping.conditions != NIL
                         ? reinterpret_cast<Node*>(make_ands_explicit(grouping.conditions))
                         : nullptr;
-  // This entry has the privileges checked even if the planner removes the join of the subquery.
-  query->rtable = lappend(query->rtable, copyObjectImpl(table));
   RangeTblEntry* entry = makeNode(RangeTblEntry);
   entry->rtekind = RTE_SUBQUERY;
   entry->subquery = make_grouped_query(table, condition, grouping.outputs);
   entry->subquery->rteperminfos = lappend(NIL, getRTEPermissionInfo(query->rteperminfos, table));
-  entry->subquery->hasSubLinks = grouping.range_columns != NIL;
   table->perminfoindex = 1;
   entry->eref = table->eref;
   entry->inFromCl = true;
@@ -258,16 +241,15 @@ bool may_aggregate_before_joins(const Query* query) {
          (list_length(inputs) > 1 || (inputs != NIL && IsA(linitial(inputs), JoinExpr)));
 }
 
-RewriteOutcome aggregate_before_joins(Query* original) {
-  using enum RewriteOutcome;
-  if (!may_aggregate_before_joins(original)) return kUnchanged;
+bool aggregate_before_joins(Query* original) {
+  if (!may_aggregate_before_joins(original)) return false;
   TableGrouping grouping{.query = original, .table_index = find_largest_table(original)};
   if (grouping.table_index == 0 || contain_volatile_functions(reinterpret_cast<Node*>(original))) {
-    return kUnchanged;
+    return false;
   }
   const RangeTblEntry* table = rt_fetch(grouping.table_index, original->rtable);
   if (table->securityQuals != NIL || table->tablesample != nullptr || table->perminfoindex == 0) {
-    return kUnchanged;
+    return false;
   }
   Query* query = castNode(Query, copyObjectImpl(original));
   foreach_ptr(Node, input, query->jointree->fromlist) visit_joins(input, grouping);
@@ -280,13 +262,13 @@ RewriteOutcome aggregate_before_joins(Query* original) {
   rewrite(query->jointree);
   foreach_node(RangeTblEntry, entry, query->rtable) rewrite(entry->groupexprs);
   // Without a key, the subquery would have a row even if the table has none.
-  if (grouping.outputs == NIL) return kUnchanged;
+  if (grouping.outputs == NIL) return false;
   rewrite(query->targetList);
   rewrite(query->havingQual);
-  if (grouping.has_failed) return kUnchanged;
+  if (grouping.has_failed) return false;
   replace_table(query, grouping);
   *original = *query;
-  return can_grouping_fail(grouping) ? kSpeculative : kEquivalent;
+  return true;
 }
 
 }  // namespace nyala

@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "gateway/read/distributed_paths.h"
 #include "gateway/read/expression_translator.h"
-#include "gateway/read/remote_scan.h"
 #include "gateway/read/table_paths.h"
 
 extern "C" {
@@ -75,52 +73,19 @@ bool match_join_key(const RestrictInfo* condition, const ScanSource& source, Joi
   return true;
 }
 
-bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
-  // A distributed join has no cost for repeated keys, and should probe with its larger side.
-  // Only a table as that side can restrict a subquery to its keys.
-  const auto rank_source = [](const ScanSource& source) {
-    return source.needs_distribution
-               ? std::tuple(false, source.table->rtekind == RTE_RELATION, source.table->rows)
-               : std::tuple(true, source.has_unique_keys, source.table->tuples);
-  };
-  return current == nullptr || rank_source(candidate) > rank_source(*current);
-}
-
-bool has_grouping(const Query* query) {
-  return query->hasAggs || query->groupClause != NIL || query->distinctClause != NIL;
-}
-
-/// Divides the clauses of a join between `input` and `source`, which lacks the input's columns.
-void divide_join_clauses(const RelOptInfo* join, List* clauses, JoinedInput& input,
-                         ScanSource& source) {
-  source.conditions = list_copy(source.conditions);
-  foreach_node(RestrictInfo, condition, clauses) {
-    if (equal(condition->clause, makeBoolConst(true, false))) continue;
-    const bool is_filter =
-        IS_OUTER_JOIN(input.type) && RINFO_IS_PUSHED_DOWN(condition, join->relids);
-    if (!is_filter && match_join_key(condition, source, input)) continue;
-    if (is_filter || input.type == JOIN_INNER) {
-      source.conditions = lappend(source.conditions, condition);
-    } else {
-      input.conditions = lappend(input.conditions, condition->clause);
+List* find_lookup_columns(const RelOptInfo* input) {
+  List* columns = NIL;
+  foreach_ptr(Node, output, input->reltarget->exprs) {
+    if (IsA(output, Var) && find_joined_column_type(*castNode(Var, output))) {
+      columns = lappend(columns, output);
     }
   }
-  // The planner drops the join condition when it can equate both of its sides with a constant.
-  if (input.keys == NIL && input.relation->rows <= 1) {
-    input.keys = input.joined_keys = lappend(NIL, makeBoolConst(true, false));
-  }
+  return columns;
 }
 
-const ScanSource* find_subquery_source(PlannerInfo* root, RelOptInfo* subquery) {
-  if (!has_grouping(root->parse) || subquery->tuples <= get_max_gateway_row_count()) return nullptr;
-  const std::optional<DistributedPath> path = find_distributed_path(root, subquery);
-  if (!path || path->prefers_group_limit) return nullptr;
-  return &(*palloc_object(ScanSource) = {
-               .table = subquery,
-               .scope = {.relations = subquery->relids, .joined_columns = path->columns},
-               .has_unique_keys = true,
-               .needs_distribution = true,
-               .source_cost = path->cost});
+bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
+  return current == nullptr || std::tie(candidate.has_unique_keys, candidate.table->tuples) >
+                                   std::tie(current->has_unique_keys, current->table->tuples);
 }
 
 }  // namespace
@@ -137,51 +102,44 @@ bool has_comparable_keys(Oid left, Oid right) {
 void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
                   JoinType type, const JoinPathExtraData& details) {
   const Query* query = root->parse;
+  const bool can_benefit = query->hasAggs || query->groupClause != NIL ||
+                           query->distinctClause != NIL || query->limitCount != nullptr;
   const bool has_columns = type == JOIN_INNER || type == JOIN_LEFT;
-  if ((!has_grouping(query) && query->limitCount == nullptr) ||
-      join->reloptkind != RELOPT_JOINREL ||
+  if (!can_benefit || join->reloptkind != RELOPT_JOINREL ||
       !(has_columns || type == JOIN_SEMI || type == JOIN_ANTI) ||
-      inner->lateral_relids != nullptr) {
+      inner->lateral_relids != nullptr ||
+      inner->rows > std::clamp<double>(outer->rows, kSmallInputRowCount, kMaxJoinedRowCount) ||
+      !can_read_twice(root, inner)) {
     return;
   }
   const ScanSource* outer_source = find_scan_source(root, outer);
   if (outer_source == nullptr) return;
-  const bool allows_lookups =
-      inner->rows <= std::clamp<double>(outer->rows, kSmallInputRowCount, kMaxJoinedRowCount) &&
-      can_read_twice(root, inner);
-  const auto* current_source = static_cast<const ScanSource*>(join->fdw_private);
   ScanSource source = *outer_source;
   source.has_unique_keys &= details.inner_unique || !has_columns;
-  source.needs_distribution |= !allows_lookups;
-  if (!is_better_source(source, current_source)) return;
-  const std::optional<DistributedPath> distributed =
-      has_grouping(query) ? find_distributed_path(root, inner) : std::nullopt;
-  if (!allows_lookups && !distributed) return;
+  if (!is_better_source(source, static_cast<const ScanSource*>(join->fdw_private))) return;
 
-  JoinedInput input{.type = type, .relation = inner};
-  divide_join_clauses(join, details.restrictlist, input, source);
-  if (input.keys == NIL) return;
+  auto* input = palloc0_object(JoinedInput);
+  input->type = type;
+  input->relation = inner;
+  source.conditions = list_copy(source.conditions);
+  foreach_node(RestrictInfo, condition, details.restrictlist) {
+    if (equal(condition->clause, makeBoolConst(true, false))) continue;
+    const bool is_filter = IS_OUTER_JOIN(type) && RINFO_IS_PUSHED_DOWN(condition, join->relids);
+    if (!is_filter && match_join_key(condition, source, *input)) continue;
+    if (!is_filter && type != JOIN_INNER) return;
+    source.conditions = lappend(source.conditions, condition);
+  }
+  if (input->keys == NIL) {
+    // The planner drops the join condition when it can equate both of its sides with a constant.
+    if (inner->rows > 1) return;
+    input->keys = input->joined_keys = lappend(NIL, makeBoolConst(true, false));
+  }
+  source.joins = lappend(list_copy(source.joins), input);
   source.scope.relations = join->relids;
-  PushdownScope joined_scope = source.scope;
-  joined_scope.joined_columns = list_concat_copy(
-      source.scope.joined_columns, distributed ? distributed->columns : find_lookup_columns(inner));
-  foreach_ptr(Node, condition, input.conditions) {
-    source.needs_distribution = true;
-    if (!distributed || !is_better_source(source, current_source) ||
-        contains_subquery_result(condition, root) || !joined_scope.can_push_expression(condition)) {
-      return;
-    }
+  if (has_columns) {
+    source.scope.joined_columns =
+        list_concat_copy(source.scope.joined_columns, find_lookup_columns(inner));
   }
-  if (distributed &&
-      (!allows_lookups || input.conditions != NIL || inner->rows > get_max_gateway_row_count())) {
-    input.method = kDistributedJoin;
-    input.cost = distributed->cost;
-  } else {
-    input.method = distributed ? kAdaptiveJoin : kLookupJoin;
-    input.cost = inner->cheapest_total_path->total_cost + inner->rows * kJoinedRowCost;
-  }
-  if (has_columns) source.scope = joined_scope;
-  source.joins = lappend(list_copy(source.joins), &(*palloc_object(JoinedInput) = input));
   join->fdw_private = &(*palloc_object(ScanSource) = source);
 }
 
@@ -191,7 +149,6 @@ const ScanSource* find_scan_source(PlannerInfo* root, RelOptInfo* relation) {
   if (IS_JOIN_REL(relation)) {
     return IS_DUMMY_REL(relation) ? nullptr : static_cast<const ScanSource*>(relation->fdw_private);
   }
-  if (relation->rtekind == RTE_SUBQUERY) return find_subquery_source(root, relation);
   if (!is_nyala_table(root, relation)) return nullptr;
   auto* source = palloc_object(ScanSource);
   *source = {
@@ -207,20 +164,12 @@ void add_joined_inputs(const ScanSource& source, ScanPath& scan) {
   foreach_ptr(JoinedInput, input, source.joins) {
     Path* path = input->relation->cheapest_total_path;
     scan.base.custom_paths = lappend(scan.base.custom_paths, path);
-    scan.base.path.startup_cost += input->cost;
+    scan.base.path.startup_cost += path->total_cost + path->rows * kJoinedRowCost;
     description.join_types = lappend_int(description.join_types, input->type);
     description.join_keys = lappend(description.join_keys, input->keys);
     description.joined_keys = lappend(description.joined_keys, input->joined_keys);
     description.joined_outputs = lappend(description.joined_outputs, path->pathtarget->exprs);
-    description.join_methods = lappend_int(description.join_methods, input->method);
-    description.join_conditions = lappend(description.join_conditions, input->conditions);
   }
-  description.estimated_kilorows = static_cast<int>(std::min(source.table->rows / 1000, 1e9));
-  if (source.table->rtekind != RTE_SUBQUERY) return;
-  Path* path = skip_projections(source.table->cheapest_total_path);
-  scan.base.custom_paths = lappend(scan.base.custom_paths, path);
-  scan.base.path.startup_cost += source.source_cost;
-  description.source_outputs = path->pathtarget->exprs;
 }
 
 }  // namespace nyala

@@ -1,5 +1,5 @@
-// Recognizes joins that the tablet servers can perform: one Nyala table or distributed subquery,
-// and inputs that are either distributed or sent along as lookup tables. Requires PostgreSQL mode.
+// Recognizes joins that the tablet servers can perform: one Nyala table, and small inputs that are
+// read first and sent along as lookup tables. Requires PostgreSQL mode.
 #pragma once
 
 #include "gateway/read/pushdown_scope.h"
@@ -22,11 +22,6 @@ struct JoinedInput {
   /// position in `joined_keys`. Or both hold just TRUE, and the input is expected to have one row.
   List* keys;
   List* joined_keys;
-  /// The other clauses of the join condition, unless it is an inner join.
-  List* conditions;
-  JoinMethod method;
-  /// Of making the rows available to the servers.
-  Cost cost;
 };
 
 /// A base or join relation as a Nyala table and its joined inputs.
@@ -39,10 +34,6 @@ struct ScanSource {
   List* conditions;
   /// Every input is known to match a row at most once.
   bool has_unique_keys;
-  /// `table` is a subquery, or a join is not possible with lookup tables.
-  bool needs_distribution;
-  /// Of a subquery's rows.
-  Cost source_cost;
 };
 
 /// Keys are matched by their representation, which rules out floating point and time zones.
@@ -55,8 +46,7 @@ void analyze_join(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
 /// Returns nullptr if `relation` is no such base or join relation.
 const ScanSource* find_scan_source(PlannerInfo* root, RelOptInfo* relation);
 
-/// Adds the joins of `source` to the description of `scan`, and their inputs and then a subquery
-/// source to its children.
+/// Adds the joins of `source` to the description of `scan`, and their inputs to its children.
 void add_joined_inputs(const ScanSource& source, ScanPath& scan);
 
 }  // namespace nyala

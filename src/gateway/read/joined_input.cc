@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <array>
@@ -11,8 +10,6 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/comparisons.h"
-#include "gateway/read/distributed_input.h"
-#include "gateway/read/distributed_join.h"
 #include "gateway/read/group_numbering.h"
 #include "gateway/read/join_analysis.h"
 
@@ -25,9 +22,6 @@ using enum ExpressionKind;
 constexpr size_t kMaxJoinedBytes = 64 << 20;
 /// What a value and the key beside it take in a request, without the bytes of a text.
 constexpr size_t kValueOverheadBytes = 16;
-
-/// Each copy of a row repeats the whole scan, which a distributed join does not need.
-constexpr uint32_t kMaxAdaptiveCopyCount = 4;
 
 /// A column of the joined input, with one value per row.
 struct InputColumn {
@@ -75,6 +69,24 @@ JoinKey combine_keys(JoinKey first, JoinKey second) {
   return first;
 }
 
+bool contains_column(Node* node, const Var* column) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Var)) {
+    return expression_tree_walker(node, contains_column, const_cast<Var*>(column));
+  }
+  return castNode(Var, node)->varno == column->varno &&
+         castNode(Var, node)->varattno == column->varattno;
+}
+
+bool is_column_used(const ScanDescription& description, const Var* column) {
+  return pg_call([&] {
+    return std::ranges::any_of(
+        std::array{description.filters, description.group_keys, description.aggregates,
+                   description.join_keys, description.join_filters, description.sort_keys},
+        [&](List* nodes) { return contains_column(reinterpret_cast<Node*>(nodes), column); });
+  });
+}
+
 class JoinedRows {
  public:
   JoinedRows(const ScanDescription& description, int join_index, std::vector<JoinKey> keys,
@@ -114,12 +126,13 @@ JoinedRows::JoinedRows(const ScanDescription& description, int join_index,
     const Var* variable = castNode(Var, output);
     const int slot_index = foreach_current_index(output);
     foreach_ptr(Node, key, list_nth_node(List, description.joined_keys, join_index)) {
-      if (is_same_column(key, *variable)) {
+      if (IsA(key, Var) && variable->varno == castNode(Var, key)->varno &&
+          variable->varattno == castNode(Var, key)->varattno) {
         key_slot_indexes_[foreach_current_index(key)] = slot_index;
       }
     }
     const std::optional<Type> type = find_joined_column_type(*variable);
-    if (has_columns && type && pg_call([&] { return is_column_used(description, *variable); })) {
+    if (has_columns && type && is_column_used(description, variable)) {
       columns_.push_back({variable, slot_index, *type});
     }
   }
@@ -180,13 +193,12 @@ Expression JoinedRows::add_lookups(const Expression& occurrence, ExpressionTrans
   for (InputColumn& column : columns_) {
     translator.add_joined_column(
         *column.variable,
-        {make_lookup(key.expression, column.type, key.values, std::move(column.values))});
+        make_lookup(key.expression, column.type, key.values, std::move(column.values)));
   }
   return make_key_filter(std::move(key.expression), std::move(key.values));
 }
 
-/// Returns false if it has stopped early, because is_sufficient has become true.
-bool read_joined_rows(PlanState& input, JoinedRows& rows, absl::FunctionRef<bool()> is_sufficient) {
+void read_joined_rows(PlanState& input, JoinedRows& rows) {
   const auto read_row = [&]() -> const TupleTableSlot* {
     // Executor nodes expect their caller's memory context to last for the query.
     const MemoryContext caller_context = MemoryContextSwitchTo(input.state->es_query_cxt);
@@ -195,28 +207,11 @@ bool read_joined_rows(PlanState& input, JoinedRows& rows, absl::FunctionRef<bool
     MemoryContextSwitchTo(caller_context);
     return TupIsNull(slot) ? nullptr : slot;
   };
-  while (const TupleTableSlot* slot = pg_call(read_row)) {
-    rows.add_row(*slot);
-    if (is_sufficient()) return false;
-  }
-  return true;
+  while (const TupleTableSlot* slot = pg_call(read_row)) rows.add_row(*slot);
 }
 
 void add_join(const ScanDescription& description, int join_index, PlanState& input,
-              ExpressionTranslator& translator, RemoteScan& remote, TranslatedJoins& joins) {
-  const auto try_distributed_join = [&] {
-    try {
-      add_distributed_join(description, join_index, input, translator, remote);
-      return true;
-    } catch (const UnsupportedExpression&) {
-      return false;
-    }
-  };
-  const int method = list_nth_int(description.join_methods, join_index);
-  if (method == kDistributedJoin && try_distributed_join()) return;
-  require_support(list_nth(description.join_conditions, join_index) == nullptr &&
-                  input.plan->plan_rows <= kMaxJoinedRowCount &&
-                  (method != kDistributedJoin || is_row_scan(input)));
+              ExpressionTranslator& translator, TranslatedJoins& joins) {
   const int type = list_nth_int(description.join_types, join_index);
   std::vector<JoinKey> keys;
   foreach_ptr(Node, key, list_nth_node(List, description.join_keys, join_index)) {
@@ -224,18 +219,7 @@ void add_join(const ScanDescription& description, int join_index, PlanState& inp
   }
   JoinedRows rows(description, join_index, std::move(keys),
                   type == JOIN_INNER || type == JOIN_LEFT);
-  int row_count = 0;
-  const auto is_large_input = [&] {
-    return method == kAdaptiveJoin && (++row_count > get_max_gateway_row_count() ||
-                                       rows.get_multiplicity() > kMaxAdaptiveCopyCount);
-  };
-  if (JoinedRows first_rows = rows; read_joined_rows(input, first_rows, is_large_input)) {
-    rows = std::move(first_rows);
-  } else {
-    if (try_distributed_join()) return;
-    restart_node(input);
-    read_joined_rows(input, rows, [] { return false; });
-  }
+  read_joined_rows(input, rows);
 
   // The copy index has one digit per join, whose radix is that input's multiplicity.
   const Expression occurrence = make_bigint_operation(
@@ -257,12 +241,11 @@ void add_join(const ScanDescription& description, int join_index, PlanState& inp
 
 TranslatedJoins translate_joined_inputs(const CustomScanState& node,
                                         const ScanDescription& description,
-                                        ExpressionTranslator& translator, RemoteScan& remote,
-                                        uint32_t max_copy_count) {
+                                        ExpressionTranslator& translator, uint32_t max_copy_count) {
   TranslatedJoins joins;
   for (int index = 0; index < list_length(description.join_types); ++index) {
     add_join(description, index, *static_cast<PlanState*>(list_nth(node.custom_ps, index)),
-             translator, remote, joins);
+             translator, joins);
     require_support(joins.copy_count <= max_copy_count);
   }
   return joins;

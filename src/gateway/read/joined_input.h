@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "gateway/read/expression_translator.h"
-#include "gateway/read/remote_scan.h"
+#include "gateway/read/scan_description.h"
 
 namespace nyala {
 
@@ -16,12 +16,10 @@ struct TranslatedJoins {
 };
 
 /// Reads the joined inputs, which are the first children of `node`, and adds their columns to
-/// `translator`. A distributed join goes into the source of `remote` instead. Throws
-/// UnsupportedExpression if an input is too large, or if the joins need more than max_copy_count
-/// copies. Requires C++ mode.
+/// `translator`. Throws UnsupportedExpression if an input is too large, or if the joins need more
+/// than max_copy_count copies. Requires C++ mode.
 TranslatedJoins translate_joined_inputs(const CustomScanState& node,
                                         const ScanDescription& description,
-                                        ExpressionTranslator& translator, RemoteScan& remote,
-                                        uint32_t max_copy_count);
+                                        ExpressionTranslator& translator, uint32_t max_copy_count);
 
 }  // namespace nyala

@@ -46,28 +46,18 @@ int find_sortable_output(const ScanPath& scan, const Node* key) {
   return -1;
 }
 
-bool has_join_as_input(const ScanSource& source) {
-  foreach_ptr(JoinedInput, input, source.joins) {
-    if (IS_JOIN_REL(input->relation)) return true;
-  }
-  return false;
-}
-
-/// Returns the scan of the table that a join reads without parameters, if there is one.
-Path* find_joined_scan(Path* path, const ScanSource& source) {
-  const RelOptInfo* table = source.table;
+/// Returns the scan of `table` that a join reads without parameters, if there is one.
+Path* find_joined_scan(Path* path, const RelOptInfo* table) {
   switch (nodeTag(path)) {
     case T_NestPath:
     case T_HashPath:
     case T_MergePath: {
       const auto* join = reinterpret_cast<JoinPath*>(path);
       const bool is_outer = bms_is_subset(table->relids, join->outerjoinpath->parent->relids);
-      // Within such an input, the planner would take columns from the row of the enclosing loop.
-      if (IsA(path, NestPath) && !is_outer && has_join_as_input(source)) return nullptr;
-      return find_joined_scan(is_outer ? join->outerjoinpath : join->innerjoinpath, source);
+      return find_joined_scan(is_outer ? join->outerjoinpath : join->innerjoinpath, table);
     }
     case T_MaterialPath:
-      return find_joined_scan(castNode(MaterialPath, path)->subpath, source);
+      return find_joined_scan(castNode(MaterialPath, path)->subpath, table);
     default:
       return path->parent == table && path->param_info == nullptr ? path : nullptr;
   }
@@ -186,7 +176,8 @@ Path* limit_before_joins(PlannerInfo* root, Path* input, List* limits) {
 void limit_input(PlannerInfo* root, Path* input, List* limits) {
   const ScanSource* join =
       IS_JOIN_REL(input->parent) ? find_scan_source(root, input->parent) : nullptr;
-  ScanPath* scan = find_limitable_scan(join != nullptr ? find_joined_scan(input, *join) : input);
+  ScanPath* scan =
+      find_limitable_scan(join != nullptr ? find_joined_scan(input, join->table) : input);
   if (scan == nullptr || scan->description.limits != NIL) return;
   const PushdownScope scope =
       join != nullptr ? join->scope

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "common/key_encoding.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/buffered_row_source.h"
@@ -17,7 +17,6 @@
 
 extern "C" {
 #include <optimizer/clauses.h>
-#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -38,15 +37,9 @@ constexpr size_t kMaxCachedBytes = 256 << 20;
 constexpr size_t kRowOverheadBytes = 16;
 constexpr uint32_t kUnrequestedKey = std::numeric_limits<uint32_t>::max();
 
-/// Removes the casts that keep different values different.
-Node* remove_key_casts(void* expression) {
-  constexpr std::array<Oid, 3> kNumericCasts = {F_NUMERIC_INT2, F_NUMERIC_INT4, F_NUMERIC_INT8};
+Node* remove_relabeling(void* expression) {
   auto* node = static_cast<Node*>(expression);
-  if (IsA(node, FuncExpr) &&
-      std::ranges::contains(kNumericCasts, castNode(FuncExpr, node)->funcid)) {
-    return remove_key_casts(linitial(castNode(FuncExpr, node)->args));
-  }
-  return IsA(node, RelabelType) ? remove_key_casts(castNode(RelabelType, node)->arg) : node;
+  return IsA(node, RelabelType) ? remove_relabeling(castNode(RelabelType, node)->arg) : node;
 }
 
 bool contains_placeholder(Node* node, const std::function<bool(int)>* matches) {
@@ -122,8 +115,8 @@ bool LookupCache::add_key_part(const Node* filter) {
   auto* value = static_cast<Node*>(lsecond(equality->args));
   if (get_placeholder_index(key) >= 0) std::swap(key, value);
   const int value_index = get_placeholder_index(value);
-  if (value_index < 0 || !IsA(remove_key_casts(key), Var)) return false;
-  const Var* column = castNode(Var, remove_key_casts(key));
+  if (value_index < 0 || !IsA(remove_relabeling(key), Var)) return false;
+  const Var* column = castNode(Var, remove_relabeling(key));
   const Oid value_type = castNode(Param, value)->paramtype;
   const std::optional<Type> type = find_type(column->vartype, column->vartypmod);
   if (!type || column->varno != description_.relation_index || !pg_call([&] {

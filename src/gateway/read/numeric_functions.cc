@@ -1,8 +1,6 @@
 #include "gateway/read/numeric_functions.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 
 #include "gateway/read/comparisons.h"
 
@@ -219,32 +217,6 @@ Expression round_decimal_quotient(Rounding rounding, Expression dividend,
   return limit_digit_count(divide_integer(rounding, std::move(unscaled_dividend),
                                           static_cast<int64_t>(unscaled_divisor)),
                            digit_count);
-}
-
-Expression make_uniform_bucket(const Expression& operand, double lower, double upper,
-                               int32_t count) {
-  using enum ExpressionKind;
-  constexpr Type kNumberType{TypeKind::kInt32};
-  require_support(lower < upper && std::isfinite(upper - lower) && count > 0 && count < INT32_MAX);
-  const auto apply_constant = [](ExpressionKind kind, Expression left, double right) {
-    return make_node(kind, kDoubleType, std::move(left), make_constant(kDoubleType, right));
-  };
-  const auto make_number = [&](int64_t number) { return make_constant(kNumberType, number); };
-  const Expression position = apply_constant(
-      kMultiply, apply_constant(kDivide, apply_constant(kSubtract, operand, lower), upper - lower),
-      count);
-  const Expression number = apply_constant(kAdd, round_double(Rounding::kDown, position), 1);
-  // This is NULL for NULL, and an error for NaN.
-  const Expression undefined =
-      make_operation(kMathFunction, kDoubleType, {operand},
-                     {int64_t{std::to_underlying(MathFunction::kSquareRoot)}});
-  return make_node(
-      kCase, kNumberType, make_comparison(kLess, operand, lower), make_number(0),
-      make_comparison(kLess, operand, upper),
-      make_node(kCase, kNumberType, make_comparison(kLess, position, static_cast<double>(count)),
-                make_node(kCast, kNumberType, number), make_number(count)),
-      make_comparison(kLessOrEqual, operand, std::numeric_limits<double>::infinity()),
-      make_number(count + 1), make_node(kCast, kNumberType, undefined));
 }
 
 Expression make_scaled_decimal(Expression unscaled_value, int scale) {

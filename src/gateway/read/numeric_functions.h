@@ -24,10 +24,6 @@ Expression round_to_integer(Rounding rounding, Expression operand);
 Expression round_decimal_quotient(Rounding rounding, Expression dividend,
                                   const Expression& divisor);
 
-/// Returns width_bucket of a double. It fails speculatively for NaN.
-Expression make_uniform_bucket(const Expression& operand, double lower, double upper,
-                               int32_t count);
-
 /// Returns the decimal unscaled_value / 10^scale. It fails for more than 18 digits.
 Expression make_scaled_decimal(Expression unscaled_value, int scale);
 

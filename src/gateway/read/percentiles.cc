@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
 
-#include "exec/expression/scalar_operations.h"
+#include "exec/scalar_operations.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/comparisons.h"
 #include "gateway/read/group_numbering.h"
@@ -48,10 +47,6 @@ bool is_less(const ValueView& left, const ValueView& right) {
   return exec::compare_values(left, right) < 0;
 }
 
-bool has_one_value(const RankSearch& search) {
-  return !is_less(view_value(search.min), view_value(search.max));
-}
-
 /// Returns the ranks in the order of the call, by the formulas of PostgreSQL's final functions.
 std::array<int64_t, 2> compute_ranks(const Percentile& percentile, int64_t count) {
   if (percentile.is_continuous) {
@@ -65,7 +60,7 @@ std::array<int64_t, 2> compute_ranks(const Percentile& percentile, int64_t count
 
 /// Takes the results that are ends of the range, and finishes the search if that leaves none.
 void resolve_ends(RankSearch& search) {
-  const bool is_constant = has_one_value(search);
+  const bool is_constant = !is_less(view_value(search.min), view_value(search.max));
   for (size_t index = 0; index < search.ranks.size(); ++index) {
     if (!is_null(search.results[index])) continue;
     if (is_constant || search.ranks[index] == 0) search.results[index] = search.min;
@@ -177,47 +172,6 @@ void narrow_searches(std::span<RankSearch> searches, const ColumnBatch& buckets)
   }
 }
 
-/// Percentiles of the same values share `first_buckets`, the result of the first scan.
-void find_percentile(RemoteScan& remote, const ScanPlan& plan, OutputColumn& output,
-                     ColumnBatch& groups, ColumnBatch& first_buckets) {
-  require_support(groups.row_count <= kMaxGroupCount);
-  Percentile& percentile = output.percentile;
-  std::vector<RankSearch> searches(groups.row_count);
-  for (size_t row = 0; RankSearch& search : searches) {
-    search = {.min = copy_value(groups.columns[output.value_index].get_value(row)),
-              .max = copy_value(groups.columns[percentile.second_index].get_value(row)),
-              .count = groups.columns[*output.count_index].get_int64(row)};
-    ++row;
-    if (search.is_finished()) continue;
-    search.ranks = compute_ranks(percentile, search.count);
-    for (int64_t& rank : search.ranks) {
-      if (percentile.is_descending) rank = search.count - 1 - rank;
-    }
-    // If there is a first scan, its groups must not depend on the fraction.
-    if (has_one_value(search) || percentile.fraction == 0 || percentile.fraction == 1)
-      resolve_ends(search);
-  }
-  const Aggregate& values = plan.aggregates[*output.count_index - plan.projections.size()];
-  // The rows are distinct groups, so their numbers are their indexes.
-  const GroupNumbering numbering = number_groups(plan.projections, groups);
-  for (int scan_count = 0; !std::ranges::all_of(searches, &RankSearch::is_finished); ++scan_count) {
-    require_support(scan_count < kMaxScanCount);
-    ColumnBatch later_buckets;
-    ColumnBatch& buckets = scan_count == 0 ? first_buckets : later_buckets;
-    if (buckets.row_count == 0) {
-      buckets = remote.read_all_rows(plan_buckets(plan, values, numbering, searches));
-    }
-    narrow_searches(searches, buckets);
-  }
-  output.value_index = groups.columns.size();
-  percentile.second_index = output.value_index + 1;
-  for (size_t index = 0; index < 2; ++index) {
-    Column& column = groups.columns.emplace_back(values.argument->type);
-    for (const RankSearch& search : searches)
-      column.append_value(view_value(search.results[index]));
-  }
-}
-
 }  // namespace
 
 void add_percentile(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call,
@@ -241,12 +195,37 @@ void add_percentile(ScanPlan& plan, ExpressionTranslator& translator, const Aggr
   percentile.second_index = add_plan_aggregate(plan, {AggregateKind::kMax, argument.value, filter});
 }
 
-void find_percentiles(RemoteScan& remote, const ScanPlan& plan, std::span<OutputColumn> outputs,
-                      ColumnBatch& groups) {
-  std::map<uint32_t, ColumnBatch> first_buckets;
-  for (OutputColumn& output : outputs) {
-    if (output.function != AggregateFunction::kPercentile) continue;
-    find_percentile(remote, plan, output, groups, first_buckets[*output.count_index]);
+void find_percentile(RemoteScan& remote, const ScanPlan& plan, OutputColumn& output,
+                     ColumnBatch& groups) {
+  require_support(groups.row_count <= kMaxGroupCount);
+  Percentile& percentile = output.percentile;
+  std::vector<RankSearch> searches(groups.row_count);
+  for (size_t row = 0; RankSearch& search : searches) {
+    search = {.min = copy_value(groups.columns[output.value_index].get_value(row)),
+              .max = copy_value(groups.columns[percentile.second_index].get_value(row)),
+              .count = groups.columns[*output.count_index].get_int64(row)};
+    ++row;
+    if (search.is_finished()) continue;
+    search.ranks = compute_ranks(percentile, search.count);
+    for (int64_t& rank : search.ranks) {
+      if (percentile.is_descending) rank = search.count - 1 - rank;
+    }
+    resolve_ends(search);
+  }
+  const Aggregate& values = plan.aggregates[*output.count_index - plan.projections.size()];
+  // The rows are distinct groups, so their numbers are their indexes.
+  const GroupNumbering numbering = number_groups(plan.projections, groups);
+  for (int scan_count = 0; !std::ranges::all_of(searches, &RankSearch::is_finished); ++scan_count) {
+    require_support(scan_count < kMaxScanCount);
+    narrow_searches(searches,
+                    remote.read_all_rows(plan_buckets(plan, values, numbering, searches)));
+  }
+  output.value_index = groups.columns.size();
+  percentile.second_index = output.value_index + 1;
+  for (size_t index = 0; index < 2; ++index) {
+    Column& column = groups.columns.emplace_back(values.argument->type);
+    for (const RankSearch& search : searches)
+      column.append_value(view_value(search.results[index]));
   }
 }
 

@@ -16,11 +16,10 @@ class RemoteScan;
 void add_percentile(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call,
                     const std::optional<Expression>& filter, OutputColumn& output);
 
-/// Appends the values at the ranks of the percentiles among `outputs` to `groups`, which is the
-/// whole result of `plan`. Throws UnsupportedExpression if the gateway must sort the rows. Requires
-/// C++ mode.
-void find_percentiles(RemoteScan& remote, const ScanPlan& plan, std::span<OutputColumn> outputs,
-                      ColumnBatch& groups);
+/// Appends the values at the ranks of `output` to `groups`, which is the whole result of `plan`.
+/// Throws UnsupportedExpression if the gateway must sort the rows. Requires C++ mode.
+void find_percentile(RemoteScan& remote, const ScanPlan& plan, OutputColumn& output,
+                     ColumnBatch& groups);
 
 /// Interpolates as percentile_cont does. Requires PostgreSQL mode.
 Datum interpolate_percentile(const OutputColumn& output, int64_t count, Datum first, Datum second);

@@ -70,25 +70,6 @@ Expression apply_predicate(std::string_view name, Oid collation, Expression left
   return compare_expressions(kind, std::move(left), std::move(right));
 }
 
-/// An ordering against ANY or ALL of `values` depends only on one extreme, and on whether there is
-/// a NULL.
-void keep_deciding_bounds(std::string_view name, bool is_any, Type operand_type,
-                          std::vector<TypedDatum>& values) {
-  const bool is_upper_bound = name == "<" || name == "<=";
-  if ((!is_upper_bound && name != ">" && name != ">=") || values.empty() ||
-      needs_time_zone(operand_type, get_pushed_type(values[0].type))) {
-    return;
-  }
-  const auto known =
-      std::ranges::partition(values, [](const TypedDatum& value) { return value.datum.isnull; });
-  std::vector<TypedDatum> kept(known.size() < values.size() ? 1 : 0, values[0]);
-  if (!known.empty()) {
-    const auto [min, max] = std::ranges::minmax(known, is_datum_less);
-    kept.push_back(is_upper_bound == is_any ? max : min);
-  }
-  values = std::move(kept);
-}
-
 }  // namespace
 
 Expression ExpressionTranslator::translate_compared_value(const void* expression,
@@ -162,9 +143,7 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {
     if (array->datum.isnull) return make_constant(kBooleanType, {});
-    std::vector<TypedDatum> values = get_array_elements(*array);
-    if (!is_text(operand.type)) keep_deciding_bounds(name, predicate.useOr, operand.type, values);
-    for (const TypedDatum& element : values) {
+    for (const TypedDatum& element : get_array_elements(*array)) {
       elements.push_back(translate_compared_constant(element));
     }
     const bool is_membership_test = name == (predicate.useOr ? "=" : "<>");

@@ -33,9 +33,9 @@ bool can_translate(const PushdownScope& scope, void* expression, Function&& tran
     ExpressionTranslator translator(scope.relation_index, nullptr);
     foreach_node(Var, column, scope.joined_columns) {
       // Any expression of the right type that is not a constant can stand in for the lookup.
-      translator.add_joined_column(
-          *column,
-          {make_column_reference({.id = {1}, .type = *find_planned_column_type(*column)})});
+      translator.add_joined_column(*column, {.kind = ExpressionKind::kColumn,
+                                             .type = *find_joined_column_type(*column),
+                                             .column = ColumnId{1}});
     }
     translate(translator, extracted);
   });

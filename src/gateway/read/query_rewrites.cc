@@ -4,16 +4,12 @@
 #include <array>
 #include <string_view>
 
-#include "gateway/read/aggregate_node.h"
-#include "gateway/read/remote_scan.h"
-#include "gateway/read/speculation_node.h"
 #include "gateway/relation_table.h"
 
 extern "C" {
 #include <access/transam.h>
 #include <optimizer/optimizer.h>
 #include <parser/parsetree.h>
-#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -38,39 +34,6 @@ bool is_plain_table_scan(const Query* query) {
   const RangeTblEntry* table = rt_fetch(1, query->rtable);
   return table->rtekind == RTE_RELATION && table->securityQuals == NIL &&
          is_nyala_relation(table->relid);
-}
-
-bool has_failing_node(Node* node, void* /*context*/) {
-  constexpr std::array<Oid, 6> kSafeFunctions = {F_NUMERIC_ADD,  F_NUMERIC_SUB,  F_NUMERIC_MUL,
-                                                 F_NUMERIC_INT2, F_NUMERIC_INT4, F_NUMERIC_INT8};
-  if (node == nullptr) return false;
-  switch (nodeTag(node)) {
-    case T_FuncExpr:
-      if (!std::ranges::contains(kSafeFunctions, castNode(FuncExpr, node)->funcid)) return true;
-      break;
-    case T_OpExpr: {
-      const Oid operator_id = castNode(OpExpr, node)->opno;
-      if (!is_builtin_comparison(operator_id) &&
-          !std::ranges::contains(kSafeFunctions, get_opcode(operator_id))) {
-        return true;
-      }
-      break;
-    }
-    case T_BoolExpr:
-    case T_CaseExpr:
-    case T_CoalesceExpr:
-    case T_Const:
-    case T_List:
-    case T_NullTest:
-    case T_Param:
-    case T_RelabelType:
-    case T_TargetEntry:
-    case T_Var:
-      break;
-    default:
-      return true;
-  }
-  return expression_tree_walker(node, has_failing_node, nullptr);
 }
 
 struct ConditionSearch {
@@ -164,37 +127,11 @@ bool has_aggregated_join(Node* node, void* /*context*/) {
          query_tree_walker(castNode(Query, node), has_aggregated_join, nullptr, 0);
 }
 
-bool aggregate_levels(Node* node, RewriteOutcome* outcome) {
+bool aggregate_levels(Node* node, bool* has_changed) {
   if (node == nullptr) return false;
-  if (!IsA(node, Query)) return expression_tree_walker(node, aggregate_levels, outcome);
-  *outcome = std::max(*outcome, aggregate_before_joins(castNode(Query, node)));
-  return query_tree_walker(castNode(Query, node), aggregate_levels, outcome, 0);
-}
-
-/// Returns the NyalaAggregate that is the only input of `planned`, or nullptr.
-const CustomScan* find_pushed_aggregation(const PlannedStmt* planned) {
-  Plan* plan = planned->planTree;
-  while (plan->lefttree != nullptr && plan->righttree == nullptr) plan = plan->lefttree;
-  const bool is_pushed =
-      IsA(plan, CustomScan) && castNode(CustomScan, plan)->methods == &kAggregateScanMethods;
-  return is_pushed ? castNode(CustomScan, plan) : nullptr;
-}
-
-/// Leaves out the groups of a pushed join: each form returns them, but estimates another number.
-Cost get_comparable_cost(const PlannedStmt* planned) {
-  const CustomScan* pushed = find_pushed_aggregation(planned);
-  return pushed != nullptr && planned->subplans == NIL &&
-                 unpack_description(*pushed).join_types != NIL
-             ? pushed->scan.plan.startup_cost
-             : planned->planTree->total_cost;
-}
-
-/// The lookups of a subquery are cheaper for few outer rows, or if the gateway would read all
-/// groups.
-bool is_worth_decorrelating(const PlannedStmt* joined_plan) {
-  const CustomScan* pushed = find_pushed_aggregation(joined_plan);
-  return pushed != nullptr && 1000.0 * unpack_description(*pushed).estimated_kilorows >=
-                                  get_max_gateway_row_count() / 8.0;
+  if (!IsA(node, Query)) return expression_tree_walker(node, aggregate_levels, has_changed);
+  *has_changed |= aggregate_before_joins(castNode(Query, node));
+  return query_tree_walker(castNode(Query, node), aggregate_levels, has_changed, 0);
 }
 
 }  // namespace
@@ -205,40 +142,21 @@ bool is_builtin_comparison(Oid operator_id) {
          std::ranges::contains(kNames, std::string_view(get_opname(operator_id)));
 }
 
-bool can_expression_fail(void* expression) {
-  return has_failing_node(static_cast<Node*>(expression), nullptr);
-}
-
 PlannedStmt* plan_cheaper_form(Query* statement,
                                absl::FunctionRef<PlannedStmt*(Query*)> plan_query) {
-  if (Query* joined_form = decorrelate_subqueries(statement)) {
-    // The joins change the order of the conditions.
-    const bool is_speculative = can_expression_fail(joined_form->jointree->quals);
-    PlannedStmt* planned = plan_query(joined_form);
-    if (is_worth_decorrelating(planned)) {
-      if (!is_speculative) return planned;
-      if (allows_speculation(statement)) {
-        return add_speculation_node(planned, plan_query(statement), /*is_aggregation=*/true);
-      }
-    }
-  }
   if (statement->commandType != CMD_SELECT ||
       !has_aggregated_join(reinterpret_cast<Node*>(statement), nullptr)) {
     return plan_query(statement);
   }
   Query* alternative = castNode(Query, copyObjectImpl(statement));
   PlannedStmt* planned = plan_query(statement);
-  const Cost cost = get_comparable_cost(planned);
-  RewriteOutcome outcome = RewriteOutcome::kUnchanged;
-  if (cost >= kMinReplannedCost) aggregate_levels(reinterpret_cast<Node*>(alternative), &outcome);
-  const bool is_speculative = outcome == RewriteOutcome::kSpeculative;
-  if (outcome == RewriteOutcome::kUnchanged ||
-      (is_speculative && !allows_speculation(alternative))) {
-    return planned;
-  }
+  const Cost cost = planned->planTree->total_cost;
+  bool has_changed = false;
+  if (cost >= kMinReplannedCost)
+    aggregate_levels(reinterpret_cast<Node*>(alternative), &has_changed);
+  if (!has_changed) return planned;
   PlannedStmt* other = plan_query(alternative);
-  if (get_comparable_cost(other) >= cost * kMaxAlternativeCostRatio) return planned;
-  return is_speculative ? add_speculation_node(other, planned, statement->hasAggs) : other;
+  return other->planTree->total_cost < cost * kMaxAlternativeCostRatio ? other : planned;
 }
 
 void rewrite_for_pushdown(Query* statement) {

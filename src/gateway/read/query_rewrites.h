@@ -14,27 +14,16 @@ void rewrite_for_pushdown(Query* statement);
 /// If `query` aggregates a UNION ALL, aggregates each branch first.
 void aggregate_union_branches(Query* query);
 
-/// Returns the plan of `statement`, or that after decorrelate_subqueries or aggregate_before_joins
-/// if it costs less.
+/// Returns the plan of `statement`, or that after aggregate_before_joins if it costs less.
 PlannedStmt* plan_cheaper_form(Query* statement,
                                absl::FunctionRef<PlannedStmt*(Query*)> plan_query);
 
-/// A speculative rewrite may raise errors that the original query does not.
-enum class RewriteOutcome : uint8_t { kUnchanged, kEquivalent, kSpeculative };
-
-/// If `original` aggregates a join, aggregates its largest table first. The second function is a
-/// quick necessary condition.
-RewriteOutcome aggregate_before_joins(Query* original);
+/// If `original` aggregates a join, aggregates its largest table first. Returns false if it has
+/// changed nothing. The second function is a quick necessary condition.
+bool aggregate_before_joins(Query* original);
 bool may_aggregate_before_joins(const Query* query);
-
-/// Returns a copy of an aggregation in which the correlated aggregate subqueries of its WHERE
-/// clause are joins, or nullptr if it has none.
-Query* decorrelate_subqueries(const Query* original);
 
 /// True for one of PostgreSQL's own six comparisons, which no column value makes fail.
 bool is_builtin_comparison(Oid operator_id);
-
-/// False only if no values of its columns and parameters make `expression` raise an error.
-bool can_expression_fail(void* expression);
 
 }  // namespace nyala

@@ -5,13 +5,11 @@
 #include "gateway/error_bridge.h"
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/buffered_row_source.h"
-#include "gateway/read/query_rewrites.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/scan_node.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
-#include <rewrite/rewriteManip.h>
 #include <utils/datum.h>
 }
 
@@ -135,7 +133,10 @@ Plan* make_read_ahead_node(Plan* input, List* parameters) {
   CustomScan* node = makeNode(CustomScan);
   Plan& plan = node->scan.plan;
   plan.disabled_nodes = input->disabled_nodes;
-  copy_plan_estimates(*input, plan);
+  plan.startup_cost = input->startup_cost;
+  plan.total_cost = input->total_cost;
+  plan.plan_rows = input->plan_rows;
+  plan.plan_width = input->plan_width;
   plan.extParam = bms_copy(input->extParam);
   plan.allParam = bms_copy(input->allParam);
   plan.lefttree = input;
@@ -158,46 +159,12 @@ List* list_outer_parameters(Plan* plan) {
                              : parameters;
 }
 
-/// True if `plan` reads all of its input before it returns a row.
-bool is_blocking(Plan* plan) {
-  if (!IsA(plan, Agg)) return IsA(plan, Sort) || IsA(plan, Hash);
-  const AggStrategy strategy = castNode(Agg, plan)->aggstrategy;
-  return strategy == AGG_PLAIN || strategy == AGG_HASHED;
-}
-
-/// True if computing more rows of `plan` may raise an error or never end. The rows of a Nyala table
-/// have no order, so any of them might have been needed.
-bool can_later_row_fail(Plan* plan, const PlannedStmt& statement) {
-  if (plan == nullptr) return false;
-  check_stack_depth();
-  if (IsA(plan, CustomScan)) return can_later_row_fail(plan->lefttree, statement);
-  if (IsA(plan, RecursiveUnion) || can_expression_fail(plan->qual) ||
-      can_expression_fail(plan->targetlist)) {
-    return true;
-  }
-  if (IsA(plan, CteScan)) {
-    void* definition = list_nth(statement.subplans, castNode(CteScan, plan)->ctePlanId - 1);
-    return can_later_row_fail(static_cast<Plan*>(definition), statement);
-  }
-  foreach_ptr(Plan, child, is_blocking(plan) ? NIL : list_children(plan)) {
-    if (can_later_row_fail(child, statement)) return true;
-  }
-  return false;
-}
-
-/// Calls `visit` for the nodes of `plan`, children first. Its second argument is true if the node
-/// may stop before the end of its outer input, and `is_limited` if the consumer of `plan` may.
-void visit_nodes(Plan* plan, bool is_limited, absl::FunctionRef<void(Plan*, bool)> visit) {
+/// Calls `visit` for the nodes of `plan`, children first.
+void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit) {
   if (plan == nullptr) return;
   check_stack_depth();
-  is_limited = (is_limited || IsA(plan, Limit)) && !is_blocking(plan);
-  foreach_ptr(Plan, child, list_children(plan)) {
-    const bool needs_one_match = IsA(plan, NestLoop) && child == plan->righttree &&
-                                 (castNode(NestLoop, plan)->join.jointype == JOIN_SEMI ||
-                                  castNode(NestLoop, plan)->join.jointype == JOIN_ANTI);
-    visit_nodes(child, is_limited || needs_one_match, visit);
-  }
-  visit(plan, is_limited);
+  foreach_ptr(Plan, child, list_children(plan)) visit_nodes(child, visit);
+  visit(plan);
 }
 
 }  // namespace
@@ -207,34 +174,30 @@ const CustomScanMethods kReadAheadMethods = {
     .CreateCustomScanState = create_scan_state<ReadAheadState, kReadAheadExecutorMethods>};
 
 bool can_read_ahead(const Query* query) {
-  // The outputs of the statement are computed above all of its joins, except those of subqueries.
+  // The outputs of the statement are computed above all of its joins.
   Query inputs = *query;
-  if (!checkExprHasSubLink(reinterpret_cast<Node*>(query->targetList))) inputs.targetList = NIL;
+  inputs.targetList = NIL;
   return query->commandType == CMD_SELECT && query->rowMarks == NIL &&
          !contain_volatile_functions(reinterpret_cast<Node*>(&inputs));
 }
 
-void add_read_ahead_nodes(PlannedStmt* statement, bool is_cursor) {
+void add_read_ahead_nodes(PlannedStmt* statement) {
   if (statement->paramExecTypes == NIL || statement->rowMarks != NIL) return;
-  const auto visit_plans = [&](absl::FunctionRef<void(Plan*, bool)> visit) {
-    visit_nodes(statement->planTree, is_cursor, visit);
-    foreach_ptr(Plan, plan, statement->subplans) visit_nodes(plan, true, visit);
-  };
+  List* const plans = lcons(statement->planTree, list_copy(statement->subplans));
   Bitmapset* scan_parameters = nullptr;
-  const auto collect_parameters = [&](Plan* plan, bool /*is_limited*/) {
+  const auto collect_parameters = [&](Plan* plan) {
     if (!IsA(plan, CustomScan)) return;
     const CustomScanMethods* methods = castNode(CustomScan, plan)->methods;
     if (methods != &kRowScanMethods && methods != &kAggregateScanMethods) return;
     scan_parameters = bms_add_members(scan_parameters, plan->extParam);
   };
-  const auto add_node = [&](Plan* plan, bool is_limited) {
+  const auto add_node = [&](Plan* plan) {
     List* parameters = list_outer_parameters(plan);
     if (!sets_parameter(parameters, scan_parameters)) return;
-    if (is_limited && can_later_row_fail(plan->lefttree, *statement)) return;
     plan->lefttree = make_read_ahead_node(plan->lefttree, parameters);
   };
-  visit_plans(collect_parameters);
-  visit_plans(add_node);
+  foreach_ptr(Plan, plan, plans) visit_nodes(plan, collect_parameters);
+  foreach_ptr(Plan, plan, plans) visit_nodes(plan, add_node);
 }
 
 }  // namespace nyala

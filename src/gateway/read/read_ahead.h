@@ -15,7 +15,7 @@ extern const CustomScanMethods kReadAheadMethods;
 bool can_read_ahead(const Query* query);
 
 /// Adds the node below each join and aggregation that passes a parameter to a scan of a Nyala
-/// table, unless a row that the statement does not need could fail. Requires PostgreSQL mode.
-void add_read_ahead_nodes(PlannedStmt* statement, bool is_cursor);
+/// table. Requires PostgreSQL mode.
+void add_read_ahead_nodes(PlannedStmt* statement);
 
 }  // namespace nyala

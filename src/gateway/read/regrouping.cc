@@ -135,11 +135,9 @@ Path* make_second_level(PlannerInfo* root, const Grouping& grouping, Path* input
                          grouping_is_hashable(grouping.processed_clauses);
   const AggStrategy strategy =
       is_hashed ? AGG_HASHED : (grouping.clauses != NIL ? AGG_SORTED : AGG_PLAIN);
-  // The estimate is often a group per row, and the executor would clear a hash table of that size.
-  constexpr double kMaxInitialGroupCount = 4096;
   return &create_agg_path(root, parent, is_hashed ? input : sort_input(), target, strategy,
                           AGGSPLIT_SIMPLE, grouping.processed_clauses, having_conditions, &costs,
-                          std::min(grouping.fallback->rows, kMaxInitialGroupCount))
+                          grouping.fallback->rows)
               ->path;
 }
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "exec/plan/key_selection.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/key_selection.h"
+#include "exec/plan_validation.h"
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -24,7 +24,6 @@ constexpr size_t kMinKeyListLength = 16;
 
 bool prefers_followers = false;
 bool allows_scan_cache = true;
-int exchange_threshold = static_cast<int>(ScanOptions().exchange_threshold);
 
 /// True for an AND that equates each key column with a constant, and does nothing else.
 bool is_key_equality(const Expression& predicate, const Schema& schema) {
@@ -45,16 +44,9 @@ bool is_key_list(const Expression& predicate, const Schema& schema) {
                              [&](const Expression& term) { return is_key_equality(term, schema); });
 }
 
-/// Returns the conjuncts of `filter` that the servers can apply below a PendingScan. They read one
-/// copy of each row, and must not fail on a row that the transaction has replaced.
-Expression make_stored_row_filter(const Expression& filter) {
-  if (filter.kind == ExpressionKind::kAnd) {
-    std::vector<Expression> conjuncts;
-    std::ranges::transform(filter.arguments, std::back_inserter(conjuncts), make_stored_row_filter);
-    return combine_predicates(ExpressionKind::kAnd, std::move(conjuncts));
-  }
-  const bool is_applicable = get_error_risk(filter) == ErrorRisk::kNone && !uses_copy_index(filter);
-  return is_applicable ? filter : make_boolean(true);
+bool uses_copy_index(const Expression& expression) {
+  return expression.kind == ExpressionKind::kCopyIndex ||
+         std::ranges::any_of(expression.arguments, uses_copy_index);
 }
 
 }  // namespace
@@ -73,9 +65,7 @@ double RemoteScan::estimate_row_count() const { return get_row_count_estimate(re
 
 ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
   runtime_values_.clear_values();
-  probed_conditions_.reset();
-  source_.reset();
-  estimated_match_count_ = 1000.0 * description.estimated_kilorows;
+  unmatched_conditions_.reset();
   ExpressionTranslator translator(description.relation_index,
                                   [this](int index) { return runtime_values_.read_value(index); });
   if (runtime_values_.has_pending_subquery()) {
@@ -88,7 +78,7 @@ ExpressionTranslator RemoteScan::make_translator(const ScanDescription& descript
 
 bool RemoteScan::probe_for_row(std::vector<Expression> conditions) {
   if (conditions.empty() && is_known_nonempty_) return true;
-  if (conditions == probed_conditions_) return has_probed_row_;
+  if (conditions == unmatched_conditions_) return false;
   ScanPlan plan{.limit = 1};
   if (std::ranges::any_of(conditions, uses_copy_index)) {
     // Only an aggregation has copies. It has one group if a row matches, and otherwise none.
@@ -102,18 +92,10 @@ bool RemoteScan::probe_for_row(std::vector<Expression> conditions) {
   stop_scan();
   received_row_count_ = row_count;
   require_support(batch || !is_evaluation_error(batch.error()));
-  has_probed_row_ = get_or_throw(std::move(batch)).has_value();
-  is_known_nonempty_ |= has_probed_row_;
-  probed_conditions_ = std::move(conditions);
-  return has_probed_row_;
-}
-
-DistributedPlan RemoteScan::copy_source() const {
-  if (source_) return *source_;
-  const CommandId command_id = node_.ss.ps.state->es_snapshot->curcid;
-  get_transaction().report_table_use(relation_, command_id);
-  require_support(table_ != nullptr && !has_pending_changes(relation_, command_id));
-  return {.table = table_, .estimated_row_count = estimated_match_count_};
+  const bool has_row = get_or_throw(std::move(batch)).has_value();
+  is_known_nonempty_ |= has_row;
+  if (!has_row) unmatched_conditions_ = std::move(conditions);
+  return has_row;
 }
 
 void RemoteScan::start_scan(ScanPlan plan) {
@@ -124,13 +106,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   if (table_) set_snapshot_options(statement, options);
   is_incremental_ = options.is_incremental;
   if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
-  options.exchange_threshold = exchange_threshold;
   plan.allows_scan_cache = allows_scan_cache;
-  if (source_) {
-    scanner_ = get_backend_client().open_scanner(complete_plan(*source_, std::move(plan)),
-                                                 std::move(options));
-    return;
-  }
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);
   if (has_pending_changes(relation_, command_id)) {
@@ -139,9 +115,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
       options.snapshot = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1}));
       adopt_scan_timestamp(statement, options.snapshot->timestamp);
     }
-    pending_scan_ = std::make_unique<PendingScan>(relation_, command_id, plan,
-                                                  plan.filter.transform(make_stored_row_filter),
-                                                  options.snapshot);
+    pending_scan_ = std::make_unique<PendingScan>(relation_, command_id, plan, options.snapshot);
     return;
   }
   is_choosing_snapshot_ = !options.snapshot;
@@ -210,44 +184,11 @@ void define_scan_settings() {
   DefineCustomBoolVariable("nyala.scan_cache",
                            "Lets tablet servers reuse the aggregates of unchanged blocks.", nullptr,
                            &allows_scan_cache, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
-  DefineCustomIntVariable(
-      "nyala.exchange_threshold",
-      "The number of groups above which tablet servers exchange them by hash.",
-      "A joined input or a subquery stays on the servers from a sixteenth of it.",
-      &exchange_threshold, exchange_threshold, 0, INT_MAX, PGC_USERSET, GUC_EXPLAIN, nullptr,
-      nullptr, nullptr);
 }
-
-int get_max_gateway_row_count() { return exchange_threshold / 16; }
 
 bool is_evaluation_error(const Error& error) {
   return error.code == ErrorCode::kNumericOverflow || error.code == ErrorCode::kDivisionByZero ||
          error.code == ErrorCode::kDatetimeOverflow || error.code == ErrorCode::kLimitExceeded;
-}
-
-std::vector<Expression> translate_filters(const ScanDescription& description,
-                                          ExpressionTranslator& translator) {
-  std::vector<Expression> conjuncts;
-  foreach_ptr(Node, filter, description.filters) {
-    const Expression& conjunct =
-        conjuncts.emplace_back(translator.translate_expression(filter).value);
-    translator.add_guard(ExpressionTranslator::GuardKind::kTrue, conjunct);
-    if (is_constant(conjunct) && conjunct != make_boolean(true)) break;
-  }
-  return conjuncts;
-}
-
-DistributedPlan complete_plan(DistributedPlan source, ScanPlan plan) {
-  if (source.input != nullptr) {
-    // set_filter expresses a false filter as an empty list of keys, which only a table has.
-    const bool can_match = !std::exchange(plan.keys, std::nullopt);
-    plan.filter = combine_predicates(
-        ExpressionKind::kAnd,
-        make_arguments(make_boolean(can_match), source.plan.filter.value_or(make_boolean(true)),
-                       plan.filter.value_or(make_boolean(true))));
-  }
-  source.plan = std::move(plan);
-  return source;
 }
 
 void set_filter(ScanPlan& plan, std::vector<Expression> conjuncts, const Schema& schema) {
@@ -291,33 +232,20 @@ void explain_execution(const RemoteScan& scan, uint64_t fallback_count, ExplainS
     ExplainPropertyUInteger("Requests", nullptr, scan.get_request_count(), output);
   }
   if (fallback_count != 0) ExplainPropertyUInteger("Fallbacks", nullptr, fallback_count, output);
-  if (const ExchangeSummary& exchange = scan.get_timing().exchange; exchange.stage_count != 0) {
-    ExplainPropertyUInteger("Stages", nullptr, exchange.stage_count, output);
-    ExplainPropertyUInteger("Stage Output", "kB", exchange.output_bytes / 1024, output);
-  }
   if (!output->timing) return;
   const auto explain_time = [output](const char* label, Duration time) {
-    ExplainPropertyFloat(label, "ms", convert_to_milliseconds(time), 3, output);
+    ExplainPropertyFloat(label, "ms", std::chrono::duration<double, std::milli>(time).count(), 3,
+                         output);
   };
   const ScanTiming& timing = scan.get_timing();
   if (timing.snapshot_choice != Duration()) explain_time("Snapshot Choice", timing.snapshot_choice);
   if (timing.last_server.empty()) return;
   ExplainPropertyText("Last Server", timing.last_server.c_str(), output);
   explain_time("Earlier Attempts", timing.retry_delay);
-  explain_time("Snapshot Wait", timing.server.snapshot_wait);
-  explain_time("Queue Wait", timing.server.queue_wait);
-  explain_time("Scan Time", timing.server.scan_time);
-  explain_time("Response Wait", timing.response_wait);
+  explain_time("Snapshot Wait", timing.snapshot_wait);
+  explain_time("Queue Wait", timing.queue_wait);
+  explain_time("Scan Time", timing.scan_time);
   explain_time("Network Time", timing.network_time);
-  const ProcessDelays& delays = timing.server.delays;
-  for (const auto& [label, time] : {std::pair("Scan CPU", timing.server.cpu_time),
-                                    {"Page Loads", timing.server.page_load_time},
-                                    {"Loop Lag", delays.loop_lag},
-                                    {"WAL Sync", delays.sync_time},
-                                    {"CPU Wait", delays.cpu_wait},
-                                    {"Stolen CPU", delays.stolen_cpu}}) {
-    if (time != Duration() || output->format != EXPLAIN_FORMAT_TEXT) explain_time(label, time);
-  }
 }
 
 }  // namespace nyala

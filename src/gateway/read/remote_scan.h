@@ -6,7 +6,6 @@
 #include <optional>
 #include <vector>
 
-#include "client/distributed_plan.h"
 #include "client/scan.h"
 #include "gateway/read/expression_translator.h"
 #include "gateway/read/runtime_values.h"
@@ -39,12 +38,6 @@ class RemoteScan {
   /// Declares the ScanPlan::copy_count of the joins, which the translator's guards may refer to.
   void set_copy_count(uint32_t copy_count) { copy_count_ = copy_count; }
 
-  /// Returns the rows that scans read: the table, unless set_source has replaced it since
-  /// make_translator. Throws UnsupportedExpression if the servers lack this transaction's changes.
-  DistributedPlan copy_source() const;
-  /// Its ScanPlan may have a filter, which precedes that of each scan.
-  void set_source(DistributedPlan source) { source_ = std::move(source); }
-
   /// Ends the previous scan.
   void start_scan(ScanPlan plan);
   /// Returns nothing at the end of the scan, and when none was started.
@@ -63,13 +56,10 @@ class RemoteScan {
   /// Null if this transaction created or truncated the table.
   TableHandle table_;
   RuntimeValues runtime_values_;
-  /// The last probe of this execution, and whether it found a row.
-  std::optional<std::vector<Expression>> probed_conditions_;
-  bool has_probed_row_ = false;
+  /// The last probe of this execution that found no row.
+  std::optional<std::vector<Expression>> unmatched_conditions_;
   bool is_known_nonempty_ = false;
   uint32_t copy_count_ = 1;
-  double estimated_match_count_ = 0;
-  std::optional<DistributedPlan> source_;
   /// At most one is set.
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;
@@ -83,23 +73,14 @@ class RemoteScan {
 /// `rows` has the column types of `batch`, or no rows.
 void append_rows(ColumnBatch& rows, ColumnBatch batch);
 
-/// Defines nyala.prefer_followers, nyala.scan_cache and nyala.exchange_threshold. Requires
-/// PostgreSQL mode.
+/// Defines nyala.prefer_followers and nyala.scan_cache. Requires PostgreSQL mode.
 void define_scan_settings();
-/// An input with more rows should stay on the tablet servers.
-int get_max_gateway_row_count();
 
 /// True if the plan, and not the cluster, caused the error, so that PostgreSQL may do better.
 bool is_evaluation_error(const Error& error);
 
-/// Returns the conjuncts of description.filters, and adds each as a guard.
-std::vector<Expression> translate_filters(const ScanDescription& description,
-                                          ExpressionTranslator& translator);
 /// Sets the filter of `plan`. A long list of composite keys becomes ScanPlan::keys instead.
 void set_filter(ScanPlan& plan, std::vector<Expression> conjuncts, const Schema& schema);
-
-/// Returns `plan` over the rows of `source`, which is a result of RemoteScan::copy_source.
-DistributedPlan complete_plan(DistributedPlan source, ScanPlan plan);
 
 /// Returns LIMIT + OFFSET, or nothing if the description has none or it is not worth pushing.
 std::optional<uint64_t> find_row_limit(const ScanDescription& description,

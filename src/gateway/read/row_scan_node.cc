@@ -29,10 +29,6 @@ constexpr size_t kMaxSpeculativeBytes = 64 << 20;
 /// fail.
 constexpr size_t kMaxCursorSpeculativeBytes = 64 << 10;
 
-/// With this limit, the client needs no row stream, which a server reads with only one thread.
-constexpr uint64_t kFewRowsLimit = 4096;
-constexpr double kMinParallelRowCount = 100'000;
-
 enum class BufferOutcome : uint8_t { kComplete, kTooLarge, kFailed };
 
 struct RowRequest {
@@ -61,8 +57,6 @@ class RowScan {
   void stop_scan();
   void record_changed_parameters() { lookups_.record_changed_parameters(); }
 
-  DistributedPlan translate_scan();
-
   bool has_buffered_row() const { return rows_.has_row(); }
   /// Returns false at the end of the scan.
   bool load_batch();
@@ -77,13 +71,11 @@ class RowScan {
   void announce_buffered_rows();
   RowRequest make_request(ExpressionTranslator& translator, bool allows_speculation);
   void add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
-                 RowRequest& request);
+                 RowRequest& request) const;
   void select_columns(List* local_conditions, ScanPlan& plan);
   void complete_lookup_request(LookupCache::Request& request);
   void set_local_conditions(bool has_all_filters);
   void send_request(RowRequest request);
-  /// Returns false unless few rows were expected, and all have been buffered.
-  bool try_read_few_rows(const RowRequest& request);
   /// Returns false if the scan must be repeated without its speculative parts.
   bool send_speculative_request(RowRequest request);
   BufferOutcome buffer_all_batches(size_t max_bytes);
@@ -144,7 +136,6 @@ void RowScan::start_scan() {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   RowRequest request = make_request(translator, true);
-  if (try_read_few_rows(request)) return;
   if (!request.is_speculative) return send_request(std::move(request));
   if (send_speculative_request(std::move(request))) return;
   speculative_batches_.clear();
@@ -189,25 +180,16 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
   return request;
 }
 
-DistributedPlan RowScan::translate_scan() {
-  require_support(plan_.scan.plan.qual == NIL);
-  const TupleMemoryScope memory_scope(node_);
-  ExpressionTranslator translator = remote_.make_translator(description_);
-  DistributedPlan rows = remote_.copy_source();
-  set_filter(rows.plan, translate_filters(description_, translator), remote_.get_schema());
-  return rows;
-}
-
 /// Changes nothing if a part of the limit cannot be pushed.
 void RowScan::add_limit(ExpressionTranslator& translator, std::vector<Expression>& conjuncts,
-                        RowRequest& request) {
+                        RowRequest& request) const {
   std::optional<uint64_t> limit;
   std::vector<Expression> join_filters;
   std::vector<Expression> sort_keys;
   try {
     limit = find_row_limit(description_, translator);
     if (!limit) return;
-    join_filters = translate_joined_inputs(node_, description_, translator, remote_, 1).filters;
+    join_filters = translate_joined_inputs(node_, description_, translator, 1).filters;
     foreach_ptr(Node, filter, description_.join_filters) {
       join_filters.push_back(translator.translate_expression(filter).value);
     }
@@ -285,27 +267,6 @@ void RowScan::send_request(RowRequest request) {
   if (!request.has_all_filters) ++fallback_count_;
   set_local_conditions(request.has_all_filters);
   remote_.start_scan(std::move(request.plan));
-}
-
-bool RowScan::try_read_few_rows(const RowRequest& request) {
-  // The planner expects a single row only of a lookup by key, which needs no stream either.
-  const double expected_count = plan_.scan.plan.plan_rows;
-  const bool expects_few_rows =
-      description_.group_limit != 0 || (expected_count > 1 && expected_count < kFewRowsLimit);
-  if (!expects_few_rows || request.plan.limit || request.plan.keys || !request.has_all_filters ||
-      plan_.scan.plan.qual != NIL || remote_.estimate_row_count() < kMinParallelRowCount) {
-    return false;
-  }
-  RowRequest limited = request;
-  limited.plan.limit = kFewRowsLimit;
-  const uint64_t initial_count = remote_.get_received_row_count();
-  send_request(std::move(limited));
-  if (buffer_all_batches(kMaxSpeculativeBytes) == BufferOutcome::kComplete &&
-      remote_.get_received_row_count() - initial_count < kFewRowsLimit) {
-    return true;
-  }
-  speculative_batches_.clear();
-  return false;
 }
 
 bool RowScan::send_speculative_request(RowRequest request) {
@@ -419,10 +380,6 @@ const CustomExecMethods kRowExecutorMethods = {.CustomName = "NyalaScan",
                                                .ExplainCustomScan = explain_row_scan};
 
 }  // namespace
-
-DistributedPlan translate_row_scan(CustomScanState& node) {
-  return get_row_scan(&node)->translate_scan();
-}
 
 const CustomScanMethods kRowScanMethods = {
     .CustomName = "NyalaScan",

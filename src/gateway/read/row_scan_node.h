@@ -6,14 +6,10 @@
 // custom_plans are the joined inputs.
 #pragma once
 
-#include "client/distributed_plan.h"
 #include "gateway/postgres.h"
 
 namespace nyala {
 
 extern const CustomScanMethods kRowScanMethods;
-
-/// Returns the table and the filter of a node. Throws UnsupportedExpression. Requires C++ mode.
-DistributedPlan translate_row_scan(CustomScanState& node);
 
 }  // namespace nyala

@@ -1,6 +1,5 @@
 #include "gateway/read/scan_description.h"
 
-#include <algorithm>
 #include <array>
 
 extern "C" {
@@ -20,19 +19,15 @@ constexpr std::array kIntegerFields = {
     &ScanDescription::relation_index,       &ScanDescription::first_relation_index,
     &ScanDescription::ordered_filter_count, &ScanDescription::is_grouped,
     &ScanDescription::is_regrouped,         &ScanDescription::has_security_order,
-    &ScanDescription::group_limit,          &ScanDescription::security_filter_count,
-    &ScanDescription::estimated_kilorows};
+    &ScanDescription::group_limit,          &ScanDescription::security_filter_count};
 constexpr std::array kExpressionFields = {
-    &ScanDescription::filters,        &ScanDescription::group_keys,
-    &ScanDescription::aggregates,     &ScanDescription::join_keys,
-    &ScanDescription::limits,         &ScanDescription::sort_keys,
-    &ScanDescription::join_filters,   &ScanDescription::group_filters,
-    &ScanDescription::join_conditions};
+    &ScanDescription::filters,      &ScanDescription::group_keys,   &ScanDescription::aggregates,
+    &ScanDescription::join_keys,    &ScanDescription::limits,       &ScanDescription::sort_keys,
+    &ScanDescription::join_filters, &ScanDescription::group_filters};
 constexpr std::array kOtherListFields = {
     &ScanDescription::columns,      &ScanDescription::join_types,
     &ScanDescription::joined_keys,  &ScanDescription::joined_outputs,
-    &ScanDescription::sort_options, &ScanDescription::sort_outputs,
-    &ScanDescription::join_methods, &ScanDescription::source_outputs};
+    &ScanDescription::sort_options, &ScanDescription::sort_outputs};
 
 struct DependencyContext {
   const Bitmapset* scanned = nullptr;
@@ -69,12 +64,6 @@ bool depends_on_row(Node* node, DependencyContext* context) {
       break;
   }
   return expression_tree_walker(node, depends_on_row, context);
-}
-
-bool contains_column(Node* node, const Var* column) {
-  return node != nullptr &&
-         (is_same_column(node, *column) ||
-          expression_tree_walker(node, contains_column, const_cast<Var*>(column)));
 }
 
 struct ExtractionContext {
@@ -160,12 +149,7 @@ List* format_joins(const ScanDescription& description, const ExpressionPrinter& 
                             printer.format_expression(key),
                             printer.format_expression(list_nth(joined_keys, key_index)));
     }
-    foreach_ptr(Node, condition, list_nth_node(List, description.join_conditions, index)) {
-      equalities = psprintf("%s AND %s", equalities, printer.format_expression(condition));
-    }
-    const bool is_distributed = list_nth_int(description.join_methods, index) == kDistributedJoin;
-    texts = lappend(texts, psprintf("%s%s (%s)", is_distributed ? "Distributed " : "",
-                                    get_join_name(type), equalities));
+    texts = lappend(texts, psprintf("%s (%s)", get_join_name(type), equalities));
   }
   return texts;
 }
@@ -185,13 +169,6 @@ List* format_sort_keys(const ScanDescription& description, const ExpressionPrint
 }
 
 }  // namespace
-
-bool has_percentile(const ScanDescription& description) {
-  foreach_node(Aggref, call, description.aggregates) {
-    if (call->aggdirectargs != NIL) return true;
-  }
-  return false;
-}
 
 bool is_runtime_value(Node* expression, const Bitmapset* scanned) {
   DependencyContext context{.scanned = scanned};
@@ -216,12 +193,6 @@ bool contains_subquery_result(void* expression, PlannerInfo* root) {
     }
   }
   return false;
-}
-
-bool is_column_used(const ScanDescription& description, const Var& column) {
-  return std::ranges::any_of(kExpressionFields, [&](const auto field) {
-    return contains_column(reinterpret_cast<Node*>(description.*field), &column);
-  });
 }
 
 int get_placeholder_index(const Node* node) {

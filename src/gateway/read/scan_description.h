@@ -14,24 +14,10 @@ namespace nyala {
 inline constexpr int kSortDescending = 1;
 inline constexpr int kSortNullsFirst = 2;
 
-enum JoinMethod : uint8_t {
-  /// The gateway reads the input, and sends its rows as lookup tables.
-  kLookupJoin,
-  /// The same, unless the input turns out to be large.
-  kAdaptiveJoin,
-  /// The tablet servers read the input themselves.
-  kDistributedJoin,
-};
-
 /// Vars keep the range table indexes of their query level: the planner does not renumber them.
 struct ScanDescription {
-  /// The range table index of the Nyala relation. An aggregation of a subquery has 0, and the
-  /// subquery is the child after the joined inputs.
+  /// The range table index of the Nyala relation.
   int relation_index = 0;
-  /// The target list of that child.
-  List* source_outputs = NIL;
-  /// The estimated rows of the relation that pass its conditions, in thousands.
-  int estimated_kilorows = 0;
   /// The least range table index of the node, which reveals how the planner renumbered them.
   int first_relation_index = 0;
 
@@ -64,9 +50,6 @@ struct ScanDescription {
   List* join_keys = NIL;
   List* joined_keys = NIL;
   List* joined_outputs = NIL;
-  /// Likewise: the JoinMethod, and the List of further conditions for a pair of rows to match.
-  List* join_methods = NIL;
-  List* join_conditions = NIL;
   /// A row scan applies joins, and these conditions on the joined rows, only to apply its limit.
   /// PostgreSQL's own join remains above it.
   List* join_filters = NIL;
@@ -83,8 +66,6 @@ struct ScanDescription {
   List* sort_outputs = NIL;
 };
 
-bool has_percentile(const ScanDescription& description);
-
 /// True if `expression` has one value during a scan of the relations `scanned`.
 bool is_runtime_value(Node* expression, const Bitmapset* scanned);
 
@@ -94,14 +75,6 @@ Node* extract_runtime_values(Node* expression, const Bitmapset* scanned, List** 
 
 /// True if `expression` uses the result of an uncorrelated subquery of this or an outer query.
 bool contains_subquery_result(void* expression, PlannerInfo* root);
-
-/// True if `node` is a Var for `column`, whichever outer joins can make them NULL.
-inline bool is_same_column(const Node* node, const Var& column) {
-  const auto* other = reinterpret_cast<const Var*>(node);
-  return IsA(node, Var) && other->varno == column.varno && other->varattno == column.varattno;
-}
-/// True if an expression of `description` reads `column`.
-bool is_column_used(const ScanDescription& description, const Var& column);
 
 /// Returns the index in the runtime values if `node` is a placeholder, and otherwise -1.
 int get_placeholder_index(const Node* node);

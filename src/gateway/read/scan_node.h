@@ -27,13 +27,6 @@ Node* create_scan_state(CustomScan* /*plan*/) {
 /// The recheck callback of ExecScan. A row of a snapshot cannot have changed.
 inline bool accept_rechecked_row(ScanState* /*node*/, TupleTableSlot* /*slot*/) { return true; }
 
-inline void copy_plan_estimates(const Plan& source, Plan& destination) {
-  destination.startup_cost = source.startup_cost;
-  destination.total_cost = source.total_cost;
-  destination.plan_rows = source.plan_rows;
-  destination.plan_width = source.plan_width;
-}
-
 /// Initializes `plan` and appends it to the node's children. `flags` are the node's own.
 inline PlanState* initialize_child(CustomScanState& node, void* plan, int flags) {
   const int child_flags = flags & ~(EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD | EXEC_FLAG_MARK);

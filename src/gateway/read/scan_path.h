@@ -15,12 +15,8 @@ inline constexpr Cost kRoundTripCost = 20;
 inline constexpr Cost kRemoteRowCost = 0.0001;
 /// A row of a joined input, which is encoded and sent to every server.
 inline constexpr Cost kJoinedRowCost = 0.1;
-/// A row that the servers pass from one stage to the next.
-inline constexpr Cost kExchangedRowCost = 0.0005;
 /// One of many keys that share a round trip.
 inline constexpr Cost kBatchedKeyCost = 0.1;
-
-struct PushdownScope;
 
 struct ScanPath {
   CustomPath base;
@@ -30,16 +26,10 @@ struct ScanPath {
   /// For an aggregation: the expressions of the scan tuple, and the conditions checked on it.
   List* scan_expressions;
   List* local_conditions;
-  const PushdownScope* scope;
 };
 
 extern const CustomPathMethods kRowPathMethods;
 extern const CustomPathMethods kAggregatePathMethods;
-
-inline Path* skip_projections(Path* path) {
-  while (IsA(path, ProjectionPath)) path = castNode(ProjectionPath, path)->subpath;
-  return path;
-}
 
 inline ScanPath* make_scan_path(const CustomPathMethods& methods, RelOptInfo* parent,
                                 PathTarget* target) {

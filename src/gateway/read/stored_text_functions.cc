@@ -118,7 +118,10 @@ Expression ExpressionTranslator::translate_json(const void* expression) {
 std::optional<Expression> ExpressionTranslator::translate_json_operator(const OpExpr& operation) {
   if (operation.opfuncid == F_JSONB_OBJECT_FIELD_TEXT ||
       operation.opfuncid == F_JSONB_EXTRACT_PATH_TEXT) {
-    return make_node(kUnquoteJson, kTextType, translate_json_member(operation));
+    Expression member = translate_json_member(operation);
+    Expression has_no_text = make_predicate(kIn, make_arguments(member), {"", "null"});
+    return make_node(kCase, kTextType, std::move(has_no_text), make_constant(kTextType, {}),
+                     make_node(kUnquoteJson, kTextType, std::move(member)));
   }
   if (operation.opfuncid != F_JSONB_CONTAINS) return std::nullopt;
   const Expression json = translate_json(linitial(operation.args));

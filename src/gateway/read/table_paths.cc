@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "exec/block_cursor.h"
 #include "gateway/error_bridge.h"
 #include "gateway/read/join_analysis.h"
 #include "gateway/read/pushdown_scope.h"
@@ -22,7 +21,6 @@ extern "C" {
 #include <optimizer/restrictinfo.h>
 #include <parser/parse_relation.h>
 #include <parser/parsetree.h>
-#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -36,10 +34,7 @@ constexpr double kRowsPerPageEstimate = 100;
 constexpr double kMinFilteredRowEstimate = 100;
 
 const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
-  foreach_node(IndexOptInfo, index, table->indexlist) {
-    if (index->unique) return index;
-  }
-  return nullptr;
+  return table->indexlist != NIL ? linitial_node(IndexOptInfo, table->indexlist) : nullptr;
 }
 
 /// The members are offset by FirstLowInvalidHeapAttributeNumber.
@@ -58,7 +53,7 @@ Bitmapset* get_key_attributes(const IndexOptInfo& key, int column_count) {
   return attributes;
 }
 
-/// Returns the fraction of the table that the primary key leaves for `conditions`.
+/// Returns the fraction of the table that the servers examine for `conditions`.
 Selectivity estimate_key_selectivity(PlannerInfo* root, RelOptInfo* table, List* conditions) {
   List* key_conditions = NIL;
   bool restricts_first_column = false;
@@ -109,51 +104,12 @@ bool is_table_column(void* expression, const RelOptInfo* table) {
   return IsA(node, Var) && castNode(Var, node)->varno == static_cast<int>(table->relid);
 }
 
-/// True for an equality or an IN list of a column that has a secondary index.
-bool is_index_condition(const RestrictInfo* condition, const RelOptInfo* table) {
-  const Expr* clause = condition->clause;
-  const auto* list = reinterpret_cast<const ScalarArrayOpExpr*>(clause);
-  const auto* comparison = reinterpret_cast<const OpExpr*>(clause);
-  const bool is_list = IsA(clause, ScalarArrayOpExpr) && list->useOr;
-  if ((!is_list && !IsA(clause, OpExpr)) ||
-      get_oprrest(is_list ? list->opno : comparison->opno) != F_EQSEL) {
-    return false;
-  }
-  foreach_ptr(Node, operand, is_list ? list->args : comparison->args) {
-    if (!is_table_column(operand, table)) continue;
-    const Bitmapset* attribute = find_attributes(operand, table);
-    foreach_node(IndexOptInfo, index, table->indexlist) {
-      if (!index->unique && bms_overlap(attribute, get_key_attributes(*index, index->nkeycolumns)))
-        return bms_equal(attribute, find_attributes(clause, table));
-    }
-  }
-  return false;
-}
-
-/// Returns the fraction of the table that the servers examine for `conditions`.
-Selectivity estimate_examined_fraction(PlannerInfo* root, RelOptInfo* table, List* conditions) {
-  Selectivity fraction = estimate_key_selectivity(root, table, conditions);
-  foreach_node(RestrictInfo, condition, list_length(table->indexlist) > 1 ? conditions : NIL) {
-    if (!is_index_condition(condition, table)) continue;
-    // Each matching row may be in a block of its own.
-    fraction = std::min(
-        fraction,
-        kMaxBlockRows * clause_selectivity(root, reinterpret_cast<Node*>(condition),
-                                           static_cast<int>(table->relid), JOIN_INNER, nullptr));
-  }
-  return fraction;
-}
-
 /// Returns the number of outer rows that share a request, because a LookupCache can use one of
 /// `conditions` as its key.
 double estimate_batch_size(PlannerInfo* root, const RelOptInfo* table, List* conditions) {
   double row_count = 1;
   foreach_node(RestrictInfo, condition, conditions) {
-    // Self-join elimination turns a join's equality into a NullTest, and leaves its other fields.
-    if (!is_opclause(condition->clause) || !condition->can_join ||
-        condition->hashjoinoperator == InvalidOid) {
-      continue;
-    }
+    if (!condition->can_join || condition->hashjoinoperator == InvalidOid) continue;
     const List* operands = castNode(OpExpr, condition->clause)->args;
     const bool is_table_left = is_table_column(linitial(operands), table);
     if (!(is_table_left || is_table_column(lsecond(operands), table)) ||
@@ -202,7 +158,7 @@ void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids re
                                                    JOIN_INNER, nullptr);
   const double batch_size = options.can_read_ahead ? estimate_batch_size(root, table, pushed) : 1;
   const double examined_fraction =
-      std::min(estimate_examined_fraction(root, table, pushed), 1 / batch_size);
+      std::min(estimate_key_selectivity(root, table, pushed), 1 / batch_size);
   path.startup_cost =
       std::max(kRoundTripCost / batch_size, kBatchedKeyCost) + table->reltarget->cost.startup;
   path.total_cost = path.startup_cost + table->tuples * examined_fraction * kRemoteRowCost +

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "gateway/error_bridge.h"
-#include "gateway/read/regex_translation.h"
 
 extern "C" {
 #include <catalog/pg_collation.h>
@@ -92,16 +91,10 @@ class CaseMap {
   std::string all_targets_;
 };
 
-/// Requires the character classes and the case conversion of the default collation.
-void require_simple_unicode(Oid collation) {
-  require_support(collation != InvalidOid);
+const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
   const pg_locale_t locale = pg_call([&] { return pg_newlocale_from_collation(collation); });
   require_support(locale->provider == COLLPROVIDER_BUILTIN && !locale->ctype_is_c &&
                   !locale->info.builtin.casemap_full);
-}
-
-const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
-  require_simple_unicode(collation);
   if (conversion == CaseConversion::kUpper) {
     static const CaseMap upper_case(unicode_uppercase_simple);
     return upper_case;
@@ -110,21 +103,10 @@ const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
   return lower_case;
 }
 
-Expression make_regex_match(std::string_view name, Oid collation, Expression operand,
-                            const Expression& pattern) {
-  require_simple_unicode(collation);
-  if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
-  const std::u32string characters(std::from_range,
-                                  decode_characters(std::get<std::string>(pattern.values[0])));
-  Expression match = make_predicate(
-      ExpressionKind::kRegexMatch, make_arguments(std::move(operand)),
-      {translate_regular_expression(characters, /*ignores_case=*/name.ends_with('*'))});
-  return name.starts_with('!') ? negate_predicate(std::move(match)) : match;
-}
-
 }  // namespace
 
 Expression make_case_conversion(CaseConversion conversion, Oid collation, Expression text) {
+  require_support(collation != InvalidOid);
   return make_operation(ExpressionKind::kReplaceCharacters, kTextType,
                         make_arguments(std::move(text)),
                         get_case_map(conversion, collation).list_all_replacements());
@@ -132,14 +114,11 @@ Expression make_case_conversion(CaseConversion conversion, Oid collation, Expres
 
 Expression make_text_match(std::string_view name, Oid collation, CaseConversion conversion,
                            Expression operand, const Expression& pattern) {
-  require_support(is_text(operand.type) && is_constant(pattern));
-  if (name == "~" || name == "~*" || name == "!~" || name == "!~*") {
-    return make_regex_match(name, collation, std::move(operand), pattern);
-  }
   const bool is_negated = name == "!~~" || name == "!~~*" || name == "<>";
   const bool is_literal = name == "=" || name == "<>" || name == "^@";
   const bool ignores_case = name == "~~*" || name == "!~~*";
   require_support((is_literal || ignores_case || name == "~~" || name == "!~~") &&
+                  is_text(operand.type) && is_constant(pattern) &&
                   !(ignores_case && conversion == CaseConversion::kUpper));
   if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
   std::string text = std::get<std::string>(pattern.values[0]);

@@ -51,10 +51,8 @@ Query* find_aggregated_union(const Query* query) {
   const RangeTblEntry* input = rt_fetch(kInputIndex, query->rtable);
   if (input->rtekind != RTE_SUBQUERY || input->security_barrier) return nullptr;
   Query* operation = input->subquery;
-  // The planner omits unused aggregates, which may fail, only from a union that it can flatten.
-  const bool is_plain = operation->setOperations != nullptr && operation->cteList == NIL &&
-                        operation->sortClause == NIL && operation->limitCount == nullptr &&
-                        operation->limitOffset == nullptr &&
+  const bool is_plain = operation->setOperations != nullptr && operation->sortClause == NIL &&
+                        operation->limitCount == nullptr && operation->limitOffset == nullptr &&
                         is_plain_union(operation->setOperations, operation);
   return is_plain && reads_nyala_table(reinterpret_cast<Node*>(operation), nullptr) ? operation
                                                                                     : nullptr;

@@ -68,36 +68,15 @@ CommitResult get_commit_result(Result<CommitResult> result) {
                  .hint = "Repeating an upsert is safe; repeating an increment is not."};
 }
 
-bool has_conditional_results(const WriteChunk* chunk) {
-  return chunk->options.has_conditional_results;
-}
-
-CommitOutcomes summarize_outcomes(std::span<const WriteChunk* const> chunks,
-                                  const CommitResult& result) {
-  CommitOutcomes summary{result.outcome_counts.get_applied_count()};
-  size_t first_row = 0;
-  for (const WriteChunk* chunk : chunks) {
-    for (size_t row = 0; has_conditional_results(chunk) && row < chunk->row_count; ++row) {
-      summary.is_applied.push_back(is_applied(result.outcomes[first_row + row]));
-    }
-    first_row += chunk->row_count;
-  }
-  return summary;
-}
-
 /// Follows the tables to new tablets, where the checks apply just as well. DDL is sent only once.
 CommitResult send_commit(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
                          DdlCommit ddl, bool reserves_rejected_keys) {
   const int max_attempt_count = ddl.decide_in_catalog ? 1 : kMaxRouteAttemptCount;
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
-  for (const auto& [relation_id, schema] : ddl.changed_schemas) {
-    cluster_transaction->change_columns(ddl.write_targets.at(relation_id), schema);
-  }
   for (int attempt_count = 1;; ++attempt_count) {
     Result<CommitResult> result =
         send_chunks(buffer, chunks, ddl.write_targets,
                     {.timeout = get_commit_timeout(),
-                     .reports_row_outcomes = std::ranges::any_of(chunks, has_conditional_results),
                      .reserves_rejected_keys = reserves_rejected_keys,
                      .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr)});
     if (!is_outdated_route(result) || attempt_count == max_attempt_count) {
@@ -118,8 +97,8 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome) {
 
 }  // namespace
 
-std::optional<CommitOutcomes> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                                bool reserves_rejected_keys) {
+std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
+                                          bool reserves_rejected_keys) {
   wait_for_visible_ddl();
   if (cluster_transaction == nullptr) {
     cluster_transaction = get_backend_client().create_transaction().release();
@@ -139,7 +118,7 @@ std::optional<CommitOutcomes> commit_atomically(WriteBuffer& buffer, DdlCommit d
     return std::nullopt;
   }
   record_commit_timestamp(result.commit_timestamp);
-  return summarize_outcomes(chunks, result);
+  return result.outcome_counts.get_applied_count();
 }
 
 void release_reserved_keys() {

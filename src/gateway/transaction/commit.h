@@ -9,18 +9,11 @@
 
 namespace nyala {
 
-struct CommitOutcomes {
-  /// The number of operations that changed a row.
-  uint64_t applied_count = 0;
-  /// Whether each operation with ChunkOptions::has_conditional_results did.
-  std::vector<bool> is_applied;
-};
-
-/// Returns nothing after a conflict: a row no
+/// Returns the number of operations that changed a row, or nothing after a conflict: a row no
 /// longer has the outcome or the values that the transaction saw. An exception means no effect,
 /// unless its SQLSTATE is 40003. For `reserves_rejected_keys` see CommitOptions.
-std::optional<CommitOutcomes> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                                bool reserves_rejected_keys);
+std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
+                                          bool reserves_rejected_keys);
 
 /// Releases the keys that the last conflict reserved. Raises no error.
 void release_reserved_keys();

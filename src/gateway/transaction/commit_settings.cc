@@ -4,7 +4,6 @@
 #include <climits>
 
 #include "client/transaction.h"
-#include "gateway/backend_client.h"
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -22,24 +21,12 @@ char* last_commit_timestamp_setting = nullptr;
 Timestamp last_commit_timestamp;
 char* conflict_count_setting = nullptr;
 uint64_t conflict_count = 0;
-char* commit_retry_count_setting = nullptr;
-char* call_count_setting = nullptr;
 
 const char* show_last_commit_timestamp() {
   return psprintf(UINT64_FORMAT, last_commit_timestamp.value);
 }
 
-ClientStatistics get_statistics() {
-  return cpp_call([] { return get_backend_client().get_async_client().get_statistics(); });
-}
-
 const char* show_conflict_count() { return psprintf(UINT64_FORMAT, conflict_count); }
-
-const char* show_commit_retry_count() {
-  return psprintf(UINT64_FORMAT, get_statistics().commit_retry_count);
-}
-
-const char* show_call_count() { return psprintf(UINT64_FORMAT, get_statistics().call_count); }
 
 }  // namespace
 
@@ -63,15 +50,6 @@ void define_commit_settings() {
                              "The number of this session's commits that a conflict has aborted.",
                              nullptr, &conflict_count_setting, "0", PGC_INTERNAL, kReadOnlyFlags,
                              nullptr, nullptr, show_conflict_count);
-  DefineCustomStringVariable("nyala.commit_retry_count",
-                             "The number of times that this session's commits repeated their vote.",
-                             nullptr, &commit_retry_count_setting, "0", PGC_INTERNAL,
-                             kReadOnlyFlags | GUC_NO_SHOW_ALL, nullptr, nullptr,
-                             show_commit_retry_count);
-  DefineCustomStringVariable("nyala.call_count",
-                             "The number of this session's calls to tablet servers.", nullptr,
-                             &call_count_setting, "0", PGC_INTERNAL,
-                             kReadOnlyFlags | GUC_NO_SHOW_ALL, nullptr, nullptr, show_call_count);
 }
 
 Duration get_commit_timeout() {

@@ -10,7 +10,6 @@
 
 extern "C" {
 #include <commands/tablecmds.h>
-#include <mb/pg_wchar.h>
 }
 
 namespace nyala {
@@ -43,67 +42,47 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   is_retriable_ = true;
   sole_write_ = sole_write;
   has_conflict_ = false;
-  conditional_result_indexes_.clear();
-}
-
-// A skipped row must not fail the conversion to the client's encoding.
-bool GatewayTransaction::allows_conditional_results() const {
-  return is_atomic_commit_enabled() && !has_too_many_results_ &&
-         pg_get_client_encoding() == GetDatabaseEncoding();
 }
 
 void GatewayTransaction::end_attempts() {
   is_retriable_ = false;
   sole_write_ = nullptr;
-  has_too_many_results_ = false;
-  conditional_result_indexes_ = std::vector<uint64_t>();
   if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
 
-std::optional<CommitOutcomes> GatewayTransaction::send_changes() {
+std::optional<uint64_t> GatewayTransaction::send_changes() {
   pg_call([] {
     CHECK_FOR_INTERRUPTS();
     check_notification_queue();
   });
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
-    ++commit_count_;
-    return CommitOutcomes{commit_per_row(writes_)};
+    return commit_per_row(writes_);
   }
-  DdlCommit ddl = has_ddl ? ddl_.prepare_commit() : DdlCommit{};
-  if (!ddl.decide_in_catalog && writes_.is_empty()) return CommitOutcomes{};
+  DdlCommit ddl;
+  try {
+    if (has_ddl) ddl = ddl_.prepare_commit();
+  } catch (const SqlError& error) {
+    has_conflict_ = is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE;
+    throw;
+  }
+  if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
   const bool can_retry = is_retriable_ && !has_ddl;
-  std::optional<CommitOutcomes> outcomes = commit_atomically(writes_, std::move(ddl), can_retry);
-  has_conflict_ = has_reserved_keys_ = can_retry && !outcomes;
-  return outcomes;
+  const std::optional<uint64_t> applied_count =
+      commit_atomically(writes_, std::move(ddl), can_retry);
+  has_conflict_ = has_reserved_keys_ = can_retry && !applied_count;
+  return applied_count;
 }
 
-std::optional<SkippedWrites> GatewayTransaction::commit_statement() {
-  const bool has_ddl = ddl_.has_changes();
-  if (has_ddl && sole_write_ != nullptr) throw make_nested_write_error();
-  if (!has_changes()) return SkippedWrites{};
-  if (!conditional_result_indexes_.empty() && writes_.get_row_count() > kMaxReportedRowCount) {
-    has_too_many_results_ = true;
-    writes_.clear_writes();
-    return std::nullopt;
-  }
+std::optional<uint64_t> GatewayTransaction::commit_statement() {
+  if (ddl_.has_changes()) throw make_nested_write_error();
+  if (writes_.is_empty()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
-  const std::optional<CommitOutcomes> outcomes = send_changes();
+  const std::optional<uint64_t> applied_count = send_changes();
   writes_.clear_writes();
-  if (!outcomes) return std::nullopt;
-  ++commit_count_;
-  if (has_ddl) {
-    guard_.guard_local_commit();
-    ddl_.finish_commit();
-  }
+  if (!applied_count) return std::nullopt;
   guard_.guard_statement();
-  SkippedWrites skipped{operation_count - outcomes->applied_count};
-  for (size_t index = 0; index < conditional_result_indexes_.size(); ++index) {
-    if (!outcomes->is_applied[index]) {
-      skipped.result_indexes.push_back(conditional_result_indexes_[index]);
-    }
-  }
-  return skipped;
+  return operation_count - *applied_count;
 }
 
 void GatewayTransaction::commit_transaction() {
@@ -115,14 +94,11 @@ void GatewayTransaction::commit_transaction() {
   pg_call([] { PreCommit_on_commit_actions(); });
   const bool has_ddl = ddl_.has_changes();
   if (!send_changes()) throw make_conflict_error();
-  ++commit_count_;
   guard_.guard_local_commit();
   if (has_ddl) ddl_.finish_commit();
 }
 
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {
-  // They may have a column that the rollback removes.
-  if (ddl_.has_changes()) writes_.get_row_images().discard_images(0);
   ddl_.discard_subtransaction(subtransaction_id);
   writes_.discard_subtransaction(subtransaction_id);
 }
@@ -131,7 +107,6 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
   snapshots_ = {};
-  commit_count_ += is_committed;
   is_retriable_ = false;
   if (std::exchange(is_guard_extended_, false) && is_committed) {
     guard_.guard_statement();

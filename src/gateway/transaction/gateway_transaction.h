@@ -8,7 +8,6 @@
 #include <optional>
 #include <vector>
 
-#include "gateway/transaction/commit.h"
 #include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
 #include "gateway/transaction/write_buffer.h"
@@ -35,13 +34,6 @@ class RunningWrite {
   ~RunningWrite() = default;
 };
 
-/// The buffered operations of a statement that changed no row.
-struct SkippedWrites {
-  uint64_t operation_count = 0;
-  /// The ascending indexes of the rows that RETURNING computed for them.
-  std::vector<uint64_t> result_indexes;
-};
-
 /// One per backend. PostgreSQL's transaction and savepoint callbacks reset it. The commit methods
 /// require C++ mode, and the others raise no error.
 class GatewayTransaction {
@@ -64,20 +56,14 @@ class GatewayTransaction {
   void end_attempts();
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_sole_write() const { return sole_write_; }
-  /// True if commit_statement can tell which operations of the sole write were skipped.
-  bool allows_conditional_results() const;
-  /// Names the row of RETURNING for the next operation with ChunkOptions::has_conditional_results.
-  void add_conditional_result(uint64_t index) { conditional_result_indexes_.push_back(index); }
   /// True if the attempt's commit has failed because of a conflict, and had no DDL.
   bool has_conflict() const { return has_conflict_; }
   /// True from the cluster's commit until the end of the local transaction.
   bool is_committed() const { return guard_.is_active(); }
-  /// Increases whenever some of the backend's work may have become permanent.
-  uint64_t get_commit_count() const { return commit_count_; }
 
-  /// Commits the changes of an attempt before its statement ends. Returns nothing after a
-  /// conflict. In both cases the buffer is then empty.
-  std::optional<SkippedWrites> commit_statement();
+  /// Commits the writes of an attempt before its statement ends. Returns the number of operations
+  /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
+  std::optional<uint64_t> commit_statement();
   /// Commits the writes and the DDL as part of PostgreSQL's commit.
   void commit_transaction();
   /// Declares that the statement continues after PostgreSQL's next commit, but only to end.
@@ -88,8 +74,8 @@ class GatewayTransaction {
   void end_transaction(bool is_committed);
 
  private:
-  /// Returns nothing after a conflict.
-  std::optional<CommitOutcomes> send_changes();
+  /// Returns the number of operations that changed a row, or nothing after a conflict.
+  std::optional<uint64_t> send_changes();
 
   PendingDdl& ddl_;
   WriteBuffer writes_;
@@ -97,12 +83,8 @@ class GatewayTransaction {
   std::vector<RunningWrite*> running_writes_;
   bool is_retriable_ = false;
   const PlannedStmt* sole_write_ = nullptr;
-  std::vector<uint64_t> conditional_result_indexes_;
-  /// An earlier attempt had more than kMaxReportedRowCount rows.
-  bool has_too_many_results_ = false;
   bool has_conflict_ = false;
   bool has_reserved_keys_ = false;
-  uint64_t commit_count_ = 0;
   CommitGuard guard_;
   bool is_guard_extended_ = false;
 };

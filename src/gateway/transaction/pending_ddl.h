@@ -16,9 +16,9 @@ struct PendingDefinition {
   bool is_changed = false;
   bool is_created = false;
   bool is_truncated = false;
+  /// It has added or dropped a column, or NOT NULL, which the tablets learn after the commit.
+  bool needs_new_tablet_schema = false;
   bool has_added_column = false;
-  /// Its buffered operations may use a column that the local catalog lacks.
-  bool has_dropped_written_column = false;
   bool has_added_range = false;
   bool has_dropped_range = false;
   /// Of a table that the transaction created.
@@ -31,8 +31,6 @@ struct DdlCommit {
   std::map<Oid, TableHandle> write_targets;
   /// See Transaction::remove_tablets.
   std::vector<TableHandle> participants;
-  /// For some of write_targets, the argument of Transaction::change_columns.
-  std::map<Oid, Schema> changed_schemas;
   CatalogDecider decide_in_catalog;
 };
 
@@ -48,8 +46,8 @@ class PendingDdl {
 
   /// Called once before the writes are sent, if there are changes. An error must mean no effect.
   virtual DdlCommit prepare_commit() = 0;
-  /// Called once the cluster has committed, before the local transaction does. Forgets the changes.
-  /// The client sees any error as SQLSTATE 40003.
+  /// Called once the cluster has committed, before the local transaction does. The client sees any
+  /// error as SQLSTATE 40003.
   virtual void finish_commit() = 0;
   /// Forgets what a subtransaction and all later ones recorded. Called with TopSubTransactionId
   /// when the transaction ends in any way. Raises no error.

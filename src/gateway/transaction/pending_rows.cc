@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "common/key_encoding.h"
-#include "exec/expression/row_evaluator.h"
 #include "exec/expression_builder.h"
+#include "exec/row_evaluator.h"
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "exec/expression_builder.h"
-#include "exec/plan/plan_validation.h"
+#include "exec/plan_validation.h"
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
 #include "gateway/transaction/commit_settings.h"
@@ -34,7 +34,6 @@ bool has_pending_changes(Relation relation, CommandId command_id) {
 }
 
 PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
-                         std::optional<Expression> stored_row_filter,
                          std::optional<Snapshot> snapshot)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
@@ -46,7 +45,7 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
       key_selection_(derive_key_selection(plan, local_table_->schema)) {
   const TableHandle table = open_table_for_scan(relation);
   if (table == nullptr) return;
-  open_stored_scanner(table, plan, std::move(stored_row_filter));
+  open_stored_scanner(table, plan);
   // Above READ COMMITTED, each write has a check of the whole row.
   if (IsolationUsesXactSnapshot() || !is_atomic_commit_enabled()) return;
   checks_.emplace(local_table_->schema, table, stored_columns_,
@@ -57,9 +56,8 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
                   });
 }
 
-void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan,
-                                      std::optional<Expression> filter) {
-  ScanPlan stored_plan{.keys = plan.keys, .filter = std::move(filter)};
+void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan) {
+  ScanPlan stored_plan{.keys = plan.keys, .filter = plan.filter};
   // The tablets do not have the columns that this transaction added.
   if (!validate_scan_plan(stored_plan, table->schema)) {
     stored_plan = {.keys = key_selection_.keys};

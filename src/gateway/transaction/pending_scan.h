@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/scan.h"
-#include "exec/plan/key_selection.h"
+#include "exec/key_selection.h"
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
 #include "gateway/relation_table.h"
@@ -22,18 +22,15 @@ bool has_pending_changes(Relation relation, CommandId command_id);
 /// the values that it returns of written rows. Requires C++ mode.
 class PendingScan {
  public:
-  /// `snapshot` is required unless this transaction created or truncated the table. The servers
-  /// apply `stored_row_filter`, which the plan's filter must imply and which must not fail on any
-  /// row.
+  /// `snapshot` is required unless this transaction created or truncated the table.
   PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
-              std::optional<Expression> stored_row_filter, std::optional<Snapshot> snapshot);
+              std::optional<Snapshot> snapshot);
 
   /// As Scanner::read_batch.
   Result<std::optional<ColumnBatch>> read_batch();
 
  private:
-  void open_stored_scanner(const TableHandle& table, const ScanPlan& plan,
-                           std::optional<Expression> filter);
+  void open_stored_scanner(const TableHandle& table, const ScanPlan& plan);
   /// Each returns false at the end of its rows.
   Result<bool> consume_stored_rows();
   Result<bool> consume_written_rows();

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 #include <memory>
-#include <utility>
 #include <vector>
 
 #include "gateway/backend_client.h"
@@ -40,8 +39,6 @@ struct StatementState {
   ~StatementState();
 
   EState* const executor_state;
-  /// See start_child_executor. If set, its state is used instead of the members below.
-  EState* parent = nullptr;
   std::shared_ptr<SharedSnapshot> shared;
   std::vector<TableHandle> tables;
   /// One scan, which reads the same tablets whenever it is repeated.
@@ -66,8 +63,6 @@ struct SnapshotScope {
 };
 
 std::vector<StatementState*> statements;
-/// Set during start_child_executor.
-EState* parent_of_new_executor = nullptr;
 /// The outermost is first.
 std::vector<SnapshotScope> scopes;
 
@@ -105,15 +100,9 @@ bool can_run_nested_statements(const EState* executor_state) {
 }
 
 StatementState& get_statement(EState* executor_state) {
-  if (StatementState* existing = find_statement(executor_state)) {
-    return existing->parent != nullptr ? get_statement(existing->parent) : *existing;
-  }
+  if (StatementState* existing = find_statement(executor_state)) return *existing;
   auto& statement =
       *create_in_context<StatementState>(executor_state->es_query_cxt, executor_state);
-  if (parent_of_new_executor != nullptr) {
-    statement.parent = parent_of_new_executor;
-    return get_statement(statement.parent);
-  }
   statement.needs_all_tables = can_run_nested_statements(executor_state);
   const auto scope =
       std::ranges::find(scopes, executor_state->es_snapshot, &SnapshotScope::postgres_snapshot);
@@ -272,27 +261,6 @@ void install_snapshot_hooks() {
   previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
   previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
-}
-
-void start_child_executor(EState* statement, QueryDesc* child, int flags) {
-  cpp_call([&] {
-    StatementState& state = get_statement(statement);
-    if (!state.shared->is_adopted || state.is_nested) return;
-    // That snapshot covers only the tablets that the previous child read.
-    state.shared = std::make_shared<SharedSnapshot>();
-    state.is_leased = false;
-  });
-  EState* const previous_parent = std::exchange(parent_of_new_executor, statement);
-  PG_TRY();
-  {
-    standard_ExecutorStart(child, flags);
-    cpp_call([&] { get_statement(child->estate); });
-  }
-  PG_FINALLY();
-  {
-    parent_of_new_executor = previous_parent;
-  }
-  PG_END_TRY();
 }
 
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {

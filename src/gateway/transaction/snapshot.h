@@ -7,7 +7,7 @@
 //
 // A snapshot is leased only for the tables that have been used or locked under it.
 //
-// A statement is identified by its EState. All functions but the first two require C++ mode.
+// A statement is identified by its EState. All functions but the first require C++ mode.
 #pragma once
 
 #include <optional>
@@ -20,10 +20,6 @@ namespace nyala {
 
 /// Defines the snapshot settings and installs the executor hooks.
 void install_snapshot_hooks();
-
-/// Starts an executor whose scans count as those of `statement`. Calls no executor hook. Requires
-/// that the rows of any previous child have been discarded.
-void start_child_executor(EState* statement, QueryDesc* child, int flags);
 
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.

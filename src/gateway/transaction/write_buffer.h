@@ -22,8 +22,6 @@ struct ChunkOptions {
   bool is_plain_insert = false;
   /// The transaction commits only if every row has one of these outcomes.
   OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
-  /// Each operation has a row of RETURNING, which the client gets only if the operation applies.
-  bool has_conditional_results = false;
 };
 
 enum class ChunkRole {

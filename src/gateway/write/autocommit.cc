@@ -6,12 +6,9 @@
 #include <utility>
 
 #include "gateway/error_bridge.h"
-#include "gateway/local_features.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/client_protocol.h"
-#include "gateway/write/held_output.h"
-#include "gateway/write/statement_restart.h"
 #include "gateway/write/write_node.h"
 
 extern "C" {
@@ -20,7 +17,6 @@ extern "C" {
 #include <common/pg_prng.h>
 #include <executor/spi.h>
 #include <executor/tstoreReceiver.h>
-#include <storage/proc.h>
 #include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
 #include <tcop/utility.h>
@@ -42,90 +38,49 @@ ExecutorRun_hook_type next_run_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
 /// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
 bool has_declared_holdable_cursor = false;
-/// True during retry_after_ddl.
-bool is_restartable = false;
 
 bool has_side_effects(const PlannedStmt* planned) {
   return planned->invalItems != NIL &&
          llast_node(PlanInvalItem, planned->invalItems)->cacheId == kSideEffectsCacheId;
 }
 
-/// The portal of a simple query has the message's own text, and that of Execute a copy.
-bool is_simple_query() { return ActivePortal->sourceText == debug_query_string; }
-
-/// True if the client sent `planned`, and nothing precedes it in its transaction.
-bool is_first_statement(const PlannedStmt* planned) {
-  return !is_restartable && !IsTransactionBlock() && !IsSubTransaction() &&
-         !IsolationUsesXactSnapshot() && !get_transaction().has_changes() &&
-         MyProcPort != nullptr && ActivePortal != nullptr &&
-         list_length(ActivePortal->stmts) == 1 && linitial(ActivePortal->stmts) == planned &&
-         debug_query_string != nullptr &&
-         (is_simple_query() || strcmp(ActivePortal->sourceText, debug_query_string) == 0);
-}
-
-/// True if the transaction commits as soon as its first statement ends.
-bool is_commit_next() { return is_simple_query() || is_sync_next(); }
-
-/// Calls `run_attempt` until it returns null instead of the cause of its failure.
-void retry_attempts(absl::FunctionRef<const char*()> run_attempt) {
-  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
-  const LocalTransactionId first_transaction_id = MyProc->vxid.lxid;
-  for (int retry_count = 0; const char* cause = run_attempt(); ++retry_count) {
-    if (has_changed_session_since(first_transaction_id)) {
-      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("%s", cause),
-              errdetail("A statement that uses a session-level advisory lock, PREPARE or "
-                        "DEALLOCATE is not retried."));
-    }
-    if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
-      ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
-              errmsg("%s during %d attempts", cause, retry_count + 1),
-              errhint("Write fewer rows per statement, or raise nyala.commit_timeout."));
-    }
-    const int backoff = Min(retry_count * kBackoffMicrosecondsPerRetry, kMaxBackoffMicroseconds);
-    pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
+/// True if the client sent `planned`, and the transaction commits as soon as it ends.
+bool is_autocommit_statement(const PlannedStmt* planned) {
+  const GatewayTransaction& transaction = get_transaction();
+  if (IsTransactionBlock() || IsSubTransaction() || IsolationUsesXactSnapshot() ||
+      transaction.is_retriable() || transaction.has_changes() || MyProcPort == nullptr ||
+      ActivePortal == nullptr || list_length(ActivePortal->stmts) != 1 ||
+      linitial(ActivePortal->stmts) != planned) {
+    return false;
   }
+  // The portal of a simple query has the message's own text, and that of Execute a copy.
+  if (ActivePortal->sourceText == debug_query_string) return true;
+  return debug_query_string != nullptr &&
+         strcmp(ActivePortal->sourceText, debug_query_string) == 0 && is_sync_next();
 }
 
 /// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
 void retry_conflicts(const PlannedStmt* sole_write, absl::FunctionRef<bool()> run_attempt) {
-  GatewayTransaction& transaction = get_transaction();
+  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   PG_TRY();
   {
-    retry_attempts([&]() -> const char* {
+    for (int retry_count = 0;; ++retry_count) {
+      get_transaction().begin_attempt(sole_write);
+      if (run_attempt()) break;
+      if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
+        ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
+                errmsg("concurrent writes changed the statement's rows during %d attempts",
+                       retry_count + 1),
+                errhint("Write fewer rows per statement, or raise nyala.commit_timeout."));
+      }
+      const int backoff = Min(retry_count * kBackoffMicrosecondsPerRetry, kMaxBackoffMicroseconds);
+      pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
       CHECK_FOR_INTERRUPTS();
-      transaction.begin_attempt(sole_write);
-      return run_attempt() ? nullptr : "concurrent writes changed the statement's rows";
-    });
+    }
   }
   PG_FINALLY();
   {
-    transaction.end_attempts();
-  }
-  PG_END_TRY();
-}
-
-/// Calls `run_statement` until no concurrent DDL makes it fail. Its argument is true if the
-/// statement has to be restarted first.
-void retry_after_ddl(DestReceiver* destination, absl::FunctionRef<void(bool)> run_statement) {
-  is_restartable = true;
-  begin_holding_output();
-  PG_TRY();
-  {
-    int attempt_count = 0;
-    retry_attempts([&] {
-      ++attempt_count;
-      return run_or_roll_back(destination, [&] {
-        CHECK_FOR_INTERRUPTS();
-        run_statement(attempt_count > 1);
-      });
-    });
-    // This ends PostgreSQL's loop over the original list, which the rollback may have freed.
-    if (attempt_count > 1) ActivePortal->stmts = NIL;
-  }
-  PG_FINALLY();
-  {
-    is_restartable = false;
-    end_holding_output();
+    get_transaction().end_attempts();
   }
   PG_END_TRY();
 }
@@ -148,12 +103,8 @@ uint64 run_plan_again(const QueryDesc* query, DestReceiver* destination, uint64 
 /// the number of buffered operations that changed no row.
 std::optional<uint64_t> commit_attempt(Tuplestorestate* results) {
   check_output_conversion(ActivePortal, results);
-  const std::optional<uint64_t> skipped_count = cpp_call([] {
-    return get_transaction().commit_statement().transform([](const SkippedWrites& skipped) {
-      pg_call([&] { remove_results(ActivePortal, skipped.result_indexes); });
-      return skipped.operation_count;
-    });
-  });
+  const std::optional<uint64_t> skipped_count =
+      cpp_call([] { return get_transaction().commit_statement(); });
   if (!skipped_count && results != nullptr) tuplestore_clear(results);
   return skipped_count;
 }
@@ -174,10 +125,11 @@ void run_sole_write(QueryDesc* query) {
 
 /// Returns false after a conflict. It may leave the changes to PostgreSQL's commit.
 bool commit_function_writes(Tuplestorestate* results) {
-  if (!get_transaction().has_changes()) return true;
+  const GatewayTransaction& transaction = get_transaction();
+  if (!transaction.has_changes()) return true;
   // These steps of PostgreSQL's commit can fail, and so must precede the cluster's.
   AfterTriggerSetState(makeNode(ConstraintsSetStmt));
-  if (has_declared_holdable_cursor) return true;
+  if (has_declared_holdable_cursor || transaction.get_ddl().has_changes()) return true;
   PreCommit_on_commit_actions();
   return commit_attempt(results).has_value();
 }
@@ -236,27 +188,15 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
   tuplestore_end(results);
 }
 
-bool can_commit_early(const PlannedStmt* planned) {
-  // ExecutorFinish would run the writes in WITH a second time.
-  return (has_side_effects(planned) || is_write_node(planned->planTree)) &&
-         !planned->hasModifyingCTE;
-}
-
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  if (!is_first_statement(query->plannedstmt) || !ActivePortal->atStart) {
+  const PlannedStmt* planned = query->plannedstmt;
+  // ExecutorFinish would run the writes in WITH a second time.
+  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
+      planned->hasModifyingCTE || ActivePortal == nullptr || !ActivePortal->atStart ||
+      !is_autocommit_statement(planned)) {
     return next_run_hook(query, direction, row_limit);
   }
-  const bool is_autocommit = can_commit_early(query->plannedstmt) && is_commit_next();
-  retry_after_ddl(query->dest, [&](bool needs_restart) {
-    if (needs_restart) restart_executor(query);
-    if (!is_autocommit || !can_commit_early(query->plannedstmt)) {
-      next_run_hook(query, direction, row_limit);
-    } else if (has_side_effects(query->plannedstmt)) {
-      run_plan_with_side_effects(query, row_limit);
-    } else {
-      run_sole_write(query);
-    }
-  });
+  has_side_effects(planned) ? run_plan_with_side_effects(query, row_limit) : run_sole_write(query);
 }
 
 /// Ends the transaction and starts another. Returns false after a conflict.
@@ -281,23 +221,9 @@ bool commit_as_procedure() {
   return !has_conflict;
 }
 
-void run_as_procedure(absl::FunctionRef<void()> run_statement) {
-  retry_conflicts(nullptr, [&] {
-    EnsurePortalSnapshotExists();
-    run_statement();
-    // A procedure that has ended a transaction cannot be repeated.
-    if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
-    check_output_conversion(ActivePortal, ActivePortal->holdStore);
-    if (commit_as_procedure()) return true;
-    if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
-    return false;
-  });
-}
-
 bool can_run_plans(const Node* statement) {
   return IsA(statement, DoStmt) || IsA(statement, CallStmt) || IsA(statement, ExecuteStmt) ||
-         IsA(statement, ExplainStmt) || IsA(statement, CreateTableAsStmt) ||
-         (IsA(statement, CopyStmt) && !reinterpret_cast<const CopyStmt*>(statement)->is_from);
+         IsA(statement, ExplainStmt) || IsA(statement, CreateTableAsStmt);
 }
 
 /// Its commit can conflict with DDL on another gateway.
@@ -318,15 +244,20 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
       IsA(statement, DeclareCursorStmt) &&
       (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
   if (context != PROCESS_UTILITY_TOPLEVEL || !(can_run_plans(statement) || is_ddl(statement)) ||
-      !is_first_statement(planned)) {
+      !is_autocommit_statement(planned)) {
     return run_statement(is_read_only_tree);
   }
-  // The results of COPY are not stored, so only a restart can discard them.
-  const bool is_autocommit = !IsA(statement, CopyStmt) && is_commit_next();
-  retry_after_ddl(destination, [&](bool needs_restart) {
-    // A rollback releases the portal's cached plan.
-    planned = needs_restart ? restart_utility() : copyObject(planned);
-    is_autocommit ? run_as_procedure([&] { run_statement(true); }) : run_statement(false);
+  // A rollback releases the portal's cached plan.
+  planned = copyObject(planned);
+  retry_conflicts(nullptr, [&] {
+    EnsurePortalSnapshotExists();
+    run_statement(true);
+    // A procedure that has ended a transaction cannot be repeated.
+    if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
+    check_output_conversion(ActivePortal, ActivePortal->holdStore);
+    if (commit_as_procedure()) return true;
+    if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
+    return false;
   });
 }
 

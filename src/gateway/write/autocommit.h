@@ -5,8 +5,6 @@
 //   - A write that calls no volatile user-defined function changes only the write buffer.
 //   - Any other plan that calls one runs in a subtransaction.
 //   - DO, CALL, EXECUTE and EXPLAIN end their transaction as a procedure does.
-//
-// Any such statement, also a query, is restarted if DDL on another gateway makes it fail.
 #pragma once
 
 #include "gateway/postgres.h"

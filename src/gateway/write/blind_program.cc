@@ -83,8 +83,7 @@ void finish_expression(Expression& expression, bool has_rescaled_input) {
   }
   // Below the maximum precision, the translator adds no cast that can fail: this one is the user's.
   const bool is_numeric_cast = expression.kind == kCast && is_decimal(expression.type) &&
-                               expression.type.precision < kMaxDecimalPrecision &&
-                               !is_float(expression.arguments[0].type);
+                               expression.type.precision < kMaxDecimalPrecision;
   require_support(is_numeric_cast || get_error_risk(operation) != ErrorRisk::kSpeculative);
   require_support(!has_rescaled_input ||
                   (expression.kind != kDivide && expression.kind != kQuotientScale &&

@@ -101,12 +101,9 @@ bool uses_old_row(Node* node, void*) {
 bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attributes) {
   if (plan.returning == NIL) return true;
   auto* returning = reinterpret_cast<Node*>(plan.returning);
-  if (!is_insertion(plan.command) || uses_old_row(returning, nullptr)) return false;
-  // An expression must not be evaluated for a skipped row.
-  foreach_node(TargetEntry, entry, plan.returning) {
-    if (has_conditional_results(plan) && !IsA(entry->expr, Var)) return false;
-  }
-  if (plan.command == StatementKind::kInsertOrSkip) return true;
+  if (plan.command != WriteCommand::kUpsert || plan.conditions != NIL ||
+      uses_old_row(returning, nullptr))
+    return false;
   Bitmapset* unknown_attributes = find_used_attributes(returning, kTargetVarno, relation);
   foreach_int(attribute, key_attributes) {
     // The stored key may be the other floating-point zero.
@@ -124,20 +121,15 @@ bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attr
 
 }  // namespace
 
-bool has_conditional_results(const WritePlan& plan) {
-  return plan.returning != NIL &&
-         (plan.command == StatementKind::kInsertOrSkip || plan.conditions != NIL);
-}
-
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
-  if (plan.command == StatementKind::kInsert || plan.command == StatementKind::kInsertOrSkip) {
-    plan.is_blind = plan.command == StatementKind::kInsert ||
-                    is_returning_known(plan, relation, key_attributes);
+  if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
+    // RETURNING must not be evaluated for a skipped row.
+    plan.is_blind = plan.command == WriteCommand::kInsert || plan.returning == NIL;
     return;
   }
   if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL ||
       !can_speculate(plan, relation) ||
-      (plan.command != StatementKind::kDelete && plan.assignments == NIL)) {
+      (plan.command != WriteCommand::kDelete && plan.assignments == NIL)) {
     return;
   }
   WritePlan blind_plan = plan;

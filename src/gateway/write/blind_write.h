@@ -5,9 +5,6 @@
 
 namespace nyala {
 
-/// True if the outcome of an insertion decides whether RETURNING has a row for it.
-bool has_conditional_results(const WritePlan& plan);
-
 /// Sets is_blind, blind_values and the program if the tablets can evaluate every assignment,
 /// condition and CHECK constraint that needs the existing row, and RETURNING does not need it.
 /// Requires that the expressions of `plan` have been planned.

@@ -7,7 +7,6 @@
 #include "common/type_categories.h"
 #include "common/value_validator.h"
 #include "gateway/datum_conversion.h"
-#include "gateway/write/blind_write.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/speculative_evaluation.h"
 
@@ -18,7 +17,7 @@ extern "C" {
 namespace nyala {
 namespace {
 
-OperationKind get_operation_kind(StatementKind command) {
+OperationKind get_operation_kind(WriteCommand command) {
   constexpr std::array kKinds = {OperationKind::kInsert, OperationKind::kInsert,
                                  OperationKind::kUpsert, OperationKind::kUpdate,
                                  OperationKind::kDelete};
@@ -74,8 +73,7 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
   });
   values_.resize(writes.get_schema().key_columns.size() + sources_.size());
   builder_.emplace(writes.get_schema(), std::move(spec),
-                   ChunkOptions{.is_plain_insert = plan.command == StatementKind::kInsert,
-                                .has_conditional_results = has_conditional_results(plan)});
+                   ChunkOptions{.is_plain_insert = plan.command == WriteCommand::kInsert});
 }
 
 void BlindWriter::add_inserted_columns(const WritePlan& plan, WriteSpec& spec) {

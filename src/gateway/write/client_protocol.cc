@@ -1,7 +1,6 @@
 #include "gateway/write/client_protocol.h"
 
 #include <array>
-#include <utility>
 
 extern "C" {
 #include <access/printtup.h>
@@ -60,23 +59,6 @@ void send_results(Tuplestorestate* results, TupleDesc descriptor, DestReceiver* 
   destination->rShutdown(destination);
   ExecDropSingleTupleTableSlot(slot);
   tuplestore_rescan(results);
-}
-
-void remove_results(Portal portal, std::span<const uint64_t> indexes) {
-  if (indexes.empty()) return;
-  const MemoryContext caller_memory = MemoryContextSwitchTo(portal->holdContext);
-  Tuplestorestate* kept_results = tuplestore_begin_heap(false, true, work_mem);
-  MemoryContextSwitchTo(caller_memory);
-  TupleTableSlot* slot = MakeSingleTupleTableSlot(portal->tupDesc, &TTSOpsMinimalTuple);
-  for (uint64_t index = 0; tuplestore_gettupleslot(portal->holdStore, true, false, slot); ++index) {
-    if (!indexes.empty() && indexes.front() == index) {
-      indexes = indexes.subspan(1);
-    } else {
-      tuplestore_puttupleslot(kept_results, slot);
-    }
-  }
-  ExecDropSingleTupleTableSlot(slot);
-  tuplestore_end(std::exchange(portal->holdStore, kept_results));
 }
 
 void check_output_conversion(Portal portal, Tuplestorestate* results) {

@@ -1,8 +1,6 @@
 // The messages between a write and its client. Requires PostgreSQL mode.
 #pragma once
 
-#include <span>
-
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -17,9 +15,6 @@ bool is_sync_next();
 
 /// Sends all of `results`, which can be read again afterwards.
 void send_results(Tuplestorestate* results, TupleDesc descriptor, DestReceiver* destination);
-
-/// Removes the stored results of `portal` that have these ascending indexes.
-void remove_results(Portal portal, std::span<const uint64_t> indexes);
 
 /// Raises the error that sending `results` to the client of `portal` would raise, such as for a
 /// character that client_encoding lacks. Sends nothing. `results` may be null.

@@ -151,13 +151,13 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
                                                          const PendingRow& pending) {
   if (written_keys_.find_key(queued.key) ||
       (pending.last_operation && *pending.last_operation >= writes_.get_first_operation())) {
-    if (plan_.command != StatementKind::kUpsert) return RowAction::kIgnore;
+    if (plan_.command != WriteCommand::kUpsert) return RowAction::kIgnore;
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
             errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"),
             errhint("Ensure that no rows proposed for insertion within the same command have "
                     "duplicate constrained values."));
   }
-  if (pending.row ? plan_.command == StatementKind::kInsertOrSkip : !is_insertion(plan_.command)) {
+  if (pending.row ? plan_.command == WriteCommand::kInsertOrSkip : !is_insertion(plan_.command)) {
     return RowAction::kSkip;
   }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
@@ -169,7 +169,7 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
   context_->ecxt_scantuple = old_row_;
   if (!ExecQual(condition_, context_)) return RowAction::kSkip;
   if (!has_assumed_values()) return RowAction::kConflict;
-  const bool is_deletion = plan_.command == StatementKind::kDelete;
+  const bool is_deletion = plan_.command == WriteCommand::kDelete;
   if (!is_deletion) compute_new_row();
   returning_.add_row(old_row_, is_deletion ? nullptr : new_row_);
   return RowAction::kWrite;
@@ -195,9 +195,9 @@ BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind) {
 
 bool EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow& pending) {
   written_keys_.insert_key(queued.key, 0);
-  const OperationKind kind = plan_.command == StatementKind::kDelete ? OperationKind::kDelete
-                             : pending.row                           ? OperationKind::kUpdate
-                                                                     : OperationKind::kInsert;
+  const OperationKind kind = plan_.command == WriteCommand::kDelete ? OperationKind::kDelete
+                             : pending.row                          ? OperationKind::kUpdate
+                                                                    : OperationKind::kInsert;
   BatchBuilder& builder = get_builder(kind);
   if (kind == OperationKind::kUpdate && builder.batch.spec.assignments.empty()) {
     writes_.count_unchanged_row();

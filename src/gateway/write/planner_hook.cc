@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "gateway/error_bridge.h"
-#include "gateway/read/speculation_node.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/autocommit.h"
@@ -17,8 +16,6 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/planner.h>
 #include <parser/parsetree.h>
-#include <rewrite/rewriteManip.h>
-#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -78,17 +75,16 @@ void check_sequence_scans(const PlannedStmt* planned) {
   }
 }
 
-bool has_writing_function(Node* node, void*) {
+bool has_volatile_user_function(Node* node, void*) {
   if (node == nullptr) return false;
   if (IsA(node, Query)) {
-    return query_tree_walker(castNode(Query, node), has_writing_function, nullptr, 0);
+    return query_tree_walker(castNode(Query, node), has_volatile_user_function, nullptr, 0);
   }
-  const auto may_write = [](Oid id, void*) {
-    return id == F_SETVAL_REGCLASS_INT8 || id == F_SETVAL_REGCLASS_INT8_BOOL ||
-           (id >= FirstNormalObjectId && func_volatile(id) == PROVOLATILE_VOLATILE);
+  const auto is_volatile = [](Oid id, void*) {
+    return id >= FirstNormalObjectId && func_volatile(id) == PROVOLATILE_VOLATILE;
   };
-  return check_functions_in_node(node, may_write, nullptr) ||
-         expression_tree_walker(node, has_writing_function, nullptr);
+  return check_functions_in_node(node, is_volatile, nullptr) ||
+         expression_tree_walker(node, has_volatile_user_function, nullptr);
 }
 
 List* list_key_attributes(Relation relation) {
@@ -135,9 +131,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
 
   WritePlan plan = split_statement(query, relation, key_attributes);
   plan.has_side_effects = has_side_effects;
-  const bool may_defer_subqueries = checkExprHasSubLink(reinterpret_cast<Node*>(query->targetList));
   PlannedStmt* planned = next_planner(query, query_string, 0, parameters);
-  if (may_defer_subqueries) planned = remove_speculation(planned);
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
   plan.returning = plan_expressions(plan.returning, planned);
@@ -155,7 +149,7 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
                             ParamListInfo parameters) {
   const bool is_nyala_write = writes_nyala_table(query);
   check_common_table_expressions(query, is_nyala_write);
-  const bool has_side_effects = has_writing_function(reinterpret_cast<Node*>(query), nullptr);
+  const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
   PlannedStmt* planned = is_nyala_write
                              ? plan_write(query, query_string, parameters, has_side_effects)
                              : next_planner(query, query_string, cursor_options, parameters);

@@ -14,7 +14,6 @@ class ReturningRows {
   /// Evaluates the result for the current source row. A row that does not exist is null. Does
   /// nothing for a statement without RETURNING.
   void add_row(TupleTableSlot* old_row, TupleTableSlot* new_row);
-  uint64_t get_row_count() const { return tuplestore_tuple_count(output_); }
 
  private:
   ProjectionInfo* projection_ = nullptr;

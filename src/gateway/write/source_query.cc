@@ -198,8 +198,8 @@ class StatementSplitter {
     const OnConflictExpr* clause = query_->onConflict;
     if (clause == nullptr) return;
     check_conflict_target(clause);
-    plan_.command = clause->action == ONCONFLICT_NOTHING ? StatementKind::kInsertOrSkip
-                                                         : StatementKind::kUpsert;
+    plan_.command =
+        clause->action == ONCONFLICT_NOTHING ? WriteCommand::kInsertOrSkip : WriteCommand::kUpsert;
     if (find_subquery_attributes(clause->onConflictSet) != nullptr ||
         find_subquery_attributes(clause->onConflictWhere) != nullptr) {
       raise_unsupported_subquery("ON CONFLICT");
@@ -281,7 +281,7 @@ class StatementSplitter {
 
   void split_update_or_delete() {
     plan_.command =
-        query_->commandType == CMD_UPDATE ? StatementKind::kUpdate : StatementKind::kDelete;
+        query_->commandType == CMD_UPDATE ? WriteCommand::kUpdate : WriteCommand::kDelete;
     plan_.source_attributes = key_attributes_;
     List* conjuncts = flatten_boolean(query_->jointree->quals, AND_EXPR);
     foreach_ptr(Node, conjunct, conjuncts) {

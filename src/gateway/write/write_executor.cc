@@ -2,7 +2,6 @@
 
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/write_errors.h"
-#include "gateway/write/blind_write.h"
 
 namespace nyala {
 
@@ -21,11 +20,8 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     throw make_nested_write_error();
   }
   // REPEATABLE READ must detect every change since its snapshot.
-  const bool accepts_existing_rows = plan.command != StatementKind::kInsert;
-  const bool has_exact_results = !has_conditional_results(plan) ||
-                                 (is_immediate && get_transaction().allows_conditional_results());
-  if (plan.is_blind && has_exact_results &&
-      !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
+  const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
+  if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
   }
   get_transaction().report_table_use(relation, command_id_);
@@ -50,7 +46,7 @@ void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestore
 
 // The commit or StatementWrites finds the repeated keys of a plain insert, in batches.
 bool WriteExecutor::register_key() {
-  return plan_.command == StatementKind::kInsert ||
+  return plan_.command == WriteCommand::kInsert ||
          source_keys_.insert_key(source_.encode_key(), 0)++ == 0;
 }
 
@@ -75,11 +71,8 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
   if (!has_valid_key) return;
   if (blind_writer_ && !register_key()) {
     // A statement writes each row once. Whether it has written this one can take a read to tell.
-    if (plan_.command != StatementKind::kUpsert && !blind_writer_->has_version_guard()) return;
+    if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard()) return;
   } else if (blind_writer_ && pg_call([&] { return blind_writer_->evaluate_row(source_); })) {
-    if (has_conditional_results(plan_)) {
-      get_transaction().add_conditional_result(returning_.get_row_count());
-    }
     if (plan_.returning != NIL) {
       pg_call([&] { returning_.add_row(nullptr, source_.get_proposed_row()); });
     }

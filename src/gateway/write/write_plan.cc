@@ -65,7 +65,7 @@ WritePlan decode_write_plan(const List* encoded) {
   const auto get_list = [&](int index) { return list_nth_node(List, encoded, index); };
   const auto get_integer = [&](int index) { return list_nth_int(get_list(0), index); };
   return {.relation_id = static_cast<Oid>(get_integer(0)),
-          .command = static_cast<StatementKind>(get_integer(1)),
+          .command = static_cast<WriteCommand>(get_integer(1)),
           .source_attributes = get_list(1),
           .assignments = get_list(2),
           .conditions = get_list(3),

@@ -18,7 +18,7 @@ namespace nyala {
 
 inline constexpr int kTargetVarno = 1;
 
-enum class StatementKind {
+enum class WriteCommand {
   kInsert,
   kInsertOrSkip,  ///< ON CONFLICT DO NOTHING.
   kUpsert,        ///< ON CONFLICT DO UPDATE.
@@ -26,7 +26,7 @@ enum class StatementKind {
   kDelete,
 };
 
-constexpr bool is_insertion(StatementKind command) { return command <= StatementKind::kUpsert; }
+constexpr bool is_insertion(WriteCommand command) { return command <= WriteCommand::kUpsert; }
 
 /// A value that a blind write carries for an existing row. It does not depend on that row.
 struct BlindValue {
@@ -41,7 +41,7 @@ struct BlindValue {
 /// Trivially destructible. The lists hold nodes, so that a cached plan can be copied.
 struct WritePlan {
   Oid relation_id = InvalidOid;
-  StatementKind command = StatementKind::kInsert;
+  WriteCommand command = WriteCommand::kInsert;
   /// Integers: the attribute that each leading column of a source row is a value of. For UPDATE and
   /// DELETE these are the key, in key order; a value may have a wider type than its column.
   List* source_attributes = NIL;

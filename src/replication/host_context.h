@@ -1,0 +1,130 @@
+// What the replicas of one host share, and the loop that batches their work.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/copy_throttle.h"
+#include "replication/peer_transport.h"
+#include "replication/wal_records.h"
+
+namespace nyala {
+
+/// For creating, opening, copying and removing replicas: it must neither delay applies nor wait
+/// behind compactions.
+inline constexpr TaskPriority kReplicaFilePriority = TaskPriority::kLongScan;
+
+/// Something whose work is done once per loop iteration, however many events it had.
+class BatchedWorker {
+ public:
+  virtual void process_work() = 0;
+  virtual void handle_hedge_timeout() = 0;
+
+ protected:
+  ~BatchedWorker() = default;
+  /// True while the HostContext holds a pointer to this worker.
+  bool is_queued() const {
+    return is_scheduled_ || awaits_sync_ || awaits_send_capacity_ || awaits_hedge_;
+  }
+
+ private:
+  friend class HostContext;
+  bool is_scheduled_ = false;
+  bool awaits_sync_ = false;
+  bool awaits_send_capacity_ = false;
+  bool awaits_hedge_ = false;
+};
+
+/// Thread ownership: the event loop. A worker must not be destroyed before it while it is queued.
+class HostContext {
+ public:
+  /// Recovers the WAL into `replicas`. The errors are those of ReplicaHost::open_host.
+  static Result<std::unique_ptr<HostContext>> open_context(Environment& environment,
+                                                           StateMachineFactory& factory,
+                                                           ReplicaHostOptions options,
+                                                           std::vector<RecoveredReplica>& replicas);
+
+  HostContext(Environment& environment, StateMachineFactory& factory, ReplicaHostOptions options);
+
+  /// Creates the transport. `before_send` runs in each flush, after the workers.
+  void attach_handler(PeerTransport::Handler& handler, std::function<void()> before_send);
+
+  /// Has the scheduled workers run, the WAL submitted and the frames sent, in that order, at the
+  /// end of this loop iteration.
+  void schedule_flush();
+  void schedule_worker(BatchedWorker& worker);
+  /// Schedules `worker` after the next WAL write.
+  void schedule_after_sync(BatchedWorker& worker);
+  /// Schedules `worker` shortly, to retry PeerTransport::has_send_capacity.
+  void schedule_send_retry(BatchedWorker& worker);
+  /// Calls handle_hedge_timeout within ReplicaHostOptions::hedge_delay.
+  void schedule_hedge(BatchedWorker& worker);
+  /// Runs `task` once the record at `position` is durable, but not inside this call.
+  void run_when_durable(WalPosition position, Task task);
+  size_t count_tasks_awaiting_sync() const { return tasks_awaiting_sync_.size(); }
+  /// Passes `error` to `on_done`, unless that is null, after the current task.
+  void defer_error(Error error, CompletionCallback on_done);
+  /// Runs `work` on the executor, and then `on_done` with its result on the event loop.
+  template <class Work, class Callback>
+  void run_blocking(TaskPriority priority, Work work, Callback on_done) {
+    environment.get_executor().submit_task(
+        priority, [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+          loop.post_task([result = work(), on_done = std::move(on_done)]() mutable {
+            on_done(std::move(result));
+          });
+        });
+  }
+
+  std::string get_replicas_directory() const { return options.directory + "/replicas"; }
+  std::string get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const;
+  DirectoryId draw_directory_id() { return {environment.get_random().draw_uint64() | 1}; }
+  /// Removes a directory that no record names, on the executor.
+  void remove_directory(std::string path);
+  bool is_disk_full() const { return is_storage_full || wal->is_disk_full(); }
+  Duration get_tick_period() const { return options.failure_timeout / kTicksPerFailureTimeout; }
+
+  Environment& environment;
+  EventLoop& loop;
+  StateMachineFactory& factory;
+  const ReplicaHostOptions options;
+  std::unique_ptr<WriteAheadLog> wal;
+  std::unique_ptr<ServerClock> clock;
+  std::unique_ptr<PeerTransport> transport;
+  RetiredTablets retired_tablets;
+  CopyThrottle copy_throttle;
+  prometheus::Counter& elections_won;
+  prometheus::Counter& replica_failures;
+
+  uint64_t tick_count = 0;
+  /// The host is shutting down, and its replicas no longer campaign.
+  bool is_resigning = false;
+  bool is_storage_full = false;
+  /// A configuration has changed, so the set of peers may have.
+  bool are_members_changed = false;
+  /// Of the groups that this server led at the last tick, the number in which each peer votes.
+  absl::flat_hash_map<ServerId, uint32_t> followed_group_counts;
+  // Sums over the replicas.
+  size_t cached_bytes = 0;
+  size_t proposed_bytes = 0;
+  size_t applying_bytes = 0;
+  size_t stored_entry_count = 0;
+  /// Scratch space, to avoid an allocation per entry.
+  std::string record_prefix;
+  std::vector<LogEntry> delivered_entries;
+
+ private:
+  void flush_work();
+  void handle_wal_write(Duration write_time);
+  void retry_sends();
+
+  std::function<void()> before_send_;
+  bool is_flush_scheduled_ = false;
+  std::vector<BatchedWorker*> scheduled_workers_;
+  std::vector<BatchedWorker*> workers_awaiting_sync_;
+  std::vector<BatchedWorker*> workers_awaiting_send_capacity_;
+  std::vector<BatchedWorker*> workers_awaiting_hedge_;
+  std::multimap<WalPosition, Task> tasks_awaiting_sync_;
+};
+
+}  // namespace nyala

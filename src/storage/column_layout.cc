@@ -1,0 +1,64 @@
+#include "storage/column_layout.h"
+
+#include "storage/unique_id.h"
+
+namespace nyala::storage {
+
+Page ColumnInfo::create_default_page(size_t row_count) const {
+  Page page(physical_type, dictionary.get(), row_count);
+  const ValueView value = view_value(default_value);
+  for (size_t row = 0; row < row_count; ++row) page.append_value(value);
+  return page;
+}
+
+ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAccount& account)
+    : id_(allocate_unique_id()), schema_(std::move(schema)) {
+  columns_.push_back({.id = kDeletedColumnId, .slot = kDeletedSlot});
+  columns_.push_back({.id = kLastWriteColumnId, .slot = kLastWriteSlot});
+  size_t slot_count = previous != nullptr ? previous->get_slot_count() : columns_.size();
+  for (const ColumnSchema& column : schema_.columns) {
+    if (const ColumnInfo* existing = previous ? previous->find_column(column.id) : nullptr) {
+      columns_.push_back(*existing);
+      continue;
+    }
+    const PhysicalType physical_type = get_physical_type(column.type);
+    const bool is_unique = schema_.key_columns == std::vector{column.id};
+    columns_.push_back({.id = column.id,
+                        .slot = static_cast<uint32_t>(slot_count++),
+                        .physical_type = physical_type,
+                        .is_nullable = column.is_nullable,
+                        .type = column.type,
+                        .dictionary = physical_type == PhysicalType::kBytes && !is_unique
+                                          ? std::make_shared<StringDictionary>(account)
+                                          : nullptr,
+                        .default_value = column.default_value});
+  }
+  columns_by_slot_.resize(slot_count);
+  for (ColumnInfo& column : columns_) {
+    if (const ColumnSchema* declared = schema_.find_column(column.id)) {
+      column.is_nullable = declared->is_nullable;
+      column.type = declared->type;
+    }
+    column_pointers_.push_back(&column);
+    columns_by_slot_[column.slot] = columns_by_id_[column.id.value] = &column;
+  }
+  for (const ColumnId id : schema_.key_columns) key_columns_.push_back(find_column(id));
+}
+
+std::shared_ptr<const ColumnLayout> LayoutRegistry::get_layout(
+    Schema schema, const std::shared_ptr<const ColumnLayout>& previous) {
+  std::pair key(encode_schema(schema), previous.get());
+  const StoreLock lock(mutex_);
+  if (entries_.size() >= sweep_size_) {
+    std::erase_if(entries_, [](const auto& entry) { return entry.second.layout.expired(); });
+    sweep_size_ = 2 * entries_.size() + 1;
+  }
+  Entry& entry = entries_[std::move(key)];
+  std::shared_ptr<const ColumnLayout> layout = entry.layout.lock();
+  if (layout && entry.previous.lock() == previous) return layout;
+  layout = std::make_shared<const ColumnLayout>(std::move(schema), previous.get(), account_);
+  entry = {previous, layout};
+  return layout;
+}
+
+}  // namespace nyala::storage

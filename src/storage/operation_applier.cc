@@ -1,0 +1,116 @@
+#include "storage/operation_applier.h"
+
+#include "storage/operation_batch.h"
+#include "storage/row_mutator.h"
+
+namespace nyala::storage {
+namespace {
+
+Result<void> apply_rows(std::span<RowOperation> rows, RowMutator& mutator,
+                        std::vector<RowOutcome>& outcomes) {
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    const bool had_location = static_cast<bool>(row->location);
+    ASSIGN_OR_RETURN(const RowOutcome outcome, mutator.apply_operation(*row));
+    outcomes.push_back(outcome);
+    if (had_location || !row->location) continue;
+    for (RowOperation& later : std::span(row + 1, rows.end())) {
+      if (later.key.hash == row->key.hash && later.key.key == row->key.key) {
+        later.location = row->location;
+      }
+    }
+  }
+  return {};
+}
+
+/// Requires both mutexes of the store, and that `batch` has read the first rows of `operations`.
+class EntryApplier {
+ public:
+  EntryApplier(StoreState& state, StoreLock& lock, WriteTime time, std::string_view operations,
+               OperationBatch& batch)
+      : state_(state),
+        layout_(*state.get_writer_layout()),
+        lock_(lock),
+        operations_(operations),
+        batch_(batch),
+        mutator_(state, lock, time, batch.get_decision(), batch.get_undo_builder()) {}
+
+  /// Returns false, having changed nothing, if kCachedOnly prevents it.
+  Result<bool> apply_entry(LoadMode mode, std::vector<RowOutcome>& outcomes) {
+    bool is_located = false;
+    if (mode == LoadMode::kCachedOnly) {
+      if (!locate_rows(mode)) return false;
+      is_located = !batch_.is_full();
+      if (!is_located) {
+        while (read_batch()) {
+          if (!locate_rows(mode)) return false;
+        }
+        batch_.reset_input(operations_);
+        read_batch();
+      }
+    }
+    // After the check above, this blocks only if a page was evicted just now, or if the entry's own
+    // operations changed which pages it needs.
+    do {
+      if (!is_located) RETURN_IF_ERROR(locate_rows(LoadMode::kMayBlock));
+      RETURN_IF_ERROR(apply_rows(batch_.get_rows(), mutator_, outcomes));
+    } while (batch_.is_full() && read_batch());
+    if (batch_.has_failed()) {
+      return make_error(ErrorCode::kCorruption, "apply_entry: malformed operations: size={}",
+                        operations_.size());
+    }
+    return true;
+  }
+
+ private:
+  /// Decodes without the lock, which lets readers in.
+  bool read_batch() {
+    return run_unlocked(lock_, [&] { return batch_.read_batch(layout_); });
+  }
+  Result<void> locate_rows(LoadMode mode) {
+    lock_.assert_held(state_.mutex);
+    RETURN_IF_ERROR(batch_.locate_rows(state_, lock_, mode));
+    if (mode == LoadMode::kMayBlock) return {};
+    for (const RowOperation& row : batch_.get_rows()) {
+      RETURN_IF_ERROR(mutator_.load_operation_pages(row, mode));
+    }
+    return {};
+  }
+
+  StoreState& state_;
+  const ColumnLayout& layout_;
+  StoreLock& lock_;
+  const std::string_view operations_;
+  OperationBatch& batch_;
+  RowMutator mutator_;
+};
+
+}  // namespace
+
+Result<bool> apply_operations(StoreState& state, Timestamp timestamp, std::string_view operations,
+                              LoadMode mode, std::vector<RowOutcome>& outcomes) {
+  if (!lock_writer(state, mode)) return false;
+  const StoreLock writer_lock(state.writer_mutex, std::adopt_lock);
+  // These cache misses overlap with the decoding of the first rows.
+  __builtin_prefetch(&state.flush_time);
+  if (const Rowset* tail = state.get_writer_version().get_tail()) tail->prefetch_lookup_state();
+  OperationBatch& batch = OperationBatch::get_thread_batch();
+  batch.reset_input(operations);
+  batch.read_batch(*state.get_writer_layout());
+
+  StoreLock lock(state.mutex);
+  if (state.failure != nullptr) return std::unexpected(*state.failure);
+  NYALA_CHECK(timestamp >= state.timestamps.get_log_time() && timestamp <= kMaxTimestamp,
+              "timestamp={} log_time={}", timestamp, state.timestamps.get_log_time());
+  const WriteTime time{timestamp, std::max(timestamp, state.log_time + 1)};
+  EntryApplier applier(state, lock, time, operations, batch);
+  Result<bool> is_applied = applier.apply_entry(mode, outcomes);
+  if (!is_applied) {
+    state.failure = std::make_unique<const Error>(is_applied.error());
+  } else if (*is_applied) {
+    state.log_time = state.last_write_time = time.store_timestamp;
+    state.timestamps.add_write(timestamp, time.store_timestamp);
+  }
+  return is_applied;
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,132 @@
+#include "tserver/decision_service.h"
+
+#include <numeric>
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+/// A commit timestamp is another server's clock, which this one must adopt at once. One that is
+/// further ahead is accepted only from a server, so that a client cannot set the cluster's time.
+constexpr Duration kMaxCommitTimeLead = std::chrono::minutes(1);
+
+bool is_ambiguous(const TabletError& failure) {
+  return failure.error.code == ErrorCode::kOutcomeUnknown ||
+         failure.error.code == ErrorCode::kTimedOut;
+}
+
+}  // namespace
+
+DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_server,
+                                 TabletServerMetrics& metrics,
+                                 std::function<void(TransactionId)> on_ping)
+    : target_(target), metrics_(metrics), on_ping_(std::move(on_ping)) {
+  for (const auto& [method, role] :
+       {std::pair(kDecisionMethod, PeerRole::kReadWrite), {kRecoveryMethod, PeerRole::kServer}}) {
+    rpc_server.register_handler(method, role,
+                                std::bind_front(&DecisionService::handle_request, this, method));
+  }
+}
+
+Result<void> DecisionService::accept_request(RpcMethod method, const TransactionRequest& request) {
+  const TransactionHeader& header = request.header;
+  RETURN_IF_ERROR(validate_step_method(method, request));
+  for (const TabletStep& step : request.steps) {
+    if (step.operations.get_size() == 0) continue;
+    RETURN_IF_ERROR(KeyFootprint::decode_footprint(step.operations.get_view()));
+  }
+  if (header.step == TransactionStep::kCommit) {
+    const Timestamp limit = add_duration(target_.host.read_clock(), kMaxCommitTimeLead);
+    if (header.timestamp > limit) {
+      return make_error(ErrorCode::kReplicaLagging,
+                        "the commit timestamp is ahead of this server: timestamp={} limit={}",
+                        header.timestamp, limit);
+    }
+  } else if (header.step != TransactionStep::kForceCommit) {
+    return {};
+  }
+  // The decision's entry must be stamped above the commit timestamp.
+  target_.host.observe_server_timestamp(header.timestamp);
+  return {};
+}
+
+void DecisionService::handle_request(RpcMethod method, const SharedBytes& encoded,
+                                     RpcResponder responder) {
+  const Result<TransactionRequest> request = decode_message<TransactionRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (request->header.step == TransactionStep::kPing) {
+    on_ping_(request->header.id);
+    TransactionResponse response{.server_clock = target_.host.read_clock()};
+    for (const TabletStep& step : request->steps) response.tablets.push_back(step.tablet_id);
+    response.replies.resize(response.tablets.size());
+    return responder.send_response(encode_message(response));
+  }
+  if (const Result<void> accepted = accept_request(method, *request); !accepted) {
+    return responder.send_error(accepted.error());
+  }
+  auto send_response = [this, step = request->header.step,
+                        responder = std::move(responder)](const TransactionResponse& response) {
+    if (step == TransactionStep::kCommit) {
+      metrics_.written_rows.Increment(static_cast<double>(count_executed_rows(response)));
+    }
+    responder.send_response(encode_message(response));
+  };
+  const auto batch = create_step_batch(target_, *request, std::move(send_response));
+  for (const TabletStep& step : request->steps) {
+    batch->propose_command(
+        step.tablet_id,
+        [&](const Tablet&) -> Result<SharedBytes> {
+          return encode_command(TransactionCommand{request->header, step});
+        },
+        ProposalClass::kReserved);
+  }
+  batch->wait_for_results(request->timeout);
+}
+
+std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
+    const CommandTarget& target, const TransactionRequest& request,
+    std::move_only_function<void(const TransactionResponse&)> on_response) {
+  auto on_results = [&host = target.host,
+                     tablet_ids =
+                         std::vector(std::from_range,
+                                     request.steps | std::views::transform(&TabletStep::tablet_id)),
+                     on_response =
+                         std::move(on_response)](std::vector<CommandReply> results) mutable {
+    TransactionResponse response{.server_clock = host.read_clock()};
+    for (const auto& [tablet_id, result] : std::views::zip(tablet_ids, results)) {
+      // A tablet is deleted only after its transactions have resolved, like one that forgot
+      // them. A step that this server has logged may have taken effect before that.
+      if (result.failure && (is_ambiguous(*result.failure) || !host.is_tablet_retired(tablet_id))) {
+        response.errors.push_back(*std::move(result.failure));
+        continue;
+      }
+      response.tablets.push_back(tablet_id);
+      response.replies.push_back(result.failure ? TransactionReply{.error = make_closed_error()}
+                                                : *result.transaction);
+    }
+    on_response(response);
+  };
+  return std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
+                                                      std::move(on_results));
+}
+
+Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request) {
+  if (get_step_method(request.header) == method &&
+      (method == kCatalogPrepareMethod ||
+       std::ranges::none_of(request.steps, &TabletStep::is_removed_by_commit))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request does not belong to its method: step={} method={}",
+                    std::to_underlying(request.header.step), method);
+}
+
+uint64_t count_executed_rows(const TransactionResponse& response) {
+  uint64_t row_count = 0;
+  for (const TransactionReply& reply : response.replies) {
+    row_count = std::reduce(reply.outcome_counts.begin(), reply.outcome_counts.end(), row_count);
+  }
+  return row_count;
+}
+
+}  // namespace nyala

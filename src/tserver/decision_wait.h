@@ -1,0 +1,29 @@
+// The part of a read's wait that transactions add to that of replication.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "tserver/tablet_registry.h"
+
+namespace nyala {
+
+enum class WaitTarget : uint8_t {
+  /// Every transaction that the tablet had voted for at the grant's timestamp is decided. For a
+  /// grant of ReplicaHost::confirm_leadership.
+  kDecided,
+  /// All work at or below the grant's timestamp has executed. For a grant of safe time.
+  kExecuted,
+};
+
+/// Gets the grant, and the greatest StateSummary::max_commit_time of the tablets that it covers.
+using DecisionCallback = std::move_only_function<void(ReadGrant, Timestamp)>;
+
+/// Call it inside the callback that received `grant`. `on_done` runs inside this call if no tablet
+/// has to wait. Further refusals are kConflict after a second, and kNotFound for a tablet that has
+/// stopped or is closed at the grant's timestamp.
+void wait_for_decisions(EventLoop& loop, TabletRegistry& registry,
+                        std::span<const TabletId> tablet_ids, ReadGrant grant, WaitTarget target,
+                        DecisionCallback on_done);
+
+}  // namespace nyala

@@ -1,0 +1,56 @@
+// A request that carries rows, and the payloads of its log entries.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/transaction_protocol.h"
+#include "tablet/tablet_descriptor.h"
+
+namespace nyala {
+
+/// Has one command for each of its tablets. The const methods are thread-safe.
+struct ReceivedWrite {
+  size_t get_command_count() const;
+  TabletId get_tablet_id(size_t index) const;
+  std::string_view get_operations(size_t index) const;
+  /// Validates a command and appends the payload of its log entry. `schema` equals the
+  /// descriptor's.
+  Result<void> append_payload(std::string& output, size_t index, const TabletDescriptor& descriptor,
+                              const Schema& schema) const;
+  Result<SharedBytes> make_compressed_payload(size_t index,
+                                              const TabletDescriptor& descriptor) const;
+
+  std::variant<WriteRequest, TransactionRequest> request;
+  RpcResponder responder;
+  size_t size_bytes = 0;
+  MonotonicTime arrival_time;
+  MonotonicTime admission_time;
+  /// Empty, or for each command the result of make_compressed_payload if it has been made.
+  std::vector<std::optional<Result<SharedBytes>>> payloads;
+  size_t pending_payload_count = 0;
+};
+
+/// Makes the payloads of one request, with one allocation for all the small ones.
+class PayloadBuilder {
+ public:
+  explicit PayloadBuilder(ReceivedWrite& write);
+
+  /// Call it at most once for each index. `descriptor` must outlive the later calls.
+  Result<SharedBytes> make_payload(size_t index, const TabletDescriptor& descriptor);
+
+ private:
+  bool is_prepared(size_t index) const;
+  bool is_shared(size_t index) const;
+
+  ReceivedWrite& write_;
+  /// Every tablet has a copy of its table's schema. One serves the whole request, and so stays in
+  /// the CPU's cache.
+  const TabletDescriptor* schema_source_ = nullptr;
+  /// Never grows past its capacity, so the slices stay valid.
+  const std::shared_ptr<std::string> shared_payloads_ = std::make_shared<std::string>();
+};
+
+}  // namespace nyala

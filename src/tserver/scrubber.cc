@@ -1,0 +1,62 @@
+#include "tserver/scrubber.h"
+
+#include "io/resource_errors.h"
+
+namespace nyala {
+namespace {
+
+/// Together 4 MiB/s, which covers 350 GB a day.
+constexpr size_t kStepBytes = 1 << 20;
+constexpr Duration kStepInterval = std::chrono::milliseconds(250);
+/// A range that stays unreadable for a minute counts as damaged.
+constexpr Duration kRetryDelay = std::chrono::seconds(10);
+constexpr size_t kMaxIoErrorCount = 6;
+
+}  // namespace
+
+Scrubber::Scrubber(Environment& environment, TabletRegistry& registry, TabletServerMetrics& metrics,
+                   Duration interval)
+    : environment_(environment), registry_(registry), metrics_(metrics), interval_(interval) {
+  // From half of that tenth on, so that a pass does not compete with the server's recovery.
+  const double fraction = (1 + environment.get_random().draw_fraction()) / 20;
+  schedule_step(std::chrono::duration_cast<Duration>(interval * fraction));
+}
+
+void Scrubber::schedule_step(Duration delay) {
+  environment_.get_loop().start_timer(delay, [this] { run_step(); });
+}
+
+void Scrubber::run_step() {
+  const auto entry = registry_.get_tablets().lower_bound(next_tablet_id_);
+  if (entry == registry_.get_tablets().end()) {
+    next_tablet_id_ = {};
+    metrics_.scrub_passes.Increment();
+    return schedule_step(interval_);
+  }
+  environment_.get_executor().submit_task(
+      TaskPriority::kMaintenance,
+      [this, tablet_id = entry->first, store = entry->second->get_store()] {
+        environment_.get_loop().post_task(
+            [this, tablet_id, store, is_finished = store->scrub_files(kStepBytes)] {
+              finish_step(tablet_id, *store, is_finished);
+            });
+      });
+}
+
+void Scrubber::finish_step(TabletId tablet_id, const TabletStore& store,
+                           const Result<bool>& is_finished) {
+  if (!is_finished && is_resource_error(is_finished.error())) {
+    io_error_count_ += is_finished.error().code == ErrorCode::kIoError ? 1 : 0;
+    if (io_error_count_ <= kMaxIoErrorCount) return schedule_step(kRetryDelay);
+  }
+  io_error_count_ = 0;
+  // The files of a replica that has stopped meanwhile may have been removed.
+  if (Tablet* tablet = registry_.find_tablet(tablet_id);
+      !is_finished && tablet != nullptr && tablet->get_store().get() == &store) {
+    tablet->report_failure({ErrorCode::kCorruption, is_finished.error().message});
+  }
+  next_tablet_id_ = is_finished.value_or(true) ? tablet_id + 1 : tablet_id;
+  schedule_step(kStepInterval);
+}
+
+}  // namespace nyala

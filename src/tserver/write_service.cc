@@ -1,0 +1,181 @@
+#include "tserver/write_service.h"
+
+#include <algorithm>
+
+#include "tserver/decision_service.h"
+
+namespace nyala {
+namespace {
+
+/// The limit on a tablet's held work is its part of 1/16 of the memory limit, within this range.
+/// The minimum does not apply while the tablets together hold that much.
+constexpr size_t kMinHeldBytes = 2 << 20;
+constexpr size_t kMaxHeldBytes = 32 << 20;
+
+Duration get_max_delay(const WriteRequest& request) { return request.max_delay; }
+Duration get_max_delay(const TransactionRequest& request) { return request.timeout; }
+
+}  // namespace
+
+WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                           TabletRegistry& registry, const MaintenanceScheduler& scheduler,
+                           const MemoryBudget& budget, TabletServerMetrics& metrics)
+    : environment_(environment),
+      target_{environment.get_loop(), host, registry},
+      host_(host),
+      registry_(registry),
+      scheduler_(scheduler),
+      budget_(budget),
+      metrics_(metrics),
+      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
+  rpc_server.register_handler(
+      kWriteMethod, PeerRole::kReadWrite,
+      std::bind_front(&WriteService::handle_request<WriteRequest>, this, kWriteMethod));
+  for (const auto& [method, role] : {std::pair(kTransactionMethod, PeerRole::kReadWrite),
+                                     {kCatalogPrepareMethod, PeerRole::kAdmin}}) {
+    rpc_server.register_handler(
+        method, role,
+        std::bind_front(&WriteService::handle_request<TransactionRequest>, this, method));
+  }
+  rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
+                              std::bind_front(&WriteService::handle_lease, this));
+}
+
+template <class Request>
+void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
+                                  RpcResponder responder) {
+  Result<Request> request = decode_message<Request>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if constexpr (std::same_as<Request, TransactionRequest>) {
+    if (const Result<void> valid = validate_step_method(method, *request); !valid) {
+      return responder.send_error(valid.error());
+    }
+  }
+  ReceivedWrite write{.request = *std::move(request),
+                      .responder = std::move(responder),
+                      .size_bytes = encoded.get_size(),
+                      .arrival_time = environment_.get_loop().get_monotonic_time()};
+  FlowState state = get_flow_state();
+  if (environment_.should_inject_fault("tserver.write_pressure")) {
+    state.buffer_pressure = 0.8 + environment_.get_random().draw_fraction() / 4;
+  }
+  const Result<MonotonicTime> admission_time = flow_.admit_request(
+      write.size_bytes, get_max_delay(std::get<Request>(write.request)), state, write.arrival_time);
+  if (!admission_time) return reject_write(write, admission_time.error());
+  write.admission_time = *admission_time;
+  if (write.admission_time > write.arrival_time) metrics_.throttled_writes.Increment();
+  queue_.add_write(std::move(write));
+}
+
+FlowState WriteService::get_flow_state() const {
+  return {.buffer_pressure = scheduler_.get_buffer_pressure(),
+          .peer_pressure_percent = host_.get_peer_write_pressure(),
+          .is_disk_full = scheduler_.is_disk_full(),
+          .is_queue_full = queue_.get_queued_bytes() >= budget_.get_throttled_write_bytes()};
+}
+
+void WriteService::report_pressure() {
+  const FlowState state = get_flow_state();
+  host_.set_write_pressure(flow_.get_reported_percent(state));
+  metrics_.write_pressure.Set(flow_.get_write_pressure(state));
+}
+
+void WriteService::reject_write(const ReceivedWrite& write, const Error& error) {
+  metrics_.rejected_writes.Increment();
+  std::vector<TabletError> failures;
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const TabletId tablet_id = write.get_tablet_id(index);
+    // With the hint, a client leaves this server as soon as it no longer leads the tablet.
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    failures.push_back(
+        tablet == nullptr
+            ? make_absent_tablet_error(host_, tablet_id)
+            : make_tablet_error(tablet_id, error, tablet->get_replica().get_leader_hint()));
+  }
+  if (std::holds_alternative<TransactionRequest>(write.request)) {
+    return write.responder.send_response(encode_message(
+        TransactionResponse{.server_clock = host_.read_clock(), .errors = std::move(failures)}));
+  }
+  WriteResponse response{.server_clock = host_.read_clock()};
+  for (TabletError& failure : failures) response.results.push_back({.failure = std::move(failure)});
+  write.responder.send_response(encode_message(response));
+}
+
+void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count) {
+  metrics_.written_rows.Increment(static_cast<double>(row_count));
+  metrics_.write_latency.Observe(
+      convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+}
+
+void WriteService::propose_request(ReceivedWrite write) {
+  if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
+    auto on_results = [this, responder = std::move(write.responder),
+                       arrival_time = write.arrival_time](const TransactionResponse& response) {
+      record_latency(arrival_time, count_executed_rows(response));
+      responder.send_response(encode_message(response));
+    };
+    return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
+                            request->timeout);
+  }
+  auto send_response = [this, responder = std::move(write.responder),
+                        arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
+    size_t row_count = 0;
+    for (const TabletWriteResult& result : results) row_count += result.outcomes.size();
+    record_latency(arrival_time, row_count);
+    responder.send_response(encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
+  };
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, write.get_command_count(), std::move(send_response));
+  propose_commands(write, *batch, std::get<WriteRequest>(write.request).timeout);
+}
+
+template <class Batch>
+void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
+  const size_t tablet_share_bytes =
+      budget_.get_held_work_bytes() / (registry_.get_tablets().size() + 1);
+  const bool has_spare_share = registry_.get_held_bytes() < budget_.get_held_work_bytes();
+  const size_t max_held_bytes =
+      std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
+  PayloadBuilder payloads(write);
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
+      if (tablet.get_summary().held_bytes > max_held_bytes) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "too much work waits for an undecided transaction: tablet_id={} "
+                          "held_bytes={} limit={}",
+                          tablet.get_tablet_id(), tablet.get_summary().held_bytes, max_held_bytes);
+      }
+      return payloads.make_payload(index, *tablet.get_descriptor());
+    };
+    batch.propose_command(write.get_tablet_id(index), make_payload);
+  }
+  batch.wait_for_results(timeout);
+}
+
+void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<SnapshotLeaseRequest> request = decode_message<SnapshotLeaseRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (request->duration > kMaxLeaseDuration) {
+    return responder.send_error(
+        {ErrorCode::kInvalidArgument, fmt::format("lease duration is {} s; the limit is {} s",
+                                                  convert_to_seconds(request->duration),
+                                                  convert_to_seconds(kMaxLeaseDuration))});
+  }
+  auto send_response = [this, responder = std::move(responder)](auto results) {
+    SnapshotLeaseResponse response{.server_clock = host_.read_clock()};
+    for (TabletWriteResult& result : results) {
+      if (result.failure) response.errors.push_back(*std::move(result.failure));
+    }
+    responder.send_response(encode_message(response));
+  };
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, request->tablets.size(), std::move(send_response));
+  const Result<SharedBytes> payload =
+      encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
+  for (const TabletId tablet_id : request->tablets) {
+    batch->propose_command(tablet_id, [&](const Tablet&) { return payload; });
+  }
+  batch->wait_for_results(request->timeout);
+}
+
+}  // namespace nyala

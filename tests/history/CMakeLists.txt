@@ -1,1 +1,0 @@
-nyala_add_executable(nyala-pipelined-writer pipelined_writer_main.cc nyala_client)
