@@ -1,5 +1,6 @@
 """Controls a local cluster of real processes through the `nyala` command."""
 
+import base64
 import json
 import os
 import re
@@ -7,6 +8,8 @@ import shutil
 import signal
 import subprocess
 import time
+import urllib.error
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
@@ -18,13 +21,20 @@ PYTHON_DIRECTORY = Path(os.environ.get("NYALA_PYTHON_BUILD", BUILD_DIRECTORY)) /
 SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|\w+\.\w+:\d+:\d+: runtime error: ")
 
 
-def wait_until[T](condition: Callable[[], T], timeout: float = 120) -> T:
-    """Returns the first truthy result of `condition`, or raises after `timeout` seconds."""
+def poll_until[T](condition: Callable[[], T], timeout: float = 60) -> T | None:
+    """Returns the first truthy result of `condition`, or None after `timeout` seconds."""
     deadline = time.monotonic() + timeout
     while not (result := condition()):
         if time.monotonic() > deadline:
-            raise TimeoutError(f"the condition is still false after {timeout} s")
+            return None
         time.sleep(0.05)
+    return result
+
+
+def wait_until[T](condition: Callable[[], T], timeout: float = 120) -> T:
+    """Returns the first truthy result of `condition`, or raises after `timeout` seconds."""
+    if not (result := poll_until(condition, timeout)):
+        raise TimeoutError(f"the condition is still false after {timeout} s")
     return result
 
 
@@ -39,11 +49,39 @@ def run_nyala(*arguments, check: bool = True, timeout: float = 600) -> subproces
     return result
 
 
+def read_peak_resident_bytes(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])
+
+
+def fetch_page(address, path, password=None, **headers):
+    """Returns the status code and the body. The code is None if nothing listens."""
+    if password is not None:
+        headers["Authorization"] = "Basic " + base64.b64encode(f"user:{password}".encode()).decode()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(
+            urllib.request.Request(f"http://{address}{path}", headers=headers)
+        ) as page:
+            return page.status, page.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return None, ""
+
+
 class Cluster:
     """A local cluster. Nodes are named master-N, tserver-N and gateway-N, from 0."""
 
     def __init__(self, directory: Path):
         self.directory = Path(directory)
+
+    @property
+    def scratch_directory(self) -> Path:
+        """A directory for the test's own files, which destroy_cluster removes."""
+        path = self.directory.with_name(f"{self.directory.name}-scratch")
+        path.mkdir(exist_ok=True)
+        return path
 
     def run_command(self, *arguments, check: bool = True) -> subprocess.CompletedProcess:
         """Runs `nyala ARGUMENTS --dir DIRECTORY`."""
@@ -67,6 +105,7 @@ class Cluster:
                 shutil.copy(node["log_path"], self.directory / "logs" / f"{node['name']}.log")
             shutil.rmtree(node["data_directory"], ignore_errors=True)
         (self.directory / "cluster.json").unlink()
+        shutil.rmtree(self.scratch_directory, ignore_errors=True)
         self._check_sanitizer_reports()
 
     def get_status(self) -> dict:
@@ -99,7 +138,7 @@ class Cluster:
 
     def kill_nodes(self, *names: str) -> None:
         """Sends SIGKILL to all the nodes, and then waits until they have exited."""
-        self._send_signal(names, signal.SIGKILL)
+        self.send_signal(signal.SIGKILL, *names)
         self.run_command("cluster", "stop", "--kill", "--node", *names)
 
     def restart_nodes(self, *names: str) -> None:
@@ -108,10 +147,10 @@ class Cluster:
         self.start_nodes(*names)
 
     def pause_nodes(self, *names: str) -> None:
-        self._send_signal(names, signal.SIGSTOP)
+        self.send_signal(signal.SIGSTOP, *names)
 
     def resume_nodes(self, *names: str) -> None:
-        self._send_signal(names, signal.SIGCONT)
+        self.send_signal(signal.SIGCONT, *names)
 
     def wipe_node(self, name: str) -> None:
         """Kills the node and deletes its data directory."""
@@ -127,14 +166,17 @@ class Cluster:
         self.wipe_node(name)
         shutil.copytree(image_directory, self.get_node(name)["data_directory"])
 
+    def send_signal(self, signal_number: int, *names: str) -> None:
+        for node in self.get_status()["nodes"]:
+            if node["name"] in names and node["pid"] is not None:
+                os.kill(node["pid"], signal_number)
+
+    def read_peak_resident_bytes(self, name: str = "tserver-0") -> int:
+        return read_peak_resident_bytes(self.get_node(name)["pid"])
+
     def _check_sanitizer_reports(self) -> None:
         """Replication hides the exit of one server from a test, so this reads the logs."""
         for path in (self.directory / "logs").glob("*.log"):
             log = path.read_text(errors="replace")
             if report := SANITIZER_REPORT.search(log):
                 raise AssertionError(f"{path}:\n{log[report.start() :][:8000]}")
-
-    def _send_signal(self, names, signal_number: int) -> None:
-        for node in self.get_status()["nodes"]:
-            if node["name"] in names and node["pid"] is not None:
-                os.kill(node["pid"], signal_number)

@@ -1,9 +1,13 @@
 """Fixtures that run local clusters of real processes."""
 
+import sys
 import tempfile
 
 import pytest
-from cluster_control import Cluster
+from cluster_control import PYTHON_DIRECTORY, Cluster
+from faults.namespaces import enter_mount_namespace, enter_network_namespace
+
+sys.path.insert(0, str(PYTHON_DIRECTORY))
 
 # Several clusters share the machine, so each gets a small part of it.
 DEFAULT_OPTIONS = {"memory_limit": "1GiB"}
@@ -35,3 +39,22 @@ def create_cluster(tmp_path_factory):
     yield start_private_cluster
     for private_cluster in clusters:
         private_cluster.destroy_cluster()
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.open_connection() as opened_connection:
+        yield opened_connection
+
+
+@pytest.fixture
+def network_namespace():
+    """Gives the test a private loopback network. Request it before create_cluster."""
+    with enter_network_namespace():
+        yield
+
+
+@pytest.fixture
+def mount_namespace():
+    """Hides the test's mounts from the machine. Request it before create_cluster."""
+    enter_mount_namespace()

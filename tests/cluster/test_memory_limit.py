@@ -1,18 +1,12 @@
 """The peak resident size of real tablet servers stays within --memory-limit."""
 
 import contextlib
-import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
+from cluster_control import read_peak_resident_bytes
 
 MEBIBYTE = 1 << 20
-
-
-def read_peak_resident_bytes(process_id):
-    status = Path(f"/proc/{process_id}/status").read_text()
-    return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])
 
 
 class LimitedCluster:

@@ -1,31 +1,12 @@
 """Flags, credentials, HTTP endpoints and the web console."""
 
-import base64
 import contextlib
 import json
 import re
 import subprocess
-import urllib.error
-import urllib.request
 
 import pytest
-from cluster_control import BUILD_DIRECTORY, run_nyala, wait_until
-
-
-def fetch_page(address, path, password=None, **headers):
-    """Returns the status code and the body. The code is None if nothing listens."""
-    if password is not None:
-        headers["Authorization"] = "Basic " + base64.b64encode(f"user:{password}".encode()).decode()
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(
-            urllib.request.Request(f"http://{address}{path}", headers=headers)
-        ) as page:
-            return page.status, page.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-    except OSError:
-        return None, ""
+from cluster_control import BUILD_DIRECTORY, fetch_page, run_nyala, wait_until
 
 
 @contextlib.contextmanager

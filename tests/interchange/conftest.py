@@ -2,12 +2,6 @@ import pytest
 
 
 @pytest.fixture
-def connection(cluster):
-    with cluster.open_connection() as opened_connection:
-        yield opened_connection
-
-
-@pytest.fixture
 def write_file(tmp_path):
     def write_text(name, text):
         path = tmp_path / name

@@ -1,0 +1,60 @@
+"""Drops packets between the nodes of a cluster. It needs the fixture network_namespace."""
+
+import os
+import subprocess
+
+from faults.namespaces import require_private_namespace
+
+FIRST_GROUP_ID = 61_000
+
+
+def assign_group_ids(cluster, *node_names):
+    """Restarts each server under its own group ID, which identifies the packets that it sends."""
+    original_group_id = os.getgid()
+    try:
+        for group_id, name in enumerate(node_names, FIRST_GROUP_ID):
+            cluster.stop_nodes(name)
+            os.setgid(group_id)
+            cluster.start_nodes(name)
+    finally:
+        os.setgid(original_group_id)
+
+
+def run_nft(script):
+    require_private_namespace("net")
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def drop_packets(cluster, source_name, destination_name, condition=""):
+    """Drops the matching packets of the connections that the source opens to the destination.
+
+    A server needs assign_group_ids to be a source. All gateways count as one source. Packets are
+    dropped on arrival, so that the sender gets no error.
+    """
+    group_id = os.stat(f"/proc/{cluster.get_node(source_name)['pid']}").st_gid
+    port = cluster.get_node(destination_name)["address"].rsplit(":", 1)[1]
+    run_nft(f"""
+        table ip faults {{
+            chain output {{
+                type filter hook output priority 0;
+                meta skgid {group_id} tcp dport {port} {condition} meta mark set 1
+            }}
+            chain input {{
+                type filter hook input priority 0;
+                meta mark 1 drop
+            }}
+        }}""")
+
+
+def break_link(cluster, first_name, second_name):
+    drop_packets(cluster, first_name, second_name)
+    drop_packets(cluster, second_name, first_name)
+
+
+def separate_master_from_tablet_servers(cluster, server_names):
+    for name in server_names:
+        break_link(cluster, "master-0", name)
+
+
+def restore_links():
+    run_nft("delete table ip faults")
