@@ -28,6 +28,13 @@ class DirectoryLock {
     return lock;
   }
 
+  /// True if any process holds a shared or exclusive lock.
+  static bool is_locked(const std::filesystem::path& directory) {
+    DirectoryLock lock;
+    lock.descriptor_ = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    return flock(lock.descriptor_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  }
+
   DirectoryLock() = default;
   DirectoryLock(DirectoryLock&& other) noexcept
       : descriptor_(std::exchange(other.descriptor_, -1)) {}

@@ -20,6 +20,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "cli/directory_lock.h"
 #include "cli/polling.h"
 #include "cli/postgres_runtime.h"
 #include "common/bytes.h"
@@ -33,6 +34,8 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr char kDataDirectoryName[] = "data";
+/// The name of the data directory while it is being created or removed.
+constexpr char kIncompleteDirectoryName[] = "incomplete-gateway-data";
 constexpr char kLogFileName[] = "gateway.log";
 constexpr char kCertificateDirectoryName[] = "tls";
 constexpr char kCustomSettingsFileName[] = "custom.conf";
@@ -107,12 +110,25 @@ pid_t get_parent_pid(pid_t pid) {
   return offset == std::string::npos ? 0 : std::atoi(status.c_str() + status.find(':', offset) + 1);
 }
 
+bool has_gateway_data(const fs::path& directory) {
+  std::error_code error;
+  return fs::exists(directory / kDataDirectoryName / gateway_files::kExtension, error) &&
+         fs::exists(directory / kDataDirectoryName / "PG_VERSION", error);
+}
+
+/// The owner of the data directory, or else the user that the caller would start a gateway as.
+uid_t get_gateway_user_id(const fs::path& directory) {
+  struct stat status{};
+  if (stat((directory / kDataDirectoryName).c_str(), &status) == 0) return status.st_uid;
+  return choose_accounts().server_user_id.value_or(geteuid());
+}
+
 GatewayProcesses find_gateway_processes(const fs::path& directory) {
   const std::string cluster_name = get_cluster_name(directory);
   const std::string child_title = fmt::format("postgres: {}: ", cluster_name);
   const std::string postmaster_argument =
       fmt::format("{0}--cluster_name={1}{0}", '\0', cluster_name);
-  const uid_t expected_user_id = choose_accounts().server_user_id.value_or(geteuid());
+  const uid_t expected_user_id = get_gateway_user_id(directory);
   GatewayProcesses processes;
   std::vector<pid_t> candidates;
   for (const auto& entry : fs::directory_iterator("/proc")) {
@@ -137,8 +153,8 @@ GatewayProcesses find_gateway_processes(const fs::path& directory) {
   return processes;
 }
 
-/// Removes the data directory and the System V segment that a killed postmaster leaves behind.
-void remove_data_directory(const fs::path& data_directory) {
+/// Removes the System V segment that a killed postmaster leaves behind.
+void remove_shared_memory(const fs::path& data_directory) {
   constexpr size_t kSharedMemoryLine = 6;
   const std::vector<std::string> lines =
       absl::StrSplit(read_whole_file(data_directory / "postmaster.pid"), '\n');
@@ -152,7 +168,30 @@ void remove_data_directory(const fs::path& data_directory) {
       segment.shm_perm.__key == static_cast<key_t>(key)) {
     shmctl(segment_id, IPC_RMID, nullptr);
   }
-  fs::remove_all(data_directory);
+}
+
+/// Refuses a data directory that no gateway has created, or that one still uses.
+Result<void> remove_data_directory(const fs::path& directory) {
+  const fs::path data_directory = directory / kDataDirectoryName;
+  const fs::path incomplete_directory = directory / kIncompleteDirectoryName;
+  fs::remove_all(incomplete_directory);
+  if (!fs::exists(data_directory) || fs::is_empty(data_directory)) return {};
+  if (!has_gateway_data(directory)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not the data directory of a gateway; move it, or pass another "
+                      "--data-directory",
+                      data_directory.string());
+  }
+  if (!poll_until(kStopTimeout, [&] { return !DirectoryLock::is_locked(data_directory); })) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} is in use by a gateway that was started under another path or in another "
+                      "container; stop the process in its postmaster.pid",
+                      data_directory.string());
+  }
+  remove_shared_memory(data_directory);
+  fs::rename(data_directory, incomplete_directory);
+  fs::remove_all(incomplete_directory);
+  return {};
 }
 
 void throw_if_failed(bool has_succeeded, const char* operation, const fs::path& path) {
@@ -236,7 +275,7 @@ std::string make_host_rules(const GatewayOptions& options) {
 
 Result<void> create_data_directory(const GatewayOptions& options, const PostgresRuntime& runtime,
                                    const GatewayAccounts& accounts) {
-  const fs::path data_directory = options.directory / kDataDirectoryName;
+  const fs::path data_directory = options.directory / kIncompleteDirectoryName;
   fs::create_directory(data_directory);
   change_owner(data_directory, accounts.initdb_user_id);
   RETURN_IF_ERROR(run_postgres_command(
@@ -272,6 +311,7 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
     copy_private_file(source / "key.pem", data_directory / "server.key");
   }
   change_owner(data_directory, accounts.server_user_id);
+  fs::rename(data_directory, options.directory / kDataDirectoryName);
   return {};
 }
 
@@ -281,6 +321,11 @@ Result<void> launch_postmaster(const GatewayOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "listen_host={} is not loopback; supply credentials, or pass --insecure",
                       options.listen_host);
+  }
+  if (fs::exists(options.directory / "identity")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is the data directory of a master or tablet server",
+                      options.directory.string());
   }
   RETURN_IF_ERROR(stop_gateway(options.directory));
   ASSIGN_OR_RETURN(const PostgresRuntime runtime, prepare_postgres_runtime());
@@ -378,8 +423,7 @@ Result<void> stop_gateway(const fs::path& directory) {
       return make_error(ErrorCode::kTimedOut, "the gateway in directory={} survived SIGKILL",
                         directory.string());
     }
-    remove_data_directory(directory / kDataDirectoryName);
-    return {};
+    return remove_data_directory(directory);
   });
 }
 

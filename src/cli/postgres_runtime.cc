@@ -30,11 +30,7 @@ namespace fs = std::filesystem;
 
 constexpr std::array kPrograms = {"bin/postgres", "bin/initdb"};
 constexpr std::array kSupportFiles = {"lib/dict_snowball.so",
-                                      "lib/latin_and_mic.so",
                                       "lib/plpgsql.so",
-                                      "lib/utf8_and_iso8859.so",
-                                      "lib/utf8_and_iso8859_1.so",
-                                      "lib/utf8_and_win.so",
                                       "share/extension/plpgsql--1.0.sql",
                                       "share/extension/plpgsql.control",
                                       "share/information_schema.sql",
@@ -170,6 +166,12 @@ void remove_orphaned_directories(const fs::path& staging_directory) {
   }
 }
 
+/// True for the libraries that pg_conversion refers to.
+bool is_conversion_library(const std::string& name) {
+  return (name.contains("_and_") && name.ends_with(".so") && !name.starts_with("lib")) ||
+         name == "euc2004_sjis2004.so";
+}
+
 Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extension) {
   // Installing or upgrading any library changes the modification time of lib.
   const uint64_t fingerprint = hash_bytes(
@@ -183,6 +185,9 @@ Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extensio
   std::set<fs::path> files =
       find_shared_libraries(source, {source / kPrograms[0], source / kPrograms[1], extension});
   files.insert(kSupportFiles.begin(), kSupportFiles.end());
+  for (const fs::path& library : fs::directory_iterator(source / "lib")) {
+    if (is_conversion_library(library.filename())) files.insert("lib" / library.filename());
+  }
   for (const char* directory : kSupportDirectories) {
     for (const auto& entry : fs::recursive_directory_iterator(source / directory)) {
       if (entry.is_regular_file()) files.insert(entry.path().lexically_relative(source));
@@ -218,6 +223,8 @@ Result<fs::path> stage_postgres(const fs::path& source, const fs::path& extensio
   // systemd-tmpfiles deletes old files below /var/tmp, except in a locked directory. The program
   // inherits the descriptor, and so the lock.
   flock(open(runtime.prefix.c_str(), O_RDONLY | O_DIRECTORY), LOCK_SH | LOCK_NB);
+  // This lock shows in every namespace, and under every path, that the data directory is in use.
+  flock(open(command.working_directory.c_str(), O_RDONLY | O_DIRECTORY), LOCK_SH);
   // A backend holds one socket per tablet server in addition to PostgreSQL's own files.
   file_limit.rlim_cur = file_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &file_limit);

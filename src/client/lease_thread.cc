@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 
 namespace nyala::client_internal {
@@ -11,9 +13,14 @@ using namespace std::chrono_literals;
 class LeaseThread::Handle : public SnapshotLease {
  public:
   Handle(LeaseThread& owner, const LeaseDescription& lease)
-      : owner_(owner), lease_id_(lease.lease_id), is_refused_(lease.is_refused) {}
+      : owner_(owner),
+        environment_(owner.environment_),
+        lease_id_(lease.lease_id),
+        is_refused_(lease.is_refused) {}
   ~Handle() override {
-    owner_.environment_->get_loop().post_task(
+    const std::shared_ptr<Environment> environment = environment_.lock();
+    if (!environment) return;  // The owner has released every lease.
+    environment->get_loop().post_task(
         [&owner = owner_, lease_id = lease_id_] { owner.leases_.erase(lease_id); });
   }
 
@@ -23,6 +30,7 @@ class LeaseThread::Handle : public SnapshotLease {
 
  private:
   LeaseThread& owner_;
+  std::weak_ptr<Environment> environment_;
   uint64_t lease_id_;
   std::shared_ptr<const std::atomic<bool>> is_refused_;
 };
@@ -34,8 +42,8 @@ LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientO
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
   thread_ = std::thread([this, options] { run_loop(options); });
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 LeaseThread::~LeaseThread() {

@@ -17,7 +17,7 @@ class LeaseThread {
   /// Waits briefly for the releases in progress.
   ~LeaseThread();
 
-  /// The result must not outlive this object.
+  /// The lease ends with the result or with this object, whichever is destroyed first.
   std::unique_ptr<SnapshotLease> start_lease(LeaseDescription lease);
 
  private:
@@ -25,7 +25,7 @@ class LeaseThread {
 
   void run_loop(const ClientOptions& options);
 
-  std::unique_ptr<Environment> environment_;
+  std::shared_ptr<Environment> environment_;
   /// These three belong to the background thread.
   std::unique_ptr<Context> context_;
   std::map<uint64_t, std::unique_ptr<RenewedLease>> leases_;

@@ -3,6 +3,10 @@
 #include <exception>
 #include <new>
 
+extern "C" {
+#include <storage/pmsignal.h>
+}
+
 namespace nyala {
 
 int get_sqlstate(ErrorCode code) {
@@ -134,6 +138,13 @@ ErrorData* convert_current_exception() noexcept {
 
 void raise_converted_exception(ErrorData* error) {
   if (error == nullptr) PG_RE_THROW();
+  // Without its postmaster a backend can never serve again, so its client must fail over.
+  // PostmasterIsAlive relies on a signal, which can arrive after the catalog worker has exited.
+  if (IsUnderPostmaster && !PostmasterIsAliveInternal()) {
+    error->elevel = FATAL;
+    if (error->sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE)
+      error->sqlerrcode = ERRCODE_ADMIN_SHUTDOWN;
+  }
   ThrowErrorData(error);
   pg_unreachable();
 }

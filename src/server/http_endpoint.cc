@@ -84,7 +84,7 @@ class HttpEndpointImpl final : public HttpEndpoint {
     };
     http_server_->set_keep_alive_max_count(1);
     http_server_->set_keep_alive_timeout(1);
-    http_server_->set_payload_max_length(0);
+    http_server_->set_payload_max_length(1);  // No page takes a body, but 0 means no limit.
     http_server_->Get(".*", [this](const httplib::Request& request, httplib::Response& response) {
       const HttpResponse page = make_page(request);
       response.status = page.status;

@@ -110,6 +110,8 @@ double estimate_batch_size(PlannerInfo* root, const RelOptInfo* table, List* con
   double row_count = 1;
   foreach_node(RestrictInfo, condition, conditions) {
     if (!condition->can_join || condition->hashjoinoperator == InvalidOid) continue;
+    // Self-join elimination turns `a.x = b.x` into a NullTest, and keeps those two fields.
+    if (!is_opclause(condition->clause)) continue;
     const List* operands = castNode(OpExpr, condition->clause)->args;
     const bool is_table_left = is_table_column(linitial(operands), table);
     if (!(is_table_left || is_table_column(lsecond(operands), table)) ||
