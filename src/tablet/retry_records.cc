@@ -11,6 +11,10 @@ constexpr std::chrono::seconds kExpiryEpoch{1'577'836'800};
 constexpr Duration kProducerRecordLifetime =
     kRestartableClientWindow + kRestartableClientWindow / 64;
 
+/// A client keeps this many unfinished results at any age, because their commit timestamps do not
+/// show the intervals that skip_time has excluded.
+constexpr ptrdiff_t kMinResultCount = 256;
+
 uint32_t convert_to_seconds(Timestamp timestamp) {
   const auto seconds =
       std::chrono::floor<std::chrono::seconds>(get_physical_time(timestamp)) - kExpiryEpoch;
@@ -99,8 +103,12 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   if (record == nullptr || identity.sequence > record->highest_sequence) return std::nullopt;
   if (match == kAbsent) return TabletWriteResult{WriteStatus::kFenced};
   if (match != kSameRows) return TabletWriteResult{WriteStatus::kForgotten};
-  return record->find_result(identity.sequence)
-      .value_or(TabletWriteResult{WriteStatus::kAlreadyFinished});
+  if (auto result = record->find_result(identity.sequence)) return result;
+  // kAlreadyFinished attributes the rows to an earlier submission. An attempt that is outside the
+  // retry window may have applied them itself, and have lost its result since.
+  return TabletWriteResult{is_within_retry_window(identity.first_attempt, log_time)
+                               ? WriteStatus::kAlreadyFinished
+                               : WriteStatus::kExpired};
 }
 
 void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
@@ -152,7 +160,8 @@ void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& iden
   auto& results = record.window->results;
   auto first_kept = results.begin();
   while (first_kept != results.end() && (first_kept->sequence < lowest_unfinished ||
-                                         first_kept->commit_timestamp < oldest_commit)) {
+                                         (first_kept->commit_timestamp < oldest_commit &&
+                                          results.end() - first_kept > kMinResultCount))) {
     lowest_unfinished = std::max(lowest_unfinished, first_kept->sequence + 1);
     window_bytes_ -= get_result_bytes(first_kept->outcomes);
     ++first_kept;

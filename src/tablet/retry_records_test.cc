@@ -47,6 +47,13 @@ class RetryRecordsTest : public testing::Test {
     records_.remove_expired_records(log_time_);
   }
 
+  void reload_records() {
+    const std::string encoded = encode_records(records_);
+    ByteReader reader(encoded);
+    records_ = RetryRecords::read_records(reader);
+    ASSERT_TRUE(reader.is_at_end() && !reader.has_failed());
+  }
+
   RetryRecords records_;
   Timestamp log_time_ = kStartTime;
   int apply_count_ = 0;
@@ -54,19 +61,18 @@ class RetryRecordsTest : public testing::Test {
 
 class ProducerRecordsTest : public RetryRecordsTest {
  protected:
-  WriteStatus send_rows(uint64_t sequence, uint64_t fingerprint, bool is_binding = false) {
-    WriteIdentity identity = make_identity(sequence, sequence);
+  WriteIdentity make_producer_identity(uint64_t sequence, uint64_t lowest_unfinished) const {
+    WriteIdentity identity = make_identity(sequence, lowest_unfinished);
     identity.is_restartable = true;
+    identity.fingerprint = sequence;
+    return identity;
+  }
+
+  WriteStatus send_rows(uint64_t sequence, uint64_t fingerprint, bool is_binding = false) {
+    WriteIdentity identity = make_producer_identity(sequence, sequence);
     identity.is_binding = is_binding;
     identity.fingerprint = fingerprint;
     return send_write(identity).status;
-  }
-
-  void reload_records() {
-    const std::string encoded = encode_records(records_);
-    ByteReader reader(encoded);
-    records_ = RetryRecords::read_records(reader);
-    ASSERT_TRUE(reader.is_at_end() && !reader.has_failed());
   }
 };
 
@@ -115,6 +121,29 @@ TEST_F(ProducerRecordsTest, skipped_time_adds_to_no_age) {
   EXPECT_EQ(send_rows(1, 1), WriteStatus::kAlreadyFinished);
   advance_time(24h);
   EXPECT_EQ(records_.get_client_count(), 0);
+}
+
+TEST_F(ProducerRecordsTest, keeps_unfinished_results_across_skipped_time) {
+  const WriteIdentity unfinished = make_producer_identity(1, 1);
+  const Timestamp commit_timestamp = send_write(unfinished).commit_timestamp;
+  records_.skip_time(log_time_, add_duration(log_time_, 24h * 12));
+  advance_time(24h * 12);
+  send_write(make_producer_identity(2, 1));
+  const TabletWriteResult retry = send_write(unfinished);
+  EXPECT_EQ(retry.status, WriteStatus::kApplied);
+  EXPECT_EQ(retry.commit_timestamp, commit_timestamp);
+}
+
+TEST_F(ProducerRecordsTest, does_not_attribute_the_rows_of_a_retry_to_an_earlier_submission) {
+  const WriteIdentity unfinished = make_producer_identity(1, 1);
+  send_write(unfinished);
+  advance_time(3 * kRetryWindow);
+  for (uint64_t sequence = 2; sequence <= 1000; ++sequence) {
+    send_write(make_producer_identity(sequence, 1));
+  }
+  EXPECT_EQ(send_write(unfinished).status, WriteStatus::kExpired);
+  EXPECT_EQ(send_write(make_producer_identity(1, 1)).status, WriteStatus::kAlreadyFinished);
+  EXPECT_EQ(apply_count_, 1000);
 }
 
 TEST_F(RetryRecordsTest, answers_a_retry_with_the_first_result) {
