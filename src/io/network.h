@@ -48,6 +48,10 @@ class Connection {
   /// Exempts an accepted connection from NetworkMemoryLimits, because its peer is a server, which
   /// has flow control of its own.
   virtual void exempt_from_limits() {}
+  /// Declares that the received frames are sent on `destination`, of the same Network. Reading then
+  /// pauses while that has a backlog, which counts toward NetworkMemoryLimits::request_bytes if the
+  /// limits apply to either connection.
+  virtual void couple_input(Connection& destination) {}
   /// True if the peer's machine answered that no process listens at the address.
   virtual bool is_refused() const = 0;
 };

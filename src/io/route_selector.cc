@@ -10,11 +10,11 @@ namespace {
 constexpr size_t kRelayProbeCount = 2;
 /// The direct probe may answer this much later than a relayed one.
 constexpr uint32_t kDirectGraceTicks = 3;
-constexpr uint32_t kMaxSearchTicks = 8;
+constexpr uint32_t kMaxSearchTicks = 16;
 /// Every client searches for a dead server, and each probe costs a relay a TLS handshake.
-constexpr uint32_t kMaxBackoffTicks = 16;
+constexpr uint32_t kMaxBackoffTicks = 32;
 /// A relayed route is checked, and a direct one without failures forgotten, after this many ticks.
-constexpr uint32_t kRecheckTicks = 20;
+constexpr uint32_t kRecheckTicks = 40;
 
 }  // namespace
 
@@ -35,7 +35,7 @@ std::vector<Address> RouteSelector::handle_tick() {
     } else if (const std::optional<Address> relay = evaluate_search(route)) {
       route.probes.clear();
       route.tick_count = 0;
-      route.backoff_tick_count = std::min(2 * route.backoff_tick_count + 1, kMaxBackoffTicks);
+      route.backoff_tick_count = std::min(2 * route.backoff_tick_count + 2, kMaxBackoffTicks);
       if (*relay == std::exchange(route.relay, *relay)) continue;
       route.has_failure = false;
       route.backoff_tick_count = 0;

@@ -17,7 +17,7 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class RouteSelector {
  public:
-  static constexpr Duration kTickInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(125);
 
   RouteSelector(Network& network, RelayFinder find_relays)
       : network_(network), find_relays_(std::move(find_relays)) {}

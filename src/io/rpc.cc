@@ -110,8 +110,8 @@ class RpcClient::Impl {
  private:
   /// A channel that awaits a frame is pinged after the first count of silent ticks, and counts as
   /// failing from the second.
-  static constexpr uint32_t kTicksBeforePing = 2;
-  static constexpr uint32_t kTicksBeforeFailure = 4;
+  static constexpr uint32_t kTicksBeforePing = 3;
+  static constexpr uint32_t kTicksBeforeFailure = 5;
 
   struct PendingCall {
     RpcCallback on_response;
@@ -296,8 +296,7 @@ void RpcResponder::send_error(const Error& error) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
-  send_rpc_frame(*session->connection, {FrameKind::kError, 0, call_id_},
-                 static_cast<char>(error.code) + error.message);
+  send_error_frame(*session->connection, call_id_, error);
 }
 
 class RpcServer::Impl {

@@ -33,6 +33,11 @@ inline void send_rpc_frame(Connection& connection, FrameHeader header, std::stri
   connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
 }
 
+inline void send_error_frame(Connection& connection, uint64_t call_id, const Error& error) {
+  send_rpc_frame(connection, {FrameKind::kError, 0, call_id},
+                 static_cast<char>(error.code) + error.message);
+}
+
 /// Removes the header from `frame`. A truncated frame gives a header of no valid kind.
 inline FrameHeader split_header(SharedBytes& frame) {
   ByteReader reader(frame.get_view());

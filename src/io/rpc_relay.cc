@@ -3,12 +3,6 @@
 #include "io/rpc_frame.h"
 
 namespace nyala {
-namespace {
-
-/// A relay cannot slow a sender, so it disconnects when this much waits for the receiver.
-constexpr size_t kMaxQueuedBytes = 64 << 20;
-
-}  // namespace
 
 RpcRelay::RpcRelay(Network& network, Connection& caller, PeerRole caller_role,
                    const Address& target, prometheus::Gauge& active_count,
@@ -17,8 +11,15 @@ RpcRelay::RpcRelay(Network& network, Connection& caller, PeerRole caller_role,
       on_close_(std::move(on_close)),
       target_(network.open_connection(
           target,
-          {.on_frame = [this, &caller](const SharedBytes& frame) { send_frame(caller, frame); },
-           .on_close = [this](const Error&) { close_relay(); }})) {
+          {.on_frame =
+               [&caller](const SharedBytes& frame) { caller.send_frame({}, frame.get_view()); },
+           .on_close = [this](const Error&) { close_relay(); },
+           .on_oversized_frame =
+               [&caller](SharedBytes prefix, const Error& error) {
+                 send_error_frame(caller, split_header(prefix).call_id, error);
+               }})) {
+  caller.couple_input(*target_);
+  target_->couple_input(caller);
   const char role = static_cast<char>(caller_role);
   send_rpc_frame(*target_, {FrameKind::kRelayedRole}, {&role, 1});
 }
@@ -32,12 +33,7 @@ void RpcRelay::forward_frame(const SharedBytes& frame) {
     is_active_ = true;
     active_count_.Increment();
   }
-  send_frame(*target_, frame);
-}
-
-void RpcRelay::send_frame(Connection& destination, const SharedBytes& frame) {
-  if (destination.get_queued_bytes() > kMaxQueuedBytes) return close_relay();
-  destination.send_frame({}, frame.get_view());
+  target_->send_frame({}, frame.get_view());
 }
 
 void RpcRelay::close_relay() { std::exchange(on_close_, nullptr)(); }

@@ -10,18 +10,16 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class RpcRelay {
  public:
-  /// `on_close` runs if the connection to `target` ends or either end stops reading. It must
-  /// destroy this object and `caller`. `active_count` includes this relay once it has carried a
-  /// request.
+  /// `on_close` runs if the connection to `target` ends. It must destroy this object and `caller`.
+  /// `active_count` includes this relay once it has carried a request.
   RpcRelay(Network& network, Connection& caller, PeerRole caller_role, const Address& target,
            prometheus::Gauge& active_count, std::function<void()> on_close);
   ~RpcRelay();
 
-  /// Takes a frame from the caller. May run `on_close`.
+  /// Takes a frame from the caller.
   void forward_frame(const SharedBytes& frame);
 
  private:
-  void send_frame(Connection& destination, const SharedBytes& frame);
   void close_relay();
 
   prometheus::Gauge& active_count_;

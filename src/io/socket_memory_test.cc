@@ -5,6 +5,8 @@
 #include "common/check.h"
 #include "io/free_address.h"
 #include "io/rpc.h"
+#include "io/rpc_frame.h"
+#include "io/rpc_relay.h"
 
 namespace nyala {
 namespace {
@@ -127,6 +129,99 @@ TEST_F(SocketMemoryTest, refuses_clients_but_not_servers_above_the_connection_li
   EXPECT_EQ(run_call(clients_.emplace_back(), kMeasure, 1), "UNAVAILABLE");
   EXPECT_EQ(run_call(clients_.emplace_back(), kPeerMeasure, 1), "1");
   EXPECT_EQ(run_call(clients_.front(), kMeasure, 1), "1");
+}
+
+/// The fixture's environment relays to `target_`. RpcServer would exempt a caller without
+/// credentials.
+class RelayMemoryTest : public SocketMemoryTest {
+ protected:
+  struct Session {
+    std::unique_ptr<Connection> caller;
+    std::unique_ptr<RpcRelay> relay;
+  };
+
+  RelayMemoryTest() {
+    target_.register_handler(kEcho, PeerRole::kReadOnly,
+                             [](SharedBytes request, RpcResponder responder) {
+                               responder.send_response(request.get_view());
+                             });
+    target_.register_handler(kDownload, PeerRole::kReadOnly, [](auto, RpcResponder responder) {
+      responder.send_response(std::string(32 * kMebibyte, 'd'));
+    });
+    check_ok(target_.start_listening(target_address_));
+    listener_ = check_ok(get_network().open_listener(
+        relay_address_, std::bind_front(&RelayMemoryTest::start_relay, this)));
+  }
+
+  ConnectionCallbacks start_relay(std::unique_ptr<Connection> caller) {
+    Session& session = sessions_.emplace_back(std::move(caller));
+    const auto close_session = [&session] { session = {}; };
+    session.relay = std::make_unique<RpcRelay>(
+        get_network(), *session.caller, PeerRole::kReadOnly, target_address_,
+        get_gauge(environment_->get_metrics(), "relays", "Relays"), close_session);
+    return {.on_frame = std::bind_front(&RpcRelay::forward_frame, session.relay.get()),
+            .on_close = [close_session](const Error&) { close_session(); }};
+  }
+
+  Connection& open_relayed_connection(Client& client) {
+    return *connections_.emplace_back(client.environment->get_network().open_connection(
+        relay_address_,
+        {.on_frame =
+             [this](SharedBytes frame) { frame_kinds_.push_back(split_header(frame).kind); },
+         .on_close = [this](const Error&) { ++closed_count_; }}));
+  }
+
+  static constexpr RpcMethod kEcho{4};
+  const Address target_address_ = find_free_address();
+  const Address relay_address_ = find_free_address();
+  std::list<Session> sessions_;
+  std::unique_ptr<Listener> listener_;
+  RpcServer target_{*clients_.emplace_back().environment};
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::vector<FrameKind> frame_kinds_;
+  size_t closed_count_ = 0;
+};
+
+TEST_F(RelayMemoryTest, forwards_the_frames_of_many_connections_within_one_share) {
+  constexpr size_t kConnectionCount = 8;
+  constexpr size_t kCallCount = 16;
+  get_network().limit_memory({.request_bytes = 64 * kMebibyte});
+  Client& client = clients_.emplace_back();
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    Connection& connection = open_relayed_connection(client);
+    for (uint64_t call_id = 1; call_id <= kCallCount; ++call_id) {
+      send_rpc_frame(connection, {FrameKind::kRequest, kEcho.value, call_id},
+                     std::string(kMebibyte, 'r'));
+    }
+  }
+  wait_until(
+      [&] { return frame_kinds_.size() == kConnectionCount * kCallCount || closed_count_ != 0; });
+  EXPECT_EQ(closed_count_, 0);
+  EXPECT_LT(peak_bytes_, 64 * kMebibyte);
+}
+
+TEST_F(RelayMemoryTest, holds_one_response_for_a_stalled_reader_until_others_need_the_memory) {
+  get_network().limit_memory({.request_bytes = kMebibyte});
+  Client& stalled = clients_.emplace_back();
+  Connection& connection = open_relayed_connection(stalled);
+  for (uint64_t call_id = 1; call_id <= 4; ++call_id) {
+    send_rpc_frame(connection, {FrameKind::kRequest, kDownload.value, call_id}, {});
+  }
+  wait_until([&] { return get_used_bytes() > kMebibyte; });
+  stalled.is_paused = true;
+  EXPECT_EQ(run_call(clients_.emplace_back(), kMeasure, 100'000), "100000");
+  wait_until([&] { return get_used_bytes() < kMebibyte; });
+  EXPECT_LT(peak_bytes_, 34 * kMebibyte);
+}
+
+TEST_F(RelayMemoryTest, turns_an_oversized_response_into_an_error) {
+  get_network().limit_memory({.max_request_bytes = kMebibyte});
+  Connection& connection = open_relayed_connection(clients_.emplace_back());
+  send_rpc_frame(connection, {FrameKind::kRequest, kDownload.value, 1}, {});
+  send_rpc_frame(connection, {FrameKind::kRequest, kEcho.value, 2}, {});
+  wait_until([&] { return frame_kinds_.size() == 2; });
+  EXPECT_EQ(frame_kinds_, std::vector({FrameKind::kError, FrameKind::kResponse}));
+  EXPECT_LT(peak_bytes_, kMebibyte);
 }
 
 }  // namespace

@@ -27,6 +27,9 @@ class SocketConnection final : public Connection {
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   bool exceeds_client_limit() const override { return exceeds_client_limit_; }
   void exempt_from_limits() override { stream_->exempt_from_limits(); }
+  void couple_input(Connection& destination) override {
+    stream_->couple_input(static_cast<SocketConnection&>(destination).stream_);
+  }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
   bool is_refused() const override { return stream_->is_refused(); }
 

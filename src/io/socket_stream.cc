@@ -4,7 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <asio/co_spawn.hpp>
-#include <asio/connect.hpp>
+#include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
 
 #include "common/limits.h"
@@ -16,6 +16,8 @@ using asio::ip::tcp;
 using FrameLength = uint32_t;
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+/// The first timeout for one of a host's several IP addresses. It grows with each attempt.
+constexpr Duration kEndpointTimeout = std::chrono::milliseconds(200);
 constexpr int kSilenceTimeoutSeconds = 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
@@ -59,7 +61,6 @@ void SocketStream::start_stream(asio::ssl::context* tls_context, ConnectionCallb
                                 HostResolver* resolver) {
   callbacks_ = std::move(callbacks);
   if (state_ == State::kClosed) return;
-  is_limited_ = resolver == nullptr;
   update_charge();
   handshake_timer_ = loop_.start_timer(kHandshakeTimeout, [self = shared_from_this()] {
     self->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
@@ -90,11 +91,11 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
       const HostAddresses addresses = co_await resolver->resolve_host(parts->first);
       if (!addresses) co_return std::unexpected(addresses.error());
       if (state_ == State::kClosed) co_return Result<void>{};
-      std::vector<tcp::endpoint> endpoints;
+      std::deque<tcp::endpoint> endpoints;
       for (const asio::ip::address& address : *addresses) {
         endpoints.emplace_back(address, parts->second);
       }
-      co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
+      co_await connect_socket(std::move(endpoints));
       // TCP connects a socket to itself if its ephemeral port equals a free target port.
       if (socket.local_endpoint() == socket.remote_endpoint()) {
         throw asio::system_error(asio::error::connection_refused);
@@ -106,6 +107,28 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
     is_refused_ = error.code() == asio::error::connection_refused;
     co_return make_error(ErrorCode::kUnavailable, "{}", error.code().message());
   }
+}
+
+asio::awaitable<void> SocketStream::connect_socket(std::deque<tcp::endpoint> endpoints) {
+  tcp::socket& socket = secure_socket_.socket;
+  asio::error_code error = asio::error::host_not_found;
+  for (Duration timeout = kEndpointTimeout; !endpoints.empty() && state_ != State::kClosed;
+       endpoints.pop_front()) {
+    const TimerId timer = loop_.start_timer(endpoints.size() > 1 ? timeout : kHandshakeTimeout,
+                                            [self = shared_from_this()] {
+                                              asio::error_code ignored_error;
+                                              self->secure_socket_.socket.cancel(ignored_error);
+                                            });
+    co_await socket.async_connect(endpoints.front(),
+                                  asio::redirect_error(asio::use_awaitable, error));
+    loop_.cancel_timer(timer);
+    if (!error) co_return;
+    socket.close();
+    if (error != asio::error::operation_aborted) continue;
+    endpoints.push_back(endpoints.front());
+    timeout += timeout / 4;
+  }
+  throw asio::system_error(error);
 }
 
 void SocketStream::close_stream() {
@@ -120,6 +143,27 @@ void SocketStream::exempt_from_limits() {
   if (std::exchange(is_limited_, false)) update_charge();
 }
 
+void SocketStream::couple_input(const std::shared_ptr<SocketStream>& destination) {
+  destination_ = destination;
+  destination->source_ = weak_from_this();
+  is_limited_ |= destination->is_limited_;
+}
+
+size_t SocketStream::get_destination_backlog() const {
+  const std::shared_ptr<SocketStream> destination = destination_.lock();
+  const size_t queued_bytes = destination ? destination->queued_bytes_ : 0;
+  return queued_bytes > kInputBufferBytes ? queued_bytes : 0;
+}
+
+void SocketStream::handle_destination_progress() {
+  if (paused_backlog_bytes_ == 0 || state_ != State::kOpen) return;
+  has_input_progress_ = true;
+  if (get_destination_backlog() != 0) return;
+  paused_backlog_bytes_ = 0;
+  update_charge();
+  start_read();
+}
+
 void SocketStream::update_charge() {
   SocketMemory::Charge charge;
   if (state_ != State::kClosed) {
@@ -129,6 +173,7 @@ void SocketStream::update_charge() {
     charge.connection_bytes = kInputBufferBytes + (secure_socket_.tls_stream ? kTlsStateBytes : 0);
     charge.buffer_bytes = frame_bytes + output_bytes;
     if (is_limited_ && frame_bytes > kInputBufferBytes) charge.request_bytes = frame_bytes;
+    if (is_limited_) charge.request_bytes += paused_backlog_bytes_;
     if (is_limited_ && queued_bytes_ > kInputBufferBytes) charge.response_bytes = output_bytes;
   }
   memory_->update_charge(*this, std::exchange(charge_, charge), charge);
@@ -138,7 +183,7 @@ bool SocketStream::is_input_stalled() const {
   // Bytes that wait in the kernel show that this process was the slow one.
   asio::error_code ignored_error;
   return charge_.request_bytes != 0 && !has_input_progress_ &&
-         secure_socket_.socket.available(ignored_error) == 0;
+         (paused_backlog_bytes_ != 0 || secure_socket_.socket.available(ignored_error) == 0);
 }
 
 void SocketStream::fail_stream(Error error) {
@@ -159,6 +204,10 @@ void SocketStream::resume_input() {
 }
 
 void SocketStream::start_read() {
+  if (const size_t backlog_bytes = get_destination_backlog(); backlog_bytes != 0) {
+    paused_backlog_bytes_ = std::max(paused_backlog_bytes_, backlog_bytes);
+    return update_charge();
+  }
   if (admission_ == Admission::kWaiting) return;
   const asio::mutable_buffer buffer =
       frame_ ? asio::buffer(frame_.get(), frame_size_) + frame_filled_size_
@@ -228,7 +277,7 @@ void SocketStream::deliver_frame() {
   const size_t size = std::exchange(oversized_frame_size_, 0);
   discarded_size_ = size - frame_size_;
   const Error error{ErrorCode::kLimitExceeded,
-                    fmt::format("the request has {} bytes; the server's memory limit allows {}",
+                    fmt::format("the message has {} bytes; the server's memory limit allows {}",
                                 size, memory_->get_max_request_bytes())};
   if (!callbacks_.on_oversized_frame) return fail_stream(error);
   callbacks_.on_oversized_frame(std::move(frame), error);
@@ -266,7 +315,9 @@ void SocketStream::schedule_write() {
 void SocketStream::advance_output(size_t size) {
   unwritten_output_.remove_prefix(size);
   queued_bytes_ -= size;
-  has_output_progress_ |= size != 0;
+  if (size == 0) return;
+  has_output_progress_ = true;
+  if (const auto source = source_.lock()) source->handle_destination_progress();
 }
 
 void SocketStream::write_output() {

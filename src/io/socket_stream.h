@@ -20,7 +20,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
       : loop_(loop),
         memory_(std::move(memory)),
         secure_socket_{std::move(socket)},
-        peer_address_(std::move(peer_address)) {}
+        peer_address_(std::move(peer_address)),
+        is_limited_(secure_socket_.socket.is_open()) {}
 
   /// With a `resolver`, connects to the peer address; without one, the socket is an accepted one.
   /// Then performs the handshake.
@@ -36,6 +37,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   bool is_refused() const { return is_refused_; }
   void exempt_from_limits();
+  void couple_input(const std::shared_ptr<SocketStream>& destination);
 
   // These are for SocketMemory.
   /// Continues with the frame that SocketMemory::admit_frame has delayed.
@@ -48,7 +50,12 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
  private:
   asio::awaitable<Result<void>> establish_connection(asio::ssl::context* tls_context,
                                                      HostResolver* resolver);
+  /// Throws the asio::system_error of the last endpoint that failed.
+  asio::awaitable<void> connect_socket(std::deque<asio::ip::tcp::endpoint> endpoints);
   void start_read();
+  /// Returns the output of destination_ for which reading must pause, or 0.
+  size_t get_destination_backlog() const;
+  void handle_destination_progress();
   void handle_input(size_t size);
   /// Returns false if the frame of frame_size_ bytes must wait for memory.
   bool allocate_frame();
@@ -75,8 +82,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   State state_ = State::kConnecting;
   bool is_refused_ = false;
   TimerId handshake_timer_;
-  /// NetworkMemoryLimits apply.
-  bool is_limited_ = false;
+  /// NetworkMemoryLimits apply. At first they do to an accepted socket.
+  bool is_limited_;
   bool has_input_progress_ = false;
   bool has_output_progress_ = false;
   SocketMemory::Charge charge_;
@@ -94,6 +101,12 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   enum class Admission : uint8_t { kNotRequested, kWaiting, kGranted };
   /// Of the frame at the start of input_buffer_.
   Admission admission_ = Admission::kNotRequested;
+
+  /// See Connection::couple_input.
+  std::weak_ptr<SocketStream> source_;
+  std::weak_ptr<SocketStream> destination_;
+  /// The backlog of destination_ when reading paused, or 0.
+  size_t paused_backlog_bytes_ = 0;
 
   /// The output is unwritten_output_, then full_outputs_, then queued_output_. It has several
   /// buffers so that a long queue is never copied to grow, and shrinks as it is written.

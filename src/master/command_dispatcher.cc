@@ -48,10 +48,24 @@ CommandDispatcher::CommandDispatcher(Environment& environment, RelayFinder find_
       command_counter_(get_counter(environment.get_metrics(), "nyala_master_commands_total",
                                    "Commands sent to tablet servers, including repetitions")) {
   rpc_client_.enable_relays(std::move(find_relays));
+  rpc_client_.set_disconnect_callback([this](const Address& address, bool) {
+    if (rpc_client_.is_relayed(address)) rerouted_addresses_.insert(address);
+  });
+}
+
+void CommandDispatcher::reset_rerouted_deliveries(const Catalog& catalog) {
+  if (rerouted_addresses_.empty()) return;
+  absl::erase_if(deliveries_, [&](const auto& entry) {
+    const auto server = catalog.get_servers().find(entry.second.server_id);
+    return server != catalog.get_servers().end() &&
+           rerouted_addresses_.contains(server->second.address());
+  });
+  rerouted_addresses_.clear();
 }
 
 void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp timestamp,
                                           std::span<const PlannedCommand> commands) {
+  reset_rerouted_deliveries(catalog);
   const MonotonicTime now = loop_.get_monotonic_time();
   std::map<ServerId, RequestBuilder> requests;
   for (const PlannedCommand& planned : commands) {
@@ -60,6 +74,7 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp time
     const uint64_t key =
         hash_bytes(planned.command.SerializeAsString(), planned.server_id.value + version);
     Delivery& delivery = deliveries_[key];
+    delivery.server_id = planned.server_id;
     delivery.is_needed = true;
     if (now < delivery.retry_time) continue;
     delivery.retry_delay = std::clamp(2 * delivery.retry_delay, kInitialRetryDelay, kMaxRetryDelay);

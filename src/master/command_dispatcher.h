@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
 #include <span>
 
 #include "io/rpc.h"
@@ -23,16 +24,21 @@ class CommandDispatcher {
 
  private:
   struct Delivery {
+    ServerId server_id;
     MonotonicTime retry_time;
     Duration retry_delay{};
     bool is_needed = false;
   };
+
+  /// Makes the commands new again that were lost on a broken link, so that they skip their backoff.
+  void reset_rerouted_deliveries(const Catalog& catalog);
 
   EventLoop& loop_;
   RpcClient rpc_client_;
   prometheus::Counter& command_counter_;
   /// By a hash of the recipient and the command.
   absl::flat_hash_map<uint64_t, Delivery> deliveries_;
+  std::set<Address> rerouted_addresses_;
 };
 
 }  // namespace nyala

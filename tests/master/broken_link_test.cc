@@ -61,7 +61,10 @@ TEST_F(BrokenLinkTest, tablets_survive_the_loss_of_a_third_server_and_are_repair
   start_with_table(1, 4);
   set_link_broken("tserver0", "tserver1", true);
   ASSERT_TRUE(wait_for_problem("a third server relays its traffic"));
-  EXPECT_EQ(find_leading_master().get_metric("nyala_master_broken_links"), 1);
+  // The status is computed on request, and the metric by the next reconciliation pass.
+  const SimulatedNode& master = find_leading_master();
+  EXPECT_TRUE(cluster_->get_simulation().run_until(
+      [&] { return master.get_metric("nyala_master_broken_links") == 1; }, 1s));
   get_tserver(2).get_machine().kill_process();
   expect_progress(4s);
   ASSERT_TRUE(wait_for_problem("under-replicated"));
@@ -115,7 +118,7 @@ TEST_F(BrokenLinkTest, replicas_leave_a_broken_link_and_stay_away_until_it_works
 TEST_F(BrokenLinkTest, a_client_writes_and_reads_without_a_link_to_a_leader) {
   start_with_table(1, 3);
   set_link_broken("client", "tserver0", true);
-  expect_progress(3s);
+  expect_progress(1250ms);
   for (int round = 0; round < 30; ++round, run_for(1s)) expect_progress(3s);
   expect_progress(100ms);
   ASSERT_TRUE(wait_for_problem("a client or master has a broken link"));
@@ -138,6 +141,17 @@ TEST_F(BrokenLinkTest, a_client_and_a_server_reach_the_leading_master_through_an
   EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 18);
   EXPECT_EQ(get_status().health().under_replicated_count(), 0);
   EXPECT_EQ(find_leading_master().get_host_name(), leader);
+}
+
+TEST_F(BrokenLinkTest, the_master_repeats_its_commands_as_soon_as_it_has_a_relay) {
+  start_with_table(3, 3);
+  set_link_broken(find_leading_master().get_host_name(), "tserver0", true);
+  pb::TableChange change;
+  change.set_table_id(table_->id.value);
+  change.set_rename_table("renamed");
+  ASSERT_TRUE(change_table(change));
+  table_ = open_table("renamed");
+  expect_progress(1300ms);
 }
 
 TEST_F(BrokenLinkTest, masters_with_a_broken_link_all_follow_the_catalog) {

@@ -19,6 +19,21 @@ INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorSeedTest,
                          testing::Range<uint64_t>(1, 200, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+class SimulatorRegressionTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SimulatorRegressionTest, keeps_the_promises_and_converges) {
+  EXPECT_EQ(run_simulation(GetParam()).violation.value_or(""), "");
+}
+
+// A seed keeps its scenario when the product changes, but not the order of its events.
+INSTANTIATE_TEST_SUITE_P(broken_link, SimulatorRegressionTest,
+                         testing::Values(401141, 414323, 415876, 416953, 420831, 421349, 425079,
+                                         425625, 460553, 464756, 465805, 476353, 476410, 481180,
+                                         492415, 496954, 497596, 9002640, 9005643, 9007550),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest, testing::Values(477521),
+                         testing::PrintToStringParamName());
+
 TEST(SimulatorTest, equal_seeds_have_equal_traces) {
   uint64_t previous_hash = 0;
   for (uint64_t seed = 1000; seed < 1015; ++seed) {
