@@ -6,7 +6,7 @@ BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
 # The simulator runs on one thread.
 CTEST_FLAGS_tsan := --exclude-regex ^simulation
-PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 1) / 2 ))
 
 .PHONY: configure build test unit-test sql-test python-package sanitizer-test demo lint format package clean
 

@@ -1,7 +1,7 @@
 # The conda package. docs/installation.md has the command that builds it.
 package:
   name: nyala
-  version: 0.3.0
+  version: 0.4.0
 
 source:
   path: ..

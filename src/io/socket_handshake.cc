@@ -11,7 +11,7 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
-constexpr uint16_t kProtocolVersion = 3;
+constexpr uint16_t kProtocolVersion = 4;
 constexpr char kAcceptedByte = 'A';
 
 struct Greeting {
