@@ -203,6 +203,7 @@ Result<void> ClusterLayout::save_layout() const {
                                        {"nodes", nlohmann::json(nodes_)}};
   ASSIGN_OR_RETURN(const auto environment, create_real_environment({}));
   FileSystem& file_system = environment->get_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(directory_));  // Syncs the parent.
   const std::string path = directory_ / kLayoutFileName;
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(path + ".new", OpenMode::kCreate));
   RETURN_IF_ERROR(file->write_bytes(0, json.dump(2) + "\n"));

@@ -80,11 +80,21 @@ Result<Identity> create_identity(const std::string& unit, const Extensions& exte
   return identity;
 }
 
+Result<void> sync_directory(const std::filesystem::path& directory) {
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const bool is_synced = fsync(descriptor) == 0;
+  if (descriptor >= 0) close(descriptor);
+  return is_synced ? Result<void>{} : make_openssl_error("sync " + directory.string());
+}
+
 Result<void> write_private_file(const std::string& path,
                                 const std::function<int(BIO*)>& write_contents) {
   std::error_code error;
-  const auto directory = std::filesystem::path(path).parent_path();
-  if (std::filesystem::create_directories(directory, error)) chmod(directory.c_str(), S_IRWXU);
+  const auto directory = std::filesystem::absolute(path).parent_path();
+  if (std::filesystem::create_directories(directory, error)) {
+    chmod(directory.c_str(), S_IRWXU);
+    RETURN_IF_ERROR(sync_directory(directory / ".."));
+  }
   const int descriptor =
       open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) return make_openssl_error("create " + path);
@@ -92,7 +102,7 @@ Result<void> write_private_file(const std::string& path,
                                                          BIO_free);
   if (write_contents(output.get()) <= 0 || fsync(descriptor) != 0)
     return make_openssl_error("write " + path);
-  return {};
+  return sync_directory(directory);
 }
 
 Result<void> write_certificate(const std::string& path, const Identity& identity) {
@@ -157,7 +167,7 @@ Result<void> write_revocation_file(const std::string& directory,
   }));
   if (rename(temporary_path.c_str(), path.c_str()) != 0)
     return make_openssl_error("replace " + path);
-  return {};
+  return sync_directory(directory);
 }
 
 /// The authorities of versions before 0.3.0 may not sign one, and get none.

@@ -211,7 +211,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> create_directories(const std::string& path) override {
-    const std::string parent = std::filesystem::absolute(path).parent_path();
+    // The first parent_path removes only the trailing separator, which `path` may have too.
+    const std::string parent = (std::filesystem::absolute(path) / "").parent_path().parent_path();
     int status = mkdir(path.c_str(), S_IRWXU);
     if (status != 0 && errno == ENOENT) {
       RETURN_IF_ERROR(create_directories(parent));
