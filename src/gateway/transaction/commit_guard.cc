@@ -1,5 +1,6 @@
 #include "gateway/transaction/commit_guard.h"
 
+#include <atomic>
 #include <utility>
 
 extern "C" {
@@ -9,6 +10,8 @@ extern "C" {
 namespace nyala {
 namespace {
 
+std::atomic<int> commit_scope_count = 0;
+
 void report_cluster_commit(void*) {
   const int category = ERRCODE_TO_CATEGORY(geterrcode());
   if (category == ERRCODE_SUCCESSFUL_COMPLETION || category == ERRCODE_WARNING) return;
@@ -17,6 +20,12 @@ void report_cluster_commit(void*) {
 }
 
 }  // namespace
+
+CommitScope::CommitScope() { ++commit_scope_count; }
+
+CommitScope::~CommitScope() { --commit_scope_count; }
+
+bool CommitScope::is_active() { return commit_scope_count > 0; }
 
 void CommitGuard::activate_guard() {
   stop_intercepting_errors();

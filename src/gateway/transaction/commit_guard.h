@@ -6,6 +6,18 @@
 
 namespace nyala {
 
+/// Exists from before a commit's last check for interrupts until its CommitGuard is active.
+class CommitScope {
+ public:
+  CommitScope();
+  ~CommitScope();
+  CommitScope(const CommitScope&) = delete;
+  CommitScope& operator=(const CommitScope&) = delete;
+
+  /// Safe in a signal handler.
+  static bool is_active();
+};
+
 /// While it is active, cancellation and statement_timeout are postponed. No method raises an error.
 class CommitGuard {
  public:

@@ -78,6 +78,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   if (ddl_.has_changes()) throw make_nested_write_error();
   if (writes_.is_empty()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
+  const CommitScope commit_scope;
   const std::optional<uint64_t> applied_count = send_changes();
   writes_.clear_writes();
   if (!applied_count) return std::nullopt;
@@ -93,6 +94,7 @@ void GatewayTransaction::commit_transaction() {
   // PostgreSQL runs these after this callback, when their errors could no longer undo the writes.
   pg_call([] { PreCommit_on_commit_actions(); });
   const bool has_ddl = ddl_.has_changes();
+  const CommitScope commit_scope;
   if (!send_changes()) throw make_conflict_error();
   guard_.guard_local_commit();
   if (has_ddl) ddl_.finish_commit();
