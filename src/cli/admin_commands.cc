@@ -132,6 +132,8 @@ Result<void> set_server_mode(MasterConnection& masters, const std::string& addre
   pb::SetServerModeRequest request;
   request.set_address(address);
   request.set_mode(mode);
+  request.set_is_unreachable(mode == pb::SERVER_MODE_DECOMMISSIONING &&
+                             !masters.is_tablet_server_reachable(address));
   RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
   return {};
 }
@@ -186,6 +188,11 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
   size_t lost_count = 0;
   for (const auto& tablet : response.tablets()) {
+    if (tablet.is_dropped()) {
+      fmt::println("Tablet {}: removed by DDL, which waits for its lost servers",
+                   tablet.tablet_id());
+      continue;
+    }
     lost_count += tablet.survivor_address().empty();
     fmt::println("Tablet {} of {}: {}", tablet.tablet_id(), tablet.table_name(),
                  tablet.survivor_address().empty() ? "no replica survives"

@@ -5,6 +5,7 @@
 
 #include "cli/connection_options.h"
 #include "protocol/master_client.h"
+#include "protocol/tserver_protocol.h"
 
 namespace nyala {
 
@@ -25,6 +26,19 @@ class MasterConnection {
   Result<Response> run_call(ProtobufMethod<Request, Response> method, const Request& request = {},
                             Duration timeout = std::chrono::seconds(15)) {
     return client_->run_call(method, request, timeout);
+  }
+
+  /// Asks the server itself, and not the masters.
+  bool is_tablet_server_reachable(const Address& address) {
+    constexpr Duration kTimeout = std::chrono::seconds(3);
+    std::optional<bool> is_reachable;
+    RpcClient rpc_client(*environment_);
+    rpc_client.send_call(
+        address, kLatestSnapshotMethod, encode_message(LatestSnapshotRequest{.timeout = kTimeout}),
+        kTimeout,
+        [&](const Result<SharedBytes>& response) { is_reachable = response.has_value(); });
+    environment_->get_loop().run_until([&] { return is_reachable.has_value(); }, kTimeout);
+    return is_reachable.value_or(false);
   }
 
  private:

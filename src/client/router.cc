@@ -75,6 +75,7 @@ const RoutesHandle& Router::resolve_table(const TableHandle& table) {
 }
 
 void Router::install_routes(RemoteTable& remote_table, const TableHandle& table) {
+  servers_.observe_catalog_commit_time(table->catalog_commit_time);
   absl::flat_hash_map<TabletId, std::shared_ptr<RemoteTablet>> old_tablets;
   if (remote_table.routes) {
     for (const auto& tablet : remote_table.routes->tablets) {

@@ -102,13 +102,14 @@ class Router {
   /// Asks the other replicas whether they have replaced the silent leader. Rate-limited and
   /// batched.
   void probe_leader(RemoteTablet& tablet);
+  /// Requires distinct `addresses`, whose servers then also relay for each other.
+  void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void set_leader(RemoteTablet& tablet, RemoteServer& server);
   /// Refreshes the routes if `index` shows that the replicas of `tablet` may have changed.
   void observe_configuration(RemoteTablet& tablet, LogIndex index);
 
  private:
   void install_routes(RemoteTable& remote_table, const TableHandle& table);
-  void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void rotate_leader(RemoteTablet& tablet);
   void send_probes();
   void handle_probe_response(RemoteServer& server,

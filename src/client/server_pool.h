@@ -49,6 +49,9 @@ class ServerPool {
   RemoteServer& get_server(const Address& address);
   size_t get_server_count() const { return servers_.size(); }
   Timestamp get_catalog_commit_time() const { return catalog_commit_time_; }
+  void observe_catalog_commit_time(Timestamp commit_time) {
+    catalog_commit_time_ = std::max(catalog_commit_time_, commit_time);
+  }
   uint64_t get_call_count() const { return call_count_; }
 
   /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
@@ -73,8 +76,7 @@ class ServerPool {
     Result<Response> response = decode_message<Response>(*bytes);
     if (response) clock_.observe_clock(response->server_clock);
     if constexpr (requires { response->catalog_commit_time; }) {
-      if (response)
-        catalog_commit_time_ = std::max(catalog_commit_time_, response->catalog_commit_time);
+      if (response) observe_catalog_commit_time(response->catalog_commit_time);
     }
     return response;
   }

@@ -12,7 +12,9 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kTableFormatVersion = 3;
+/// Version 4 added catalog_commit_time.
+constexpr uint64_t kTableFormatVersion = 4;
+constexpr uint64_t kMinTableFormatVersion = 3;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -125,12 +127,14 @@ std::string encode_table(const Table& table) {
   writer.write_fixed(table.earliest_snapshot.value);
   write_tablets(writer, table.tablets);
   write_sql_rules(writer, table.sql_rules);
+  writer.write_fixed(table.catalog_commit_time.value);
   return encoded;
 }
 
 Result<TableHandle> decode_table(std::string_view encoded) {
   ByteReader reader(encoded);
-  if (const uint64_t version = reader.read_varint(); version != kTableFormatVersion) {
+  const uint64_t version = reader.read_varint();
+  if (version < kMinTableFormatVersion || version > kTableFormatVersion) {
     return make_error(ErrorCode::kUnsupported,
                       "decode_table: format version: expected={} actual={}", kTableFormatVersion,
                       version);
@@ -148,6 +152,7 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.earliest_snapshot = {reader.read_fixed<uint64_t>()};
   table.tablets = read_tablets(reader);
   table.sql_rules = read_sql_rules(reader);
+  if (version >= 4) table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
@@ -166,7 +171,8 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
               .partition_schema = convert_from_message(definition.partition_schema()),
               .history_window = std::chrono::milliseconds(definition.history_window_ms()),
               .earliest_snapshot = {definition.earliest_snapshot()},
-              .sql_rules = convert_sql_rules(definition.sql_rules())};
+              .sql_rules = convert_sql_rules(definition.sql_rules()),
+              .catalog_commit_time = {definition.catalog_commit_timestamp()}};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

@@ -36,6 +36,8 @@ struct Table {
   /// Sorted by bucket, then by range.
   std::vector<TabletRoute> tablets;
   SqlRules sql_rules;
+  /// The last commit timestamp of a transaction with DDL that removed tablets of the table.
+  Timestamp catalog_commit_time;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

@@ -44,8 +44,12 @@ struct CommitOptions {
   /// commit, for at most a second. Other writers of those keys then wait, so that a
   /// read-modify-write of a contended row succeeds at its next attempt.
   bool reserves_rejected_keys = false;
-  /// For a transaction with DDL.
+  /// For a transaction with DDL. Its votes lock all keys of their tablets.
   CatalogDecider decide_in_catalog;
+  /// For a gateway: the last commit with DDL under whose catalog the writes are valid. A tablet
+  /// that took part in a later one refuses them with kStaleCatalog, which raises
+  /// ClientStatistics::catalog_commit_time.
+  std::optional<Timestamp> applied_catalog_time;
 };
 
 /// A row whose outcome would not have been among the allowed ones.
@@ -88,6 +92,9 @@ class Transaction {
   /// Makes the commit close the tablets that `table` lists, as a truncation does: from the commit
   /// timestamp on, they serve no snapshot and take no write. Requires decide_in_catalog.
   virtual void remove_tablets(const TableHandle& table) = 0;
+  /// Makes the tablets that `table` lists vote. The commit fails with kConflict if one of their
+  /// rows has changed after `unchanged_since`. Requires decide_in_catalog.
+  virtual void lock_tablets(const TableHandle& table, Timestamp unchanged_since) = 0;
 
   /// True once so many bytes are buffered that stage_writes should precede the next add_writes.
   virtual bool needs_staging() const = 0;

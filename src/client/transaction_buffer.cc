@@ -29,7 +29,7 @@ SharedBytes BufferedTablet::get_last_chunk() const {
 
 std::string BufferedTablet::encode_footprint() const {
   KeyFootprint footprint;
-  if (is_removed || staged_chunk_count != 0) {
+  if (locks_all_keys() || staged_chunk_count != 0) {
     footprint.add_all_keys(locks_all_keys());
   } else {
     footprint.add_groups(get_last_chunk().get_view());
@@ -97,13 +97,24 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   return {};
 }
 
-void TransactionBuffer::remove_tablets(const TableHandle& table) {
+void TransactionBuffer::update_tablets(const TableHandle& table,
+                                       const std::function<void(BufferedTablet&)>& update_tablet) {
   const RoutesHandle& routes = context_.router.resolve_table(table);
-  absl::flat_hash_set<TabletId> removed_ids;
-  for (const TabletRoute& route : table->tablets) removed_ids.insert(route.id);
+  absl::flat_hash_set<TabletId> listed_ids;
+  for (const TabletRoute& route : table->tablets) listed_ids.insert(route.id);
   for (const auto& tablet : routes->tablets) {
-    if (removed_ids.contains(tablet->id)) find_or_add_tablet(routes, *tablet).is_removed = true;
+    if (listed_ids.contains(tablet->id)) update_tablet(find_or_add_tablet(routes, *tablet));
   }
+}
+
+void TransactionBuffer::remove_tablets(const TableHandle& table) {
+  update_tablets(table, [](BufferedTablet& tablet) { tablet.is_removed = true; });
+}
+
+void TransactionBuffer::lock_tablets(const TableHandle& table, Timestamp unchanged_since) {
+  update_tablets(table, [&](BufferedTablet& tablet) {
+    tablet.unchanged_since = std::min(tablet.unchanged_since, unchanged_since);
+  });
 }
 
 void TransactionBuffer::clear_rows() {

@@ -23,12 +23,15 @@ struct BufferedTablet {
   uint32_t staged_chunk_count = 0;
   bool has_checked_rows = false;
   bool is_removed = false;
+  /// The transaction has DDL.
+  bool is_locked = false;
+  Timestamp unchanged_since = kMaxTimestamp;
   /// The transaction's row numbers, while there are at most kMaxReportedRowCount.
   std::vector<uint32_t> row_indexes;
 
   /// True if the tablet's vote locks all of its keys.
   bool locks_all_keys() const {
-    return is_removed || (has_checked_rows && staged_chunk_count != 0);
+    return is_locked || is_removed || (has_checked_rows && staged_chunk_count != 0);
   }
   /// Requires at most one chunk.
   SharedBytes get_last_chunk() const;
@@ -44,6 +47,7 @@ class TransactionBuffer {
   Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                           OutcomeSet allowed_outcomes);
   void remove_tablets(const TableHandle& table);
+  void lock_tablets(const TableHandle& table, Timestamp unchanged_since);
   void clear_rows();
 
   /// Records that the first chunk of a tablet has been staged.
@@ -62,6 +66,9 @@ class TransactionBuffer {
 
  private:
   BufferedTablet& find_or_add_tablet(const RoutesHandle& routes, RemoteTablet& tablet);
+  /// Calls `update_tablet` for each tablet that `table` lists, after adding it if necessary.
+  void update_tablets(const TableHandle& table,
+                      const std::function<void(BufferedTablet&)>& update_tablet);
 
   Context& context_;
   SubmissionEncoder encoder_;

@@ -111,6 +111,9 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   }
   while (!id_.coordinator_id) id_ = {{context_.environment.get_random().draw_uint64()}, 1};
   if (!buffer_.has_staged_chunks()) first_sequence_ = id_.sequence;
+  if (call_->options.decide_in_catalog) {
+    for (BufferedTablet& tablet : buffer_.get_tablets()) tablet.is_locked = true;
+  }
 
   std::optional<Error> error = staging_error_;
   if (call_->options.reports_row_outcomes && buffer_.get_row_count() > kMaxReportedRowCount) {
@@ -175,13 +178,17 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
 }
 
 TransactionHeader TransactionCoordinator::make_header(TransactionStep step) const {
+  const bool has_ddl = call_ != nullptr && call_->options.decide_in_catalog;
   return {.step = step,
           .id = id_,
           .attempt_time = attempt_time_,
           .timestamp = age_,
           .first_sequence = first_sequence_,
           .reports_row_outcomes = call_ != nullptr && call_->options.reports_row_outcomes,
-          .is_decided_in_catalog = call_ != nullptr && call_->options.decide_in_catalog};
+          .is_decided_in_catalog = has_ddl,
+          .locks_all_keys = has_ddl,
+          .applied_catalog_time =
+              call_ != nullptr ? call_->options.applied_catalog_time : std::nullopt};
 }
 
 void TransactionCoordinator::send_step(TabletSet tablets, StepOptions options,
@@ -260,17 +267,28 @@ void TransactionCoordinator::fill_operations(uint32_t position, TabletStep& step
 
 Result<bool> TransactionCoordinator::accept_reply(uint32_t position, TransactionReply& reply,
                                                   TransactionState expected_state) {
+  RemoteTablet& tablet = *buffer_.get_tablets()[position].tablet;
+  if (reply.state == kPrepared &&
+      reply.last_write_time > buffer_.get_tablets()[position].unchanged_since) {
+    // Without a refusal_, no further attempt follows.
+    return make_error(ErrorCode::kConflict,
+                      "could not serialize DDL: table \"{}\" was written after this transaction "
+                      "had read it. Pause its writers, and retry the transaction",
+                      tablet.table->routes->table->name);
+  }
   if (reply.state == expected_state) {
     call_->commit_time = std::max(call_->commit_time, reply.timestamp);
     call_->replies[position] = std::move(reply);
     return true;
   }
-  RemoteTablet& tablet = *buffer_.get_tablets()[position].tablet;
   Error error = reply.error.value_or(
       Error{ErrorCode::kTransactionFenced, "a tablet aborted the transaction after a timeout"});
   if (error.code == ErrorCode::kNotFound) {
     context_.router.refresh_table(*tablet.table, {});
     error = make_deletion_error(tablet);
+  }
+  if (error.code == ErrorCode::kStaleCatalog) {
+    context_.servers.observe_catalog_commit_time(reply.timestamp);
   }
   refusal_.emplace(position, std::move(reply));
   return std::unexpected(std::move(error));

@@ -18,6 +18,9 @@ class TransactionCoordinator final : public Transaction {
   Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                           OutcomeSet allowed_outcomes) override;
   void remove_tablets(const TableHandle& table) override { buffer_.remove_tablets(table); }
+  void lock_tablets(const TableHandle& table, Timestamp unchanged_since) override {
+    buffer_.lock_tablets(table, unchanged_since);
+  }
   bool needs_staging() const override;
   OperationId stage_writes(Callback<void> on_result) override;
   OperationId commit_writes(CommitOptions options, Callback<CommitResult> on_result) override;

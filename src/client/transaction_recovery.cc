@@ -5,6 +5,7 @@
 #include "client/context.h"
 #include "client/step_fan_out.h"
 #include "common/check.h"
+#include "common/limits.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
@@ -24,7 +25,7 @@ class TransactionRecovery::Run {
         context_(*owner.context_),
         request_(std::move(request)),
         on_done_(std::move(on_done)) {
-    own_tablet_ = {add_tablet(request_.table_id, request_.tablet_id, {})};
+    own_tablet_ = {add_tablet(request_.tablet_id, {})};
   }
 
   void start_recovery() {
@@ -37,7 +38,7 @@ class TransactionRecovery::Run {
       for (const uint32_t index : participant.replica_indexes) {
         addresses.push_back(list.addresses[index]);
       }
-      other_tablets_.push_back(add_tablet(participant.table_id, participant.tablet_id, addresses));
+      other_tablets_.push_back(add_tablet(participant.tablet_id, addresses));
     }
     if (list.participants[0].tablet_id == request_.tablet_id) return fence_home();
     ask_home();
@@ -46,29 +47,23 @@ class TransactionRecovery::Run {
  private:
   using ReplyCallback = std::function<void(const TransactionReply&)>;
 
-  RemoteTablet* add_tablet(TableId table_id, TabletId tablet_id, std::vector<Address> addresses) {
-    if (tablet_id != request_.tablet_id) {
-      table_ids_.insert(table_id);
-      addresses.insert_range(addresses.begin(), find_fetched_addresses(table_id, tablet_id));
+  RemoteTablet* add_tablet(TabletId tablet_id, std::vector<Address> addresses) {
+    if (const auto fetched = owner_.fetched_addresses_.find(tablet_id);
+        fetched != owner_.fetched_addresses_.end() && tablet_id != request_.tablet_id) {
+      addresses.insert_range(addresses.begin(), fetched->second);
     }
     // This server knows whether the tablet has been deleted, even if all its replicas are gone.
     addresses.push_back(owner_.own_address_);
+    std::vector<Address> distinct_addresses;
+    for (const Address& address : addresses) {
+      if (!std::ranges::contains(distinct_addresses, address))
+        distinct_addresses.push_back(address);
+    }
     const auto& tablet = tablets_.emplace_back(std::make_shared<RemoteTablet>());
     tablet->id = tablet_id;
     tablet->table = owner_.unlisted_table_.get();
-    for (const Address& address : addresses) {
-      RemoteServer* server = &context_.servers.get_server(address);
-      if (!std::ranges::contains(tablet->replicas, server)) tablet->replicas.push_back(server);
-    }
-    tablet->leader = tablet->replicas.front();
+    context_.router.assign_replicas(*tablet, distinct_addresses);
     return tablet.get();
-  }
-
-  std::span<const Address> find_fetched_addresses(TableId table_id, TabletId tablet_id) const {
-    const auto table = owner_.fetched_tables_.find(table_id);
-    if (table == owner_.fetched_tables_.end()) return {};
-    const auto route = std::ranges::find(table->second->tablets, tablet_id, &TabletRoute::id);
-    return route == table->second->tablets.end() ? std::span<const Address>() : route->replicas;
   }
 
   /// Passes the first reply other than kPrepared to `on_reply`, if there is one. With
@@ -98,22 +93,10 @@ class TransactionRecovery::Run {
           if (sent || (stops_at_decision && decision_.state != kPrepared)) {
             return on_reply(TransactionReply(decision_));
           }
-          refresh_routes();
+          owner_.fetch_addresses(
+              {std::from_range, other_tablets_ | std::views::transform(&RemoteTablet::id)});
           finish_recovery(std::move(sent));
         });
-  }
-
-  void refresh_routes() {
-    for (const TableId table_id : table_ids_) {
-      if (!owner_.fetching_ids_.insert(table_id).second) continue;
-      pb::GetTableRequest lookup;
-      lookup.set_table_id(table_id.value);
-      context_.router.fetch_table(lookup, kStepTimeout,
-                                  [&owner = owner_, table_id](const Result<TableHandle>& table) {
-                                    owner.fetching_ids_.erase(table_id);
-                                    if (table) owner.fetched_tables_[table_id] = *table;
-                                  });
-    }
   }
 
   /// Any state but kCommitted is sent as an abort.
@@ -179,7 +162,6 @@ class TransactionRecovery::Run {
   const RecoveryRequest request_;
   Callback<void> on_done_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_;
-  std::set<TableId> table_ids_;
   std::vector<RemoteTablet*> own_tablet_;
   std::vector<RemoteTablet*> other_tablets_;
   TransactionReply decision_;
@@ -195,6 +177,26 @@ TransactionRecovery::TransactionRecovery(Environment& environment,
       own_address_(std::move(own_address)) {}
 
 TransactionRecovery::~TransactionRecovery() = default;
+
+void TransactionRecovery::fetch_addresses(const std::vector<TabletId>& tablet_ids) {
+  pb::LocateTabletsRequest request;
+  for (const TabletId id : tablet_ids) {
+    if (fetching_ids_.insert(id).second) request.add_tablet_ids(id.value);
+  }
+  if (request.tablet_ids().empty()) return;
+  auto on_response = [this, request](const Result<pb::LocateTabletsResponse>& response) {
+    for (const uint64_t id : request.tablet_ids()) fetching_ids_.erase({id});
+    if (!response) return;
+    if (fetched_addresses_.size() > kMaxTabletsPerCluster) fetched_addresses_.clear();
+    for (const pb::TabletLocation& location : response->tablets()) {
+      std::vector<Address>& addresses = fetched_addresses_[{location.tablet_id()}] = {};
+      for (const pb::Member& member : location.replicas()) {
+        if (!member.is_learner()) addresses.push_back(member.address());
+      }
+    }
+  };
+  context_->master.send_call(kLocateTabletsMethod, request, kStepTimeout, std::move(on_response));
+}
 
 void TransactionRecovery::recover_transaction(RecoveryRequest request, Callback<void> on_done) {
   context_->operations.start_operation(std::move(on_done), [&](Callback<void> on_result) {

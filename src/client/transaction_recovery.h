@@ -45,12 +45,14 @@ class TransactionRecovery {
  private:
   class Run;
 
+  void fetch_addresses(const std::vector<TabletId>& tablet_ids);
+
   /// Stands for every participant's table, and is never refreshed: the catalog does not list a
   /// tablet that is being deleted, but that one must still be asked.
   const std::unique_ptr<client_internal::RemoteTable> unlisted_table_;
-  /// The tables that were fetched after a failure, in case their tablets have moved.
-  std::map<TableId, TableHandle> fetched_tables_;
-  std::set<TableId> fetching_ids_;
+  /// The voters that were fetched after a failure, in case the tablets have moved.
+  std::map<TabletId, std::vector<Address>> fetched_addresses_;
+  std::set<TabletId> fetching_ids_;
   const std::unique_ptr<client_internal::Context> context_;
   const Address own_address_;
 };

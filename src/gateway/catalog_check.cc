@@ -154,9 +154,9 @@ class GenerationProbe {
     return true;
   }
 
-  /// Most tablet servers have the fence before DDL returns.
+  /// One of these servers has the fence before DDL returns.
   void ask_all_servers() {
-    const std::vector<Address> addresses = list_cached_server_addresses();
+    const std::vector<Address> addresses = list_cached_server_addresses(get_statement_generation());
     const auto remaining_count = std::make_shared<size_t>(addresses.size());
     for (const Address& address : addresses) {
       operations_.push_back(client_.get_async_client().check_generation(

@@ -3,10 +3,10 @@
 #include "gateway/table_cache.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/str_split.h>
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "gateway/backend_client.h"
@@ -24,6 +24,8 @@ struct CachedTable {
 absl::flat_hash_map<TableId, CachedTable> cached_tables;
 
 constexpr char kServerFileName[] = "servers";
+/// A gateway needs all of its probe servers, and DDL after its eviction needs any.
+constexpr size_t kMaxProbeServerCount = 5;
 
 std::string get_cache_path(const auto& name) {
   return fmt::format("{}/{}", gateway_files::kTableCacheDirectory, name);
@@ -51,6 +53,28 @@ void write_cache_file(const Table& table) {
   if (old_table && (*old_table)->schema.version > table.schema.version) return;
   replace_cache_file(get_cache_path(table.id), encoded);
   ++get_shared_state().get_table_slot(table.id).generation;
+}
+
+/// The file has the reader ID and the generation, and then the servers that the masters have
+/// recorded for them.
+Result<void> set_probe_servers(const std::map<uint64_t, Address>& addresses, Duration timeout) {
+  pb::SetProbeServersRequest request;
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_gateway_generation(get_registration().generation);
+  request.set_sequence(std::chrono::steady_clock::now().time_since_epoch().count());
+  std::string contents = fmt::format("{} {}\n", request.reader_id(), request.gateway_generation());
+  for (const auto& [server_id, address] : addresses) {
+    request.add_server_ids(server_id);
+    contents += fmt::format("{} {}\n", server_id, address);
+  }
+  if (contents == read_cache_file(kServerFileName)) return {};
+  std::error_code error;
+  std::filesystem::remove(get_cache_path(kServerFileName), error);
+  if (error)
+    return make_error(ErrorCode::kIoError, "remove {}: {}", kServerFileName, error.message());
+  RETURN_IF_ERROR(call_master(get_backend_client(), kSetProbeServersMethod, request, timeout));
+  replace_cache_file(get_cache_path(kServerFileName), contents);
+  return {};
 }
 
 }  // namespace
@@ -103,18 +127,26 @@ Result<void> fetch_server_addresses(Duration timeout) {
   ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
                    call_master(get_backend_client(), kGetClusterStatusMethod,
                                pb::GetClusterStatusRequest(), timeout));
-  std::string lines;
+  std::map<uint64_t, Address> addresses;
   for (const pb::ServerStatus& server : status.servers()) {
-    if (!server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING) {
-      lines += server.address() + '\n';
+    if (server.is_live() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING &&
+        addresses.size() < kMaxProbeServerCount) {
+      addresses[server.server_id()] = server.address();
     }
   }
-  replace_cache_file(get_cache_path(kServerFileName), lines);
-  return {};
+  return set_probe_servers(addresses, timeout);
 }
 
-std::vector<Address> list_cached_server_addresses() {
-  return absl::StrSplit(read_cache_file(kServerFileName), '\n', absl::SkipEmpty());
+Result<void> release_server_addresses(Duration timeout) { return set_probe_servers({}, timeout); }
+
+std::vector<Address> list_cached_server_addresses(uint64_t generation) {
+  std::istringstream contents(read_cache_file(kServerFileName));
+  uint64_t id = 0;
+  uint64_t recorded_generation = 0;
+  if (!(contents >> id >> recorded_generation) || recorded_generation < generation) return {};
+  std::vector<Address> addresses;
+  for (Address address; contents >> id >> address;) addresses.push_back(address);
+  return addresses;
 }
 
 }  // namespace nyala

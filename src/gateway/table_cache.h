@@ -24,8 +24,12 @@ Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
 
 void remove_cached_table(TableId id);
 
-/// The addresses of the tablet servers, for a gateway that knows no tablet.
+/// Chooses the tablet servers that confirm the generation of a gateway that knows no tablet. The
+/// masters record them, and so fence one of them after an eviction. For the catalog worker.
 Result<void> fetch_server_addresses(Duration timeout);
-std::vector<Address> list_cached_server_addresses();
+/// Undoes that, so that DDL no longer depends on these servers.
+Result<void> release_server_addresses(Duration timeout);
+/// Returns those servers if they were chosen in `generation` or a later one.
+std::vector<Address> list_cached_server_addresses(uint64_t generation);
 
 }  // namespace nyala

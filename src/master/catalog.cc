@@ -52,8 +52,12 @@ Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
 /// Applies table changes to copies of the records, so that a failed request changes nothing.
 class Catalog::Transaction {
  public:
-  Transaction(Catalog& catalog, uint64_t timestamp)
-      : catalog_(catalog), timestamp_(timestamp), next_id_(catalog.next_id_) {}
+  /// Unless `commit_timestamp` is 0, the removed tablets have voted, and close at that timestamp.
+  Transaction(Catalog& catalog, uint64_t timestamp, uint64_t commit_timestamp)
+      : catalog_(catalog),
+        timestamp_(timestamp),
+        commit_timestamp_(commit_timestamp),
+        next_id_(catalog.next_id_) {}
 
   Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change) {
     const uint64_t first_free_id = next_id_;
@@ -61,11 +65,17 @@ class Catalog::Transaction {
                      change.has_create_table() ? create_table(change) : copy_table(change));
     std::optional<pb::TableRecord>& table = changed_tables_[table_id];
     const std::string name = table->definition().name();
+    const uint64_t earliest_snapshot = table->definition().earliest_snapshot();
     if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
     if (!change.has_create_table() && !change.has_drop_table()) {
       if (auto altered = alter_table_record(*table, change, timestamp_, next_id_); !altered) {
         return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
       }
+    }
+    if (commit_timestamp_ != 0 && (change.has_create_table() || removes_tablets(change))) {
+      pb::TableDefinition& definition = *table->mutable_definition();
+      definition.set_earliest_snapshot(std::max(earliest_snapshot, commit_timestamp_));
+      if (removes_tablets(change)) definition.set_catalog_commit_timestamp(commit_timestamp_);
     }
     if (change.staged_table_id() != 0) attachments_[{change.staged_table_id()}] = table_id;
     if (next_id_ > first_free_id) RETURN_IF_ERROR(check_tablet_count());
@@ -132,7 +142,7 @@ class Catalog::Transaction {
       catalog_.staged_table_ids_.erase(staged_id);
     }
     for (auto& [table_id, table] : changed_tables_) {
-      catalog_.store_table(table_id, table ? &*table : nullptr);
+      catalog_.store_table(table_id, table ? &*table : nullptr, table && commit_timestamp_ != 0);
     }
     for (const auto& [name, table_id] : changed_table_ids_) {
       if (table_id) {
@@ -193,6 +203,7 @@ class Catalog::Transaction {
 
   Catalog& catalog_;
   const uint64_t timestamp_;
+  const uint64_t commit_timestamp_;
   uint64_t next_id_;
   /// An absent record is a dropped table.
   std::map<TableId, std::optional<pb::TableRecord>> changed_tables_;
@@ -282,6 +293,8 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kUpdateGateways:
       update_gateways(entry.update_gateways());
       return {};
+    case pb::CatalogEntry::kSetProbeServers:
+      return set_probe_servers(entry.set_probe_servers());
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
       return {};
@@ -324,9 +337,15 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
 void Catalog::update_gateways(const pb::UpdateGateways& update) {
   using Gateway = pb::GatewayRecords::Gateway;
   auto& gateways = *gateways_.mutable_gateways();
-  const auto removed = std::ranges::remove_if(gateways, [&](const Gateway& gateway) {
+  const auto is_removed = [&](const Gateway& gateway) {
     return std::ranges::contains(update.removed_ids(), gateway.reader_id());
-  });
+  };
+  for (const Gateway& gateway : gateways) {
+    if (update.is_eviction() && is_removed(gateway) && !gateway.probe_server_ids().empty()) {
+      *gateways_.add_unfenced_gateways() = gateway;
+    }
+  }
+  const auto removed = std::ranges::remove_if(gateways, is_removed);
   gateways.erase(removed.begin(), removed.end());
   if (update.registered_id() != 0 &&
       !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
@@ -339,6 +358,23 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
   // Masters that were recovered from old disks adopt the tablet servers' count.
   gateways_.set_eviction_count(std::max(gateways_.eviction_count() + update.is_eviction(),
                                         gateways_.fenced_eviction_count()));
+  if (gateways_.fenced_eviction_count() == gateways_.eviction_count()) {
+    gateways_.clear_unfenced_gateways();
+  }
+}
+
+Result<void> Catalog::set_probe_servers(const pb::SetProbeServersRequest& request) {
+  auto& gateways = *gateways_.mutable_gateways();
+  const auto gateway =
+      std::ranges::find(gateways, request.reader_id(), &pb::GatewayRecords::Gateway::reader_id);
+  if (gateway == gateways.end() || request.gateway_generation() != gateways_.eviction_count() + 1 ||
+      request.sequence() < gateway->probe_sequence()) {
+    return make_error(ErrorCode::kConflict, "the request is outdated: generation={} sequence={}",
+                      request.gateway_generation(), request.sequence());
+  }
+  gateway->set_probe_sequence(request.sequence());
+  *gateway->mutable_probe_server_ids() = request.server_ids();
+  return {};
 }
 
 Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {
@@ -347,8 +383,13 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   if (find_ddl_entry(request.request_id()) != nullptr) return {};
   RETURN_IF_ERROR(check_preconditions(request));
   RETURN_IF_ERROR(check_native_table_names(request, sql_objects_));
-  // Snapshots of a truncated table must also lie at or above the commit timestamp.
-  Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()));
+  // The timestamps ascend, so that a gateway can tell from one whether it has applied the entry.
+  const uint64_t commit_timestamp =
+      request.has_transaction_id()
+          ? std::max(request.min_timestamp(), last_commit_timestamp_.value + 1)
+          : 0;
+  Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()),
+                          entry.starts_tables_at_commit() ? commit_timestamp : 0);
   pb::DdlEntry ddl_entry;
   for (const pb::TableChange& change : request.changes()) {
     ASSIGN_OR_RETURN(*ddl_entry.add_changes(), transaction.apply_change(change));
@@ -368,9 +409,7 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   *ddl_entry.mutable_restored_entries() = request.restored_entries();
   if (request.has_transaction_id()) {
     *ddl_entry.mutable_transaction_id() = request.transaction_id();
-    // The timestamps ascend, so that a gateway can tell from one whether it has applied the entry.
-    ddl_entry.set_commit_timestamp(
-        std::max(request.min_timestamp(), last_commit_timestamp_.value + 1));
+    ddl_entry.set_commit_timestamp(commit_timestamp);
   }
   append_ddl_entry(std::move(ddl_entry));
   return {};
@@ -383,8 +422,8 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
        request.changes().empty() != request.staged_change_indexes().empty())) {
     return make_error(ErrorCode::kInvalidArgument, "a staging request can change nothing else");
   }
-  if (request.has_expected_position() && (request.expected_position() < last_change_position_ ||
-                                          request.expected_position() > get_version())) {
+  if (request.has_expected_position() &&
+      (request.expected_position() > get_version() || has_conflicting_entry(request))) {
     return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
                       request.expected_position(), get_version());
   }
@@ -401,6 +440,22 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
                     id.coordinator_id, id.sequence);
 }
 
+bool Catalog::has_conflicting_entry(const pb::ChangeCatalogRequest& request) const {
+  if (request.expected_position() >= last_change_position_) return false;
+  // Any later entry may have replaced the stored abort of a transaction.
+  if (!request.ignores_unrelated_entries() || request.has_transaction_id()) return true;
+  const auto changes_requested_table = [&](const pb::DdlEntry::AppliedChange& applied) {
+    return std::ranges::contains(request.changes(), applied.change().table_id(),
+                                 &pb::TableChange::table_id);
+  };
+  return std::ranges::any_of(
+      ddl_log_ | std::views::drop(request.expected_position()), [&](const pb::DdlEntry& entry) {
+        return changes_definitions(entry) &&
+               (entry.has_transaction_id() ||
+                std::ranges::any_of(entry.changes(), changes_requested_table));
+      });
+}
+
 void Catalog::append_ddl_entry(pb::DdlEntry entry) {
   entry.set_position(get_version() + 1);
   if (!entry.is_staging()) {
@@ -415,6 +470,7 @@ void Catalog::append_ddl_entry(pb::DdlEntry entry) {
 void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
   if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
   if (!entry.is_staging()) last_change_position_ = entry.position();
+  if (changes_definitions(entry)) definition_position_ = entry.position();
   if (entry.has_transaction_id()) {
     commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
     last_commit_timestamp_ = {entry.commit_timestamp()};
@@ -446,7 +502,8 @@ void Catalog::compact_ddl_log() {
   }
 }
 
-void Catalog::store_table(TableId table_id, pb::TableRecord* table) {
+void Catalog::store_table(TableId table_id, pb::TableRecord* table,
+                          bool are_dropped_tablets_closed) {
   std::set<TabletId> dropped_ids = collect_tablet_ids(tables_[table_id]);
   if (table == nullptr) {
     tables_.erase(table_id);
@@ -463,6 +520,7 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table) {
   }
   for (const TabletId tablet_id : dropped_ids) {
     tablets_.at(tablet_id).set_is_dropped(true);
+    tablets_.at(tablet_id).set_is_closed_by_commit(are_dropped_tablets_closed);
     ++unfenced_counts_[table_id];
   }
 }
@@ -493,6 +551,11 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
     if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
       server->second.set_witnessed_wal_position(
           std::max(server->second.witnessed_wal_position(), position.wal_position()));
+    }
+  }
+  for (const uint64_t server_id : entry.returned_server_ids()) {
+    if (const auto server = servers_.find({server_id}); server != servers_.end()) {
+      server->second.set_is_declared_lost(false);
     }
   }
   for (const pb::TabletRecord& update : entry.memberships()) {
@@ -530,9 +593,10 @@ void Catalog::remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp) {
   const auto tablet = tablets_.find(tablet_id);
   if (tablet == tablets_.end() || !tablet->second.is_dropped()) return;
   const TableId table_id{tablet->second.table_id()};
+  const bool is_closed_by_commit = tablet->second.is_closed_by_commit();
   tablets_.erase(tablet);
   if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
-  if (const auto table = tables_.find(table_id); table != tables_.end()) {
+  if (const auto table = tables_.find(table_id); table != tables_.end() && !is_closed_by_commit) {
     refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
   }
 }
@@ -586,7 +650,11 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
                         remaining_count);
     }
   }
-  for (pb::ServerRecord* server : selected) server->set_mode(request.mode());
+  for (pb::ServerRecord* server : selected) {
+    server->set_mode(request.mode());
+    server->set_is_declared_lost(request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+                                 request.is_unreachable());
+  }
   return {};
 }
 

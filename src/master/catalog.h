@@ -47,6 +47,8 @@ class Catalog {
   uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
   std::vector<pb::IdRange> list_retired_ids() const;
   uint64_t get_version() const { return ddl_log_.size(); }
+  /// Returns the position of the last entry for which changes_definitions is true, or 0.
+  uint64_t get_definition_position() const { return definition_position_; }
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
@@ -77,15 +79,19 @@ class Catalog {
 
   Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
   Result<void> check_preconditions(const pb::ChangeCatalogRequest& request) const;
+  /// Requires an expected_position that is in the log.
+  bool has_conflicting_entry(const pb::ChangeCatalogRequest& request) const;
   /// Assigns the position.
   void append_ddl_entry(pb::DdlEntry entry);
   void index_ddl_entry(const pb::DdlEntry& entry);
   void abort_transaction(const TransactionId& id);
   /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
-  void store_table(TableId table_id, pb::TableRecord* table);
+  void store_table(TableId table_id, pb::TableRecord* table,
+                   bool are_dropped_tablets_closed = false);
   void compact_ddl_log();
   Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
   void update_gateways(const pb::UpdateGateways& update);
+  Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
   void place_range(const pb::CatalogEntry::PlaceRange& placement);
   void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
@@ -115,6 +121,7 @@ class Catalog {
   std::set<TableId> staged_table_ids_;
   /// The position of the last entry without is_staging.
   uint64_t last_change_position_ = 0;
+  uint64_t definition_position_ = 0;
   std::map<TableId, size_t> unfenced_counts_;
   /// compact_ddl_log has nothing to do in this many leading entries.
   size_t compacted_count_ = 0;

@@ -28,7 +28,7 @@ constexpr size_t kMaxWaiterCount = 10000;
 bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
   return !update.positions().empty() || !update.witnessed_positions().empty() ||
          !update.memberships().empty() || !update.placements().empty() ||
-         !update.fenced_tablet_ids().empty();
+         !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty();
 }
 
 pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {

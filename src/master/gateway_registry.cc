@@ -47,18 +47,25 @@ bool is_tablet_fenced(const Catalog& catalog, const pb::TabletRecord& tablet,
              std::ranges::max_element(tablet_view.replicas, {}, &ReplicaView::term)->term;
 }
 
+/// A gateway that knows no tablet needs the confirmation of each of its probe servers.
+bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& gateway,
+                     const ClusterView& view, uint64_t fence) {
+  const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
+  const auto is_lost = [&](uint64_t id) {
+    const auto server = catalog.get_servers().find({id});
+    return server == catalog.get_servers().end() || server->second.is_replaced() ||
+           server->second.is_declared_lost();
+  };
+  return std::ranges::any_of(gateway.probe_server_ids(), has_fence) ||
+         std::ranges::all_of(gateway.probe_server_ids(), is_lost);
+}
+
 }  // namespace
 
 bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence) {
-  size_t server_count = 0;
-  size_t fenced_count = 0;
-  for (const auto& [server_id, server] : catalog.get_servers()) {
-    if (server.is_replaced() || server.mode() == pb::SERVER_MODE_DECOMMISSIONING) continue;
-    ++server_count;
-    fenced_count += view.get_server(server_id).gateway_fence >= fence;
+  for (const pb::GatewayRecords::Gateway& gateway : catalog.get_gateways().unfenced_gateways()) {
+    if (!is_probe_fenced(catalog, gateway, view, fence)) return false;
   }
-  // For a gateway that knows no tablet, and so asks every server.
-  if (server_count > 0 && 2 * fenced_count <= server_count) return false;
   return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
     return is_tablet_fenced(catalog, tablet, view, fence);
   });

@@ -74,9 +74,21 @@ class ReconciliationPass {
   ReconciliationPlan finish_pass() {
     for (const ServerLoad& server : load_.get_servers()) {
       state_.server_totals[server.server_id] = server.total;
+      if (has_returned(server)) plan_.update.add_returned_server_ids(server.server_id.value);
     }
     plan_.update.set_timestamp(view_.get_timestamp().value);
     return std::move(plan_);
+  }
+
+  /// A server that was killed just before its declaration is still live for a moment.
+  bool has_returned(const ServerLoad& server) {
+    if (!server.record->is_declared_lost()) {
+      state_.declaration_times.erase(server.server_id);
+      return false;
+    }
+    const MonotonicTime declaration_time =
+        state_.declaration_times.try_emplace(server.server_id, view_.get_time()).first->second;
+    return view_.get_server(server.server_id).heartbeat_time > declaration_time;
   }
 
   pb::TabletCommand& add_command(ServerId server_id, TabletId tablet_id,
@@ -197,7 +209,7 @@ class ReconciliationPass {
     const ServerList voters = load_.list_voters(tablet.membership());
     size_t dropped_count = 0;
     size_t remaining_count = 0;
-    const bool must_drain = can_drain(tablet_view, voters);
+    const bool must_drain = can_drain(tablet, tablet_view, voters);
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
@@ -205,27 +217,31 @@ class ReconciliationPass {
         continue;
       }
       if (server->is_live) add_drop_command(server->server_id, tablet_id, must_drain);
-      if (!is_removed(*server)) ++remaining_count;
+      if (!is_lost(*server, tablet)) ++remaining_count;
     }
     if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
       plan_.update.add_fenced_tablet_ids(tablet_id.value);
     }
   }
 
-  static bool is_removed(const ServerLoad& server) {
-    return server.has_failed && (server.record->is_replaced() ||
-                                 server.record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
+  /// A silent server may still serve clients. A declared loss can be wrong too, so it counts only
+  /// for a dropped table: writes to the old tablets of another table would be lost.
+  bool is_lost(const ServerLoad& server, const pb::TabletRecord& tablet) const {
+    return server.has_failed &&
+           (server.record->is_replaced() || (server.record->is_declared_lost() &&
+                                             !catalog_.get_tables().contains({tablet.table_id()})));
   }
 
   /// True if the group has yet to resolve its transactions and can still get a majority to do so.
   /// A replica drops itself only after that, so one dropped replica speaks for all.
-  bool can_drain(const TabletView& tablet_view, const ServerList& voters) const {
+  bool can_drain(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                 const ServerList& voters) const {
     if (std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
                               &ReplicaView::state)) {
       return false;
     }
     const auto may_have_data = [&](const ServerLoad* server) {
-      if (!server->is_live) return !is_removed(*server);
+      if (!server->is_live) return !is_lost(*server, tablet);
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       return replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED;
     };

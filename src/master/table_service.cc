@@ -36,6 +36,9 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
     : replica_(replica), coordinator_(coordinator), gateways_(environment, replica, coordinator) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
+  gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
+  gate.register_handler(kSetProbeServersMethod, kLeader, *this, &TableService::set_probe_servers);
+  gate.register_handler(kLocateTabletsMethod, kLeader, *this, &TableService::locate_tablets);
   gate.register_handler(kResolveTransactionMethod, kLeader, *this,
                         &TableService::resolve_transaction);
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
@@ -61,6 +64,7 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
   change_tables.set_timestamp(coordinator_.get_view().get_timestamp().value);
+  change_tables.set_starts_tables_at_commit(true);
   *change_tables.mutable_request() = request;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (!change.has_create_table()) continue;
@@ -132,52 +136,76 @@ void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_re
                                       Reply<pb::ChangeCatalogResponse> reply) {
   auto response = std::make_shared<pb::ChangeCatalogResponse>();
   *response->mutable_entry() = entry;
+  const DdlRequirements requirements(entry);
   coordinator_.wait_until(
-      [=, this] { return is_entry_visible(response->entry(), own_reader_id); },
+      [=, this] {
+        return check_in_force(requirements, own_reader_id) && are_tables_ready(response->entry());
+      },
       kChangeCatalogMethod.max_server_wait,
       [=, this](const Result<void>&) {
-        reply(check_removed_rows_are_fenced(response->entry())
-                  .and_then(
-                      [&] { return check_gateways_have_entry(response->entry(), own_reader_id); })
-                  .transform([&] { return *response; }));
+        reply(check_in_force(requirements, own_reader_id).transform([&] { return *response; }));
       });
 }
 
-Result<void> TableService::check_gateways_have_entry(const pb::DdlEntry& entry,
-                                                     uint64_t own_reader_id) {
-  if (!changes_definitions(entry) ||
-      (replica_.is_leader() && gateways_.is_position_in_force(entry.position(), own_reader_id))) {
-    return {};
+void TableService::wait_for_ddl(const pb::WaitForDdlRequest& request,
+                                Reply<pb::WaitForDdlResponse> reply) {
+  const DdlRequirements requirements(replica_.get_catalog(), request);
+  gateways_.require_position(requirements.get_gateway_position());
+  const auto check_request = [this, requirements, reader_id = request.reader_id()] {
+    return check_in_force(requirements, reader_id).transform([] {
+      return pb::WaitForDdlResponse();
+    });
+  };
+  coordinator_.wait_until([=] { return check_request().has_value(); },
+                          kWaitForDdlMethod.max_server_wait,
+                          [=](const Result<void>&) { reply(check_request()); });
+}
+
+Result<void> TableService::check_in_force(const DdlRequirements& requirements,
+                                          uint64_t own_reader_id) {
+  if (!replica_.is_leader()) {
+    return make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading");
   }
+  RETURN_IF_ERROR(requirements.check_tablets(replica_.get_catalog(), coordinator_.get_view()));
+  const uint64_t position = requirements.get_gateway_position();
+  if (position == 0 || gateways_.is_position_in_force(position, own_reader_id)) return {};
   return make_error(ErrorCode::kOutcomeUnknown,
                     "the change is committed, and takes effect once every gateway has applied it, "
                     "or every tablet refuses those that have not: position={}",
-                    entry.position());
+                    position);
 }
 
-Result<void> TableService::check_removed_rows_are_fenced(const pb::DdlEntry& entry) const {
-  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
-    if ((applied.change().has_truncate_table() || applied.change().has_drop_range()) &&
-        (!replica_.is_leader() ||
-         replica_.get_catalog().has_unfenced_tablets({applied.table().table_id()}))) {
-      return make_error(ErrorCode::kOutcomeUnknown,
-                        "the change to table \"{}\" is committed, and takes effect once a majority "
-                        "of each old tablet's replicas is reachable",
-                        applied.table().name());
-    }
-  }
-  return {};
-}
-
-bool TableService::is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id) {
+bool TableService::are_tables_ready(const pb::DdlEntry& entry) {
   const Catalog& catalog = replica_.get_catalog();
   const ClusterView& view = coordinator_.get_view();
-  if (!check_gateways_have_entry(entry, own_reader_id)) return false;
   return std::ranges::all_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& change) {
-    const TableId table_id{change.table().table_id()};
-    const Result<const pb::TableRecord*> table = catalog.find_table(table_id, {});
-    return table ? is_table_ready(catalog, view, **table) : !catalog.has_unfenced_tablets(table_id);
+    const Result<const pb::TableRecord*> table =
+        catalog.find_table({change.table().table_id()}, {});
+    return !table || is_table_ready(catalog, view, **table);
   });
+}
+
+void TableService::set_probe_servers(const pb::SetProbeServersRequest& request,
+                                     Reply<pb::SetProbeServersResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_set_probe_servers() = request;
+  replica_.propose_entry(entry, [reply](const Result<void>& applied) {
+    reply(applied.transform([] { return pb::SetProbeServersResponse(); }));
+  });
+}
+
+void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
+                                  Reply<pb::LocateTabletsResponse> reply) {
+  const auto& tablets = replica_.get_catalog().get_tablets();
+  pb::LocateTabletsResponse response;
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    const auto tablet = tablets.find({tablet_id});
+    if (tablet == tablets.end()) continue;
+    pb::TabletLocation& location = *response.add_tablets();
+    location.set_tablet_id(tablet_id);
+    *location.mutable_replicas() = tablet->second.membership().members();
+  }
+  reply(response);
 }
 
 void TableService::get_table(const pb::GetTableRequest& request,

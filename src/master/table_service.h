@@ -2,6 +2,7 @@
 #pragma once
 
 #include "master/coordinator.h"
+#include "master/ddl_requirements.h"
 #include "master/gateway_registry.h"
 #include "master/leader_gate.h"
 
@@ -17,6 +18,11 @@ class TableService {
  private:
   void change_catalog(const pb::ChangeCatalogRequest& request,
                       Reply<pb::ChangeCatalogResponse> reply);
+  void wait_for_ddl(const pb::WaitForDdlRequest& request, Reply<pb::WaitForDdlResponse> reply);
+  void set_probe_servers(const pb::SetProbeServersRequest& request,
+                         Reply<pb::SetProbeServersResponse> reply);
+  void locate_tablets(const pb::LocateTabletsRequest& request,
+                      Reply<pb::LocateTabletsResponse> reply);
   void resolve_transaction(const pb::ResolveTransactionRequest& request,
                            Reply<pb::ResolveTransactionResponse> reply);
   void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
@@ -33,11 +39,9 @@ class TableService {
                        Reply<pb::ChangeCatalogResponse> reply);
   void reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
                           Reply<pb::ChangeCatalogResponse> reply);
-  /// Until then the old tablets could return removed rows, or acknowledge writes that are then
-  /// lost.
-  Result<void> check_removed_rows_are_fenced(const pb::DdlEntry& entry) const;
-  Result<void> check_gateways_have_entry(const pb::DdlEntry& entry, uint64_t own_reader_id);
-  bool is_entry_visible(const pb::DdlEntry& entry, uint64_t own_reader_id);
+  /// Errors: kOutcomeUnknown.
+  Result<void> check_in_force(const DdlRequirements& requirements, uint64_t own_reader_id);
+  bool are_tables_ready(const pb::DdlEntry& entry);
   void reply_with_entries(const pb::ReadDdlLogRequest& request,
                           const Reply<pb::ReadDdlLogResponse>& reply);
 

@@ -22,6 +22,12 @@ const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tabl
   return survivor;
 }
 
+/// A dropped tablet justifies giving up only the disks of decommissioned servers.
+bool blocks_deletion(const ServerLoad* voter) {
+  return voter->has_failed && !voter->record->is_replaced() &&
+         voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
+}
+
 }  // namespace
 
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
@@ -33,12 +39,20 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
     const ServerList voters = load.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view.get_tablet(tablet_id);
-    if (tablet.is_dropped() || voters.empty() || 2 * failed_count < voters.size() ||
+    if (voters.empty() || 2 * failed_count < voters.size() ||
         view.find_leader(tablet_view) != nullptr) {
       continue;
     }
+    if (tablet.is_dropped() && std::ranges::none_of(voters, blocks_deletion)) continue;
     pb::RecoverTabletsResponse::Tablet& entry = *plan.description.add_tablets();
     entry.set_tablet_id(tablet_id.value);
+    if (tablet.is_dropped()) {
+      entry.set_is_dropped(true);
+      for (const ServerLoad* voter : voters) {
+        if (blocks_deletion(voter)) lost_ids.insert(voter->server_id.value);
+      }
+      continue;
+    }
     entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
     const ReplicaView* survivor = find_survivor(view, tablet_view, voters);
     if (survivor == nullptr) continue;

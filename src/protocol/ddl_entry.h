@@ -18,14 +18,17 @@ inline std::chrono::seconds estimate_replay_time(const pb::ChangeCatalogRequest&
   return std::chrono::seconds(request.ByteSizeLong() / kBytesPerSecond);
 }
 
+inline bool removes_tablets(const pb::TableChange& change) {
+  return change.has_truncate_table() || change.has_drop_range();
+}
+
 /// False if `entry` at most stages or truncates tables, or adds and drops ranges. Routine
 /// maintenance appends such entries for as long as a cluster runs, and neither a gateway nor a
 /// backup needs them.
 inline bool changes_definitions(const pb::DdlEntry& entry) {
   if (entry.is_staging()) return false;
   const auto changes_only_tablets = [](const pb::DdlEntry::AppliedChange& applied) {
-    const pb::TableChange& change = applied.change();
-    return change.has_truncate_table() || change.has_add_range() || change.has_drop_range();
+    return removes_tablets(applied.change()) || applied.change().has_add_range();
   };
   return !entry.sql_payload().empty() || !entry.restored_entries().empty() ||
          !std::ranges::all_of(entry.changes(), changes_only_tablets);

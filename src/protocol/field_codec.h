@@ -46,6 +46,7 @@ class FieldEncoder {
   void code_fields(const auto&... fields) { (write_field(fields), ...); }
   /// The receiver checks it.
   void require_condition(bool) {}
+  bool has_version(uint8_t) const { return true; }
 
  private:
   void write_field(Timestamp value) { writer_.write_fixed(value.value); }
@@ -94,12 +95,16 @@ class FieldEncoder {
 
 class FieldDecoder {
  public:
-  explicit FieldDecoder(const SharedBytes& input) : input_(input), reader_(input.get_view()) {}
+  /// `format_version` is that of the file that `input` was read from.
+  explicit FieldDecoder(const SharedBytes& input, uint8_t format_version = UINT8_MAX)
+      : input_(input), reader_(input.get_view()), format_version_(format_version) {}
 
   void code_fields(auto&... fields) { (read_field(fields), ...); }
   void require_condition(bool condition) {
     if (!condition) reader_.mark_failed();
   }
+  /// True if the input has the fields that `format_version` added.
+  bool has_version(uint8_t format_version) const { return format_version <= format_version_; }
   ByteReader& get_reader() { return reader_; }
 
  private:
@@ -171,6 +176,7 @@ class FieldDecoder {
 
   const SharedBytes& input_;
   ByteReader reader_;
+  uint8_t format_version_;
 };
 
 template <class Message>

@@ -54,6 +54,12 @@ inline constexpr ProtobufMethod<pb::ReadSequencesRequest, pb::ReadSequencesRespo
     kReadSequencesMethod{{221}, PeerRole::kReadOnly};
 inline constexpr ProtobufMethod<pb::ResolveTransactionRequest, pb::ResolveTransactionResponse>
     kResolveTransactionMethod{{222}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::WaitForDdlRequest, pb::WaitForDdlResponse> kWaitForDdlMethod{
+    {223}, PeerRole::kAdmin, kChangeCatalogMethod.max_server_wait};
+inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsResponse>
+    kLocateTabletsMethod{{224}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::SetProbeServersRequest, pb::SetProbeServersResponse>
+    kSetProbeServersMethod{{225}, PeerRole::kAdmin};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

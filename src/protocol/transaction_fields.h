@@ -20,6 +20,10 @@ void visit_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
   // Adding kRetryWindow must not overflow.
   codec.require_condition(value.attempt_time.value <= kMaxTimestamp.value / 2);
 }
+/// The fields that the log entries of version 0.3.0 lack, and which therefore follow the steps.
+void visit_trailing_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
+  codec.code_fields(value.locks_all_keys, value.applied_catalog_time);
+}
 void visit_fields(auto& codec, MessageOf<TabletStep> auto& value) {
   codec.code_fields(value.tablet_id, value.schema_version, value.staged_chunk_count,
                     value.operations, value.participants, value.is_removed_by_commit);

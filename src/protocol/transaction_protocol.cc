@@ -6,10 +6,12 @@ namespace nyala {
 
 void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
   codec.code_fields(value.timeout, value.header, value.steps);
+  visit_trailing_fields(codec, value.header);
 }
 void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
   codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors);
   codec.require_condition(value.tablets.size() == value.replies.size());
+  for (auto& reply : value.replies) codec.code_fields(reply.last_write_time);
 }
 void visit_fields(auto& codec, MessageOf<Participant> auto& value) {
   codec.code_fields(value.table_id, value.tablet_id, value.replica_indexes);

@@ -64,6 +64,10 @@ struct TransactionHeader {
   bool is_decided_in_catalog = false;
   /// For kAbort and kRelease: another attempt may follow.
   bool keeps_staged_chunks = false;
+  /// For kPrepare: the vote excludes all other work on the tablet until the decision.
+  bool locks_all_keys = false;
+  /// For kPrepare and kExecute: see CommitOptions::applied_catalog_time.
+  std::optional<Timestamp> applied_catalog_time;
 };
 
 constexpr RpcMethod get_step_method(const TransactionHeader& header) {
@@ -114,7 +118,7 @@ struct RowRejection {
 
 struct TransactionReply {
   TransactionState state = TransactionState::kUnknown;
-  /// The prepare or commit timestamp.
+  /// The prepare or commit timestamp. With kStaleCatalog, that of the last commit with DDL.
   Timestamp timestamp;
   /// Why the tablet voted no: a rejection, perhaps with the error of an expression, or only an
   /// error. kConflict means that another attempt may succeed.
@@ -126,6 +130,9 @@ struct TransactionReply {
   /// row with reports_row_outcomes.
   std::vector<uint64_t> outcome_counts;
   RowOutcomes outcomes;
+  /// For a prepare with locks_all_keys: no row has changed after this timestamp. It is not saved,
+  /// and may differ between replicas.
+  Timestamp last_write_time;
 };
 
 struct TransactionResponse {

@@ -18,6 +18,7 @@ void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
 void visit_fields(auto& codec, MessageOf<Work> auto& value) {
   codec.code_fields(value.id, value.age, value.write_index, value.write_command,
                     value.reserved_keys, value.body, value.needs_verification);
+  if (codec.has_version(3)) codec.code_fields(value.locks_all_keys, value.applied_catalog_time);
 }
 void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
   codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,
@@ -38,9 +39,10 @@ std::string SavedTransactions::encode_table(const TransactionTable& table) {
   return encoded;
 }
 
-Result<TransactionTable> SavedTransactions::decode_table(std::string_view encoded) {
+Result<TransactionTable> SavedTransactions::decode_table(std::string_view encoded,
+                                                         uint8_t format_version) {
   const SharedBytes input{std::string(encoded)};
-  FieldDecoder decoder(input);
+  FieldDecoder decoder(input, format_version);
   TransactionTable table;
   code_table(decoder, table);
   if (decoder.get_reader().has_failed() || !decoder.get_reader().is_at_end()) {

@@ -11,8 +11,8 @@ namespace nyala {
 
 struct SavedTransactions {
   static std::string encode_table(const TransactionTable& table);
-  /// Errors: kCorruption, kUnsupported.
-  static Result<TransactionTable> decode_table(std::string_view encoded);
+  /// `format_version` is that of the tablet's state. Errors: kCorruption, kUnsupported.
+  static Result<TransactionTable> decode_table(std::string_view encoded, uint8_t format_version);
 
  private:
   static void code_table(auto& codec, auto& table);

@@ -29,7 +29,9 @@ void write_fields(ByteWriter& writer, const LeaseCommand& command) {
 void write_fields(ByteWriter&, const AdvanceTimeCommand&) {}
 
 void write_fields(ByteWriter& writer, const TransactionCommand& command) {
-  FieldEncoder{writer}.code_fields(command.header, command.step);
+  FieldEncoder encoder(writer);
+  encoder.code_fields(command.header, command.step);
+  visit_trailing_fields(encoder, command.header);
 }
 
 void write_fields(ByteWriter&, const CloseCommand&) {}
@@ -39,6 +41,7 @@ TransactionCommand read_transaction_command(ByteReader& reader) {
   FieldDecoder decoder(input);
   TransactionCommand command;
   decoder.code_fields(command.header, command.step);
+  if (!decoder.get_reader().is_at_end()) visit_trailing_fields(decoder, command.header);
   if (decoder.get_reader().has_failed()) reader.mark_failed();
   return command;
 }

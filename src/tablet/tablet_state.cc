@@ -8,8 +8,8 @@
 namespace nyala {
 namespace {
 
-/// Version 2 added the transactions and the pending descriptor.
-constexpr uint8_t kFormatVersion = 2;
+/// Version 2 added the transactions and the pending descriptor, and version 3 the last write time.
+constexpr uint8_t kFormatVersion = 3;
 /// The cost of executing held work, apart from its operations.
 constexpr size_t kWorkOverheadBytes = 32;
 
@@ -19,6 +19,7 @@ struct StatePrefix {
   std::string_view pending_descriptor;
   TransactionTable transactions;
   Timestamp catalog_commit_time;
+  std::optional<Timestamp> last_write_time;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -30,8 +31,10 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
   StatePrefix prefix{.descriptor = reader.read_string()};
   if (version < 2) return prefix;
   prefix.pending_descriptor = reader.read_string();
-  ASSIGN_OR_RETURN(prefix.transactions, SavedTransactions::decode_table(reader.read_string()));
+  ASSIGN_OR_RETURN(prefix.transactions,
+                   SavedTransactions::decode_table(reader.read_string(), version));
   prefix.catalog_commit_time = reader.read_fixed<Timestamp>();
+  if (version >= 3) prefix.last_write_time = reader.read_fixed<Timestamp>();
   return prefix;
 }
 
@@ -78,6 +81,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.catalog_commit_time_ = prefix->catalog_commit_time;
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
+  state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
   state.empty_until_ = reader.read_fixed<Timestamp>();
   state.leases_ = SnapshotLeases::read_leases(reader);
   state.retry_records_ = RetryRecords::read_records(reader);
@@ -106,6 +110,7 @@ StateFlush TabletState::begin_flush() {
   writer.write_string(pending_descriptor_ ? encode_descriptor(*pending_descriptor_) : "");
   writer.write_string(SavedTransactions::encode_table(transactions_));
   writer.write_fixed(catalog_commit_time_);
+  writer.write_fixed(last_write_time_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
@@ -243,7 +248,7 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
   thread_local std::vector<RowOutcome> outcomes;
   outcomes.clear();
   ASSIGN_OR_RETURN(const bool is_done,
-                   apply_to_store(*store_, mode, timestamp, command.operations, outcomes));
+                   apply_to_store(make_context(mode), timestamp, command.operations, outcomes));
   if (!is_done) return false;
   retry_records_.record_write(command.identity, timestamp, outcomes, log_time_);
   empty_until_ = std::min(empty_until_, timestamp);

@@ -109,8 +109,8 @@ class TabletState {
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
   void apply_alter(AlterCommand command);
-  ExecutionContext make_context(ApplyMode mode) const {
-    return {*store_, descriptor_->schema, staging_, mode};
+  ExecutionContext make_context(ApplyMode mode) {
+    return {*store_, descriptor_->schema, staging_, mode, catalog_commit_time_, last_write_time_};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
@@ -128,6 +128,8 @@ class TabletState {
   Timestamp log_time_;
   Timestamp empty_until_;
   Timestamp catalog_commit_time_;
+  /// An upper bound after a state of format version 2 was opened, so no vote may depend on it.
+  Timestamp last_write_time_;
   uint64_t applied_row_count_ = 0;
   uint64_t applied_bytes_ = 0;
 };

@@ -56,12 +56,18 @@ Result<void> validate_outdated_group(const Schema& schema, const OperationGroup&
   return {};
 }
 
-Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
+Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
                             std::string_view operations, std::vector<RowOutcome>& outcomes) {
-  if (mode == ApplyMode::kMustNotBlock) {
-    return store.try_apply_operations(timestamp, operations, outcomes);
+  if (context.mode == ApplyMode::kMustNotBlock) {
+    ASSIGN_OR_RETURN(const bool is_done,
+                     context.store.try_apply_operations(timestamp, operations, outcomes));
+    if (!is_done) return false;
+  } else {
+    RETURN_IF_ERROR(context.store.apply_operations(timestamp, operations, outcomes));
   }
-  RETURN_IF_ERROR(store.apply_operations(timestamp, operations, outcomes));
+  if (std::ranges::any_of(outcomes, is_applied)) {
+    context.last_write_time = std::max(context.last_write_time, timestamp);
+  }
   return true;
 }
 
@@ -174,8 +180,8 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
   thread_local std::vector<RowOutcome> outcomes;
   for (ByteReader reader(groups.get_view().substr(next_group_offset)); !reader.is_at_end();) {
     outcomes.clear();
-    ASSIGN_OR_RETURN(const bool is_done, apply_to_store(context.store, context.mode, timestamp,
-                                                        read_group(reader).operations, outcomes));
+    ASSIGN_OR_RETURN(const bool is_done,
+                     apply_to_store(context, timestamp, read_group(reader).operations, outcomes));
     if (!is_done) return false;
     next_group_offset = groups.get_size() - reader.get_remaining().size();
     for (const RowOutcome outcome : outcomes) {

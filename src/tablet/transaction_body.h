@@ -16,6 +16,10 @@ struct ExecutionContext {
   const Schema& schema;
   const StagingDirectory& staging;
   ApplyMode mode;
+  /// See StateSummary.
+  Timestamp catalog_commit_time;
+  /// No row has changed after it.
+  Timestamp& last_write_time;
 };
 
 /// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
@@ -23,7 +27,7 @@ struct ExecutionContext {
 Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
 
 /// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
-Result<bool> apply_to_store(TabletStore& store, ApplyMode mode, Timestamp timestamp,
+Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
                             std::string_view operations, std::vector<RowOutcome>& outcomes);
 
 /// Where a chunk is stored differs between replicas, and affects no result. Methods that return a

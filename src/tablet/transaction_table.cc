@@ -28,6 +28,18 @@ Error make_lost_chunk_error(uint32_t expected_count, uint32_t actual_count) {
                       kStagingTimeout / std::chrono::seconds(1), expected_count, actual_count)};
 }
 
+/// Returns false, and fills `reply`, if the gateway of `work` lacks DDL whose rows the tablet has.
+bool verify_catalog_time(const ExecutionContext& context, const Work& work,
+                         TransactionReply& reply) {
+  if (work.applied_catalog_time.value_or(kMaxTimestamp) >= context.catalog_commit_time) return true;
+  reply.timestamp = context.catalog_commit_time;
+  reply.error = Error{ErrorCode::kStaleCatalog,
+                      fmt::format("a transaction with DDL has written the table: "
+                                  "catalog_commit_time={} applied_catalog_time={}",
+                                  context.catalog_commit_time, *work.applied_catalog_time)};
+  return false;
+}
+
 }  // namespace
 
 Error make_closed_error() { return {ErrorCode::kNotFound, "the tablet is being deleted"}; }
@@ -117,7 +129,9 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     record.waiting_indexes.push_back(index);
     result->is_deferred = true;
   } else {
-    result = make_reply(record.reply);
+    TransactionReply reply = record.reply;
+    if (command.header.locks_all_keys) reply.last_write_time = context.last_write_time;
+    result = make_reply(std::move(reply));
   }
   return true;
 }
@@ -172,7 +186,11 @@ bool TransactionTable::stage_chunk(const Step& step) {
 }
 
 std::optional<Work> TransactionTable::make_work(const Step& step) {
-  Work work{.id = step.header.id, .age = step.header.timestamp};
+  Work work{
+      .id = step.header.id,
+      .age = step.header.timestamp,
+      .locks_all_keys = step.header.locks_all_keys && step.header.step == TransactionStep::kPrepare,
+      .applied_catalog_time = step.header.applied_catalog_time};
   if (auto staged = staged_bodies_.extract(step.get_coordinator_id());
       staged && staged.mapped().first_sequence == step.header.first_sequence) {
     work.body = std::move(staged.mapped());
@@ -206,7 +224,7 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
   TransactionReply reply{.state = kAborted};
   if (step.is_altering || queue_.has_conflict(*work)) {
     reply.error = Error{ErrorCode::kConflict, "concurrent work uses the same rows"};
-  } else {
+  } else if (verify_catalog_time(step.context, *work, reply)) {
     ASSIGN_OR_RETURN(const bool is_done,
                      work->body.verify_operations(step.context, step.timestamp, reply));
     if (!is_done) return false;
@@ -285,16 +303,15 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
   const Timestamp timestamp = position.first;
   TransactionRecord& record = records_.at(work.id.coordinator_id);
   if (work.needs_verification) {
-    TransactionReply reply;
+    TransactionReply reply{.timestamp = timestamp};
     if (timestamp >= close_time_) {
       reply.error = make_closed_error();
-    } else {
+    } else if (verify_catalog_time(context, work, reply)) {
       ASSIGN_OR_RETURN(const bool is_done, work.body.verify_operations(context, timestamp, reply));
       if (!is_done) return false;
     }
     work.needs_verification = false;
     reply.state = reply.error || reply.rejection ? kAborted : kCommitted;
-    reply.timestamp = timestamp;
     record.reply = std::move(reply);
   }
   if (record.reply.state == kCommitted) {

@@ -14,9 +14,13 @@ KeyFootprint make_footprint(const Work& work) {
     // The leader has validated it.
     return KeyFootprint::decode_footprint(work.reserved_keys.get_view()).value_or({});
   }
-  if (!work.write_index) return work.body.make_footprint();
+  if (!work.write_index && !work.locks_all_keys) return work.body.make_footprint();
   KeyFootprint footprint;
-  footprint.add_operations(decode_held_write(work.write_command).operations, false);
+  if (work.locks_all_keys) {
+    footprint.add_all_keys(true);
+  } else {
+    footprint.add_operations(decode_held_write(work.write_command).operations, false);
+  }
   return footprint;
 }
 
@@ -41,7 +45,8 @@ const KeyFootprint& Work::get_footprint() const {
 }
 
 bool Work::has_checked_keys() const {
-  return body.has_checked_rows || body.removes_tablet || reserved_keys.get_size() != 0;
+  return locks_all_keys || body.has_checked_rows || body.removes_tablet ||
+         reserved_keys.get_size() != 0;
 }
 
 size_t Work::get_memory_bytes() const {

@@ -24,6 +24,9 @@ struct Work {
   TransactionBody body;
   /// The body's checks still have to pass.
   bool needs_verification = false;
+  /// For these two, see TransactionHeader.
+  bool locks_all_keys = false;
+  std::optional<Timestamp> applied_catalog_time;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
   mutable std::shared_ptr<const KeyFootprint> footprint;
 

@@ -56,8 +56,11 @@ pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
                  .detail = format_as(response.error())};
 }
 
-bool removes_tablets(const pb::TableChange& change) {
-  return change.has_truncate_table() || change.has_drop_range();
+bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
+  return request.sql_payload().empty() &&
+         std::ranges::all_of(request.changes(), [](const pb::TableChange& change) {
+           return removes_tablets(change) || change.has_add_range();
+         });
 }
 
 }  // namespace
@@ -89,16 +92,13 @@ CatalogCommit::~CatalogCommit() {
 
 DdlCommit CatalogCommit::prepare_commit() {
   const bool has_writes = !get_transaction().get_writes().is_empty();
-  // A single removal is atomic by itself, and a drop alone must work without the tablets.
-  if (!has_writes && std::ranges::count_if(state_->request.changes(), removes_tablets) <= 1) {
-    // These leave the local catalog as it is, so no other DDL conflicts with them.
-    const auto changes_only_tablets = [](const pb::TableChange& change) {
-      return removes_tablets(change) || change.has_add_range();
-    };
-    if (state_->request.sql_payload().empty() &&
-        std::ranges::all_of(state_->request.changes(), changes_only_tablets)) {
-      state_->request.clear_expected_position();
-    }
+  const bool has_definitions = !changes_only_tablets(state_->request);
+  // Gateways apply definitions before the masters have closed the removed tablets. So only a single
+  // removal is atomic by itself. A drop alone must work without the tablets.
+  const auto removal_count = std::ranges::count_if(state_->request.changes(), removes_tablets);
+  if (!has_writes && removal_count <= (has_definitions ? 0 : 1)) {
+    // Without definitions the local catalog stays as it is, and need not be the latest.
+    state_->request.set_ignores_unrelated_entries(!has_definitions);
     state_->entry = append_entry(state_->request);
     return {};
   }
