@@ -176,6 +176,10 @@ OperationId Client::drop_table(std::string name, Callback<void> on_result) {
 
 MasterClient& Client::get_master_client() { return context_->master; }
 
+TableHandle Client::get_newest_table(const TableHandle& table) {
+  return context_->router.resolve_table(table)->table;
+}
+
 TableHandle Client::get_current_routes(const TableHandle& table) {
   return context_->router.get_current_routes(table);
 }

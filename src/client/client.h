@@ -110,6 +110,8 @@ class Client {
   /// Returns the newest version of `table` that the client knows, with the current replicas and
   /// leaders, for a shared cache.
   TableHandle get_current_routes(const TableHandle& table);
+  /// The same without the current replicas, and therefore without a copy.
+  TableHandle get_newest_table(const TableHandle& table);
 
   // Writes.
 
