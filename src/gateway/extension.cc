@@ -3,10 +3,13 @@
 #include "gateway/catalog_check.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/replay_conflict.h"
+#include "gateway/ddl/replay_watchdog.h"
 #include "gateway/ddl/utility_hook.h"
 #include "gateway/local_features.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
+#include "gateway/sql_function_results.h"
 #include "gateway/status_worker.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -26,6 +29,7 @@ void _PG_init() {
   nyala::define_commit_settings();
   nyala::install_shared_state_hooks();
   nyala::install_local_feature_checks();
+  nyala::install_sql_function_hooks();
   nyala::install_read_hooks();
   nyala::install_planner_hook();
   nyala::install_utility_hooks();
@@ -33,6 +37,8 @@ void _PG_init() {
   nyala::register_catalog_worker();
   nyala::install_catalog_check_hooks();
   nyala::install_autocommit_hooks();
+  nyala::install_replay_conflict_hooks();
+  nyala::register_replay_watchdog();
   nyala::register_status_worker();
   MarkGUCPrefixReserved("nyala");
 }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 #include "client/server_avoidance.h"
@@ -60,6 +61,10 @@ struct SharedState {
   /// The backend that is committing DDL, or 0. It holds the DDL lock until its entry is in force.
   std::atomic<int> committing_pid;
   std::atomic<int> catalog_worker_pid;
+  /// When the catalog worker began to apply its current entry, or the clock's epoch without one.
+  std::atomic<std::chrono::steady_clock::time_point> replay_start_time;
+  /// The catalog worker waits for a session that waits for it, and must release its locks.
+  std::atomic<bool> must_replay_yield;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   AvoidanceTable avoidance_table;

@@ -12,18 +12,13 @@ extern "C" {
 }
 
 namespace nyala {
-namespace {
 
-/// True for an error that depends on this gateway's sessions or resources.
 bool is_transient_error(int sqlstate) {
   constexpr std::array kCategories = {ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES,
                                       ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR};
   return std::ranges::contains(kCategories, ERRCODE_TO_CATEGORY(sqlstate)) ||
-         sqlstate == ERRCODE_LOCK_NOT_AVAILABLE ||
-         sqlstate == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
+         sqlstate == ERRCODE_LOCK_NOT_AVAILABLE;
 }
-
-}  // namespace
 
 uint64_t execute_sql(const std::string& sql) {
   return pg_call([&] {
@@ -39,12 +34,14 @@ uint64_t execute_sql(const std::string& sql) {
   });
 }
 
-bool try_definition(const std::string& consequence, const std::function<void()>& change) {
-  return pg_call([&] {
+std::optional<SqlError> catch_permanent_error(const std::function<void()>& change,
+                                              void (*before_rollback)()) {
+  const ErrorData* error = pg_call([&] {
     const MemoryContext memory_context = CurrentMemoryContext;
     const ResourceOwner owner = CurrentResourceOwner;
-    volatile bool has_succeeded = true;
+    ErrorData* volatile caught_error = nullptr;
     BeginInternalSubTransaction(nullptr);
+    MemoryContextSwitchTo(memory_context);
     PG_TRY();
     {
       cpp_call(change);
@@ -52,18 +49,51 @@ bool try_definition(const std::string& consequence, const std::function<void()>&
     }
     PG_CATCH();
     {
-      if (is_transient_error(geterrcode())) PG_RE_THROW();
       MemoryContextSwitchTo(memory_context);
-      const ErrorData* error = CopyErrorData();
+      caught_error = CopyErrorData();
       FlushErrorState();
+      if (before_rollback != nullptr && !is_transient_error(caught_error->sqlerrcode)) {
+        cpp_call(before_rollback);
+      }
       RollbackAndReleaseCurrentSubTransaction();
-      ereport(LOG, errmsg("%s: %s", consequence.c_str(), error->message));
-      has_succeeded = false;
     }
     PG_END_TRY();
     MemoryContextSwitchTo(memory_context);
     CurrentResourceOwner = owner;
-    return bool{has_succeeded};
+    if (caught_error != nullptr && is_transient_error(caught_error->sqlerrcode)) {
+      ReThrowError(caught_error);
+    }
+    return caught_error;
+  });
+  if (error == nullptr) return std::nullopt;
+  return SqlError{.sqlstate = error->sqlerrcode,
+                  .message = error->message != nullptr ? error->message : ""};
+}
+
+void log_error(const std::string& consequence, const SqlError& error) {
+  pg_call([&] { ereport(LOG, errmsg("%s: %s", consequence.c_str(), error.message.c_str())); });
+}
+
+bool try_definition(const std::string& consequence, const std::function<void()>& change) {
+  const std::optional<SqlError> error = catch_permanent_error(change);
+  if (error) log_error(consequence, *error);
+  return !error;
+}
+
+std::string get_setting(const char* name) {
+  return pg_call([&] { return GetConfigOption(name, false, false); });
+}
+
+void run_with_local_settings(const std::function<void()>& function) {
+  const int nest_level = NewGUCNestLevel();
+  function();
+  pg_call([&] { AtEOXact_GUC(false, nest_level); });
+}
+
+void set_setting(const std::string& name, const std::string& value) {
+  pg_call([&] {
+    set_config_option(name.c_str(), value.c_str(), PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
+                      ERROR, false);
   });
 }
 

@@ -15,6 +15,7 @@
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
+#include <catalog/heap.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_proc.h>
 #include <commands/tablecmds.h>
@@ -177,6 +178,22 @@ void set_history_window(Oid relation_id, List* option_list) {
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
 }
 
+/// Adds the tables that CASCADE reaches through foreign keys. Requires PostgreSQL mode.
+void add_referencing_tables(TruncateStmt* statement) {
+  List* relation_ids = NIL;
+  foreach_node(RangeVar, name, statement->relations) {
+    relation_ids = lappend_oid(relation_ids, RangeVarGetRelid(name, NoLock, false));
+  }
+  while (List* referencing_ids = heap_truncate_find_FKs(relation_ids)) {
+    foreach_oid(id, referencing_ids) {
+      statement->relations =
+          lappend(statement->relations,
+                  makeRangeVar(get_namespace_name(get_rel_namespace(id)), get_rel_name(id), -1));
+    }
+    relation_ids = list_concat(relation_ids, referencing_ids);
+  }
+}
+
 }  // namespace
 
 std::string get_table_name(Oid relation_id) {
@@ -196,7 +213,8 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
     if (command->subtype == AT_SetRelOptions) {
       set_history_window(relation_id, castNode(List, command->def));
     } else {
-      check_table_command(command);
+      // The version that logged the statement has accepted it, perhaps under other rules.
+      if (!is_catalog_worker()) check_table_command(command);
       commands = pg_call([&] { return lappend(commands, command); });
     }
   }
@@ -212,6 +230,7 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
 
 void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement) {
   run_statement();
+  if (statement->behavior == DROP_CASCADE) pg_call([&] { add_referencing_tables(statement); });
   foreach_node(RangeVar, name, statement->relations) {
     const Oid relation_id = pg_call([&] { return RangeVarGetRelid(name, NoLock, false); });
     pb::TableChange change;

@@ -14,6 +14,7 @@
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/log_follower.h"
+#include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/read/snapshot_statements.h"
@@ -155,8 +156,6 @@ class TableCacheRefresher {
   Clock::time_point next_refresh_time_;
 };
 
-bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }
-
 void leave_cluster(int, Datum) {
   // The request to exit would interrupt the call.
   ProcDiePending = false;
@@ -164,6 +163,7 @@ void leave_cluster(int, Datum) {
 }
 
 [[noreturn]] void run_worker() {
+  accept_missing_locales();
   run_transaction(bootstrap_database);
   LogFollower follower;
   get_backend_client();
@@ -217,6 +217,7 @@ void register_catalog_worker() {
   previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_gateway_ready);
 }
 
+bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }
 bool is_catalog_worker() { return is_worker_process; }
 bool is_bootstrapping() { return is_bootstrap_running; }
 
@@ -232,6 +233,8 @@ extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
                                     {"default_transaction_isolation", "read committed"},
                                     {"transaction_timeout", "0"},
                                     {"lock_timeout", "0"},
+                                    {"exit_on_error", "off"},
+                                    {"restrict_nonsystem_relation_kind", ""},
                                     {"search_path", "pg_catalog"}}) {
     SetConfigOption(name, value, PGC_SUSET, PGC_S_OVERRIDE);
   }

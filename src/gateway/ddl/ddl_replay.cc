@@ -7,8 +7,11 @@
 #include <optional>
 #include <ranges>
 
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/dropped_roles.h"
 #include "gateway/ddl/native_changes.h"
+#include "gateway/ddl/replay_failure.h"
 #include "gateway/ddl/restored_locks.h"
 #include "gateway/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -17,8 +20,6 @@
 extern "C" {
 #include <storage/latch.h>
 #include <storage/proc.h>
-#include <storage/procarray.h>
-#include <storage/procsignal.h>
 #include <utils/timeout.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
@@ -27,16 +28,17 @@ extern "C" {
 namespace nyala {
 namespace {
 
-constexpr int kLockTimeoutMs = 200;
-constexpr int kRetryDelayMs = 200;
-/// The DDL waits meanwhile, and the masters evict a gateway that takes much longer.
-constexpr auto kConflictDelay = std::chrono::seconds(3);
-constexpr auto kTerminationDelay = std::chrono::seconds(6);
-constexpr auto kStuckDelay = std::chrono::seconds(60);
+using Clock = std::chrono::steady_clock;
 
-/// Written by a signal handler: the lock for which the cancelled attempt was waiting.
-LOCKTAG awaited_lock;
-LOCKMODE awaited_lock_mode = NoLock;
+constexpr int kYieldIntervalMs = 200;
+constexpr int kRetryDelayMs = 200;
+/// For this long, an entry that fails is only retried.
+constexpr auto kFailureDelay = std::chrono::seconds(3);
+/// After this long, no session with temporary objects can be the cause.
+constexpr auto kMaxFailureDelay = std::chrono::seconds(12);
+
+/// Written by a signal handler: the attempt was cancelled to release its locks.
+volatile sig_atomic_t has_yielded = false;
 
 /// The `on_progress` of the current attempt, or empty.
 std::function<void()> progress_callback;
@@ -45,52 +47,26 @@ void report_progress() {
   if (progress_callback) progress_callback();
 }
 
-void cancel_lock_wait() {
-  const LOCALLOCK* lock = GetAwaitedLock();
-  if (lock == nullptr) return;
-  awaited_lock = lock->tag.lock;
-  awaited_lock_mode = lock->tag.mode;
+// A session that commits DDL can wait for a new generation, which the worker must fetch.
+void yield_lock_wait() {
+  SharedState& shared_state = get_shared_state();
+  if (GetAwaitedLock() == nullptr ||
+      (shared_state.committing_pid == 0 && !shared_state.must_replay_yield)) {
+    return;
+  }
+  has_yielded = true;
   kill(MyProcPid, SIGINT);
 }
 
-/// As on a hot standby, a running statement fails with SQLSTATE 40001, and an idle session ends
-/// with it. A backend that waits for the cluster notices only the termination.
-void cancel_lock_holders(bool terminates) {
-  for (const VirtualTransactionId* holder =
-           GetLockConflicts(&awaited_lock, awaited_lock_mode, nullptr);
-       VirtualTransactionIdIsValid(*holder); ++holder) {
-    const PGPROC* process = ProcNumberGetProc(holder->procNumber);
-    if (process == nullptr || process->vxid.lxid != holder->localTransactionId) continue;
-    // Its own timeouts bound the wait for a session whose entry is already in the log.
-    if (process->pid == get_shared_state().committing_pid) continue;
-    const int pid = process->pid;
-    if (pid <= 0) continue;
-    ereport(LOG, errmsg("ending the transaction of process %d, which blocks the DDL log", pid));
-    if (terminates) {
-      kill(pid, SIGTERM);
-    } else {
-      SendProcSignal(pid, PROCSIG_RECOVERY_CONFLICT_LOCK, holder->procNumber);
-    }
-  }
-}
-
-/// A temporary object can also block an entry, as when it belongs to a role that is dropped.
-void terminate_temporary_schema_owners() {
-  execute_sql(
-      "SELECT pg_terminate_backend(pg_stat_get_backend_pid(substr(nspname, 9)::integer)) "
-      "FROM pg_namespace WHERE nspname LIKE 'pg\\_temp\\_%' "
-      "AND oid IN (SELECT relnamespace FROM pg_class)");
-}
-
-// A statement can fail here after it succeeded on its own gateway only if it named something of its
-// session, such as the temporary schema. To retry it would stop every gateway for good.
 void replay_statements(const pb::DdlEntry& entry) {
   bool has_skipped_statement = false;
   for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
-    has_skipped_statement |=
-        !try_definition(fmt::format("skipped a statement at DDL log position {}", entry.position()),
-                        [&] { replay_statement(statement); });
-    restore_worker_role();
+    if (!try_replay_step(
+            fmt::format("skipped a statement at DDL log position {}", entry.position()),
+            [&] { replay_statement(statement); })) {
+      has_skipped_statement = true;
+      remove_dropped_roles(statement);
+    }
     report_progress();
   }
   mark_entry_applied(entry);
@@ -114,6 +90,7 @@ void apply_entry(const pb::DdlEntry& entry) {
   if (entry.restored_entries().empty()) return apply_definitions(entry);
   // The first one drops the staging tables, which sessions can see.
   apply_definitions(entry.restored_entries(0));
+  reset_replay_failures(true);
   RestoredLockReleaser releaser;
   for (const pb::DdlEntry& restored_entry : std::views::drop(entry.restored_entries(), 1)) {
     apply_definitions(restored_entry);
@@ -124,13 +101,14 @@ void apply_entry(const pb::DdlEntry& entry) {
 
 /// Returns the error, or nullptr on success. Requires PostgreSQL mode.
 ErrorData* try_entry(const pb::DdlEntry& entry) {
-  static const TimeoutId lock_timer = RegisterTimeout(USER_TIMEOUT, cancel_lock_wait);
+  static const TimeoutId lock_timer = RegisterTimeout(USER_TIMEOUT, yield_lock_wait);
   const MemoryContext memory_context = CurrentMemoryContext;
   ErrorData* volatile error = nullptr;
-  awaited_lock_mode = NoLock;
+  has_yielded = false;
+  get_shared_state().must_replay_yield = false;
   enable_timeout_every(lock_timer,
-                       TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kLockTimeoutMs),
-                       kLockTimeoutMs);
+                       TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kYieldIntervalMs),
+                       kYieldIntervalMs);
   PG_TRY();
   {
     cpp_call([&] { run_transaction([&] { apply_entry(entry); }); });
@@ -149,6 +127,24 @@ ErrorData* try_entry(const pb::DdlEntry& entry) {
   return error;
 }
 
+struct EntryAttempts {
+  Clock::time_point start_time = Clock::now();
+  /// Of the first error that was not caused by a lock.
+  std::optional<Clock::time_point> failure_time;
+  bool has_stopped_serving = false;
+};
+
+void handle_failure(EntryAttempts& attempts, bool is_transient) {
+  if (!attempts.failure_time) attempts.failure_time = Clock::now();
+  const Clock::duration delay = Clock::now() - *attempts.failure_time;
+  if (delay < kFailureDelay) return;
+  if (is_transient || delay > kMaxFailureDelay) {
+    attempts.has_stopped_serving = true;
+    get_shared_state().is_serving = false;
+  }
+  if (!is_transient) run_transaction(remove_replay_obstacles);
+}
+
 }  // namespace
 
 void run_transaction(const std::function<void()>& function) {
@@ -160,42 +156,44 @@ void run_transaction(const std::function<void()>& function) {
   pg_call([] { CommitTransactionCommand(); });
 }
 
-bool replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress) {
-  static std::optional<std::chrono::steady_clock::time_point> first_failure_time;
-  const bool is_stuck =
-      first_failure_time && std::chrono::steady_clock::now() > *first_failure_time + kStuckDelay;
-  if (!is_stuck) progress_callback = on_progress;
+ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress) {
+  static std::optional<EntryAttempts> attempts;
+  if (!attempts) {
+    attempts.emplace();
+    reset_replay_failures(!is_gateway_ready());
+  }
+  SharedState& shared_state = get_shared_state();
+  if (Clock::now() < attempts->start_time + kMaxReplayDelay) progress_callback = on_progress;
+  shared_state.replay_start_time = attempts->start_time;
   ErrorData* error = pg_call([&] { return try_entry(entry); });
   progress_callback = nullptr;
   if (error == nullptr) {
-    first_failure_time.reset();
-    return true;
+    shared_state.replay_start_time = Clock::time_point();
+    attempts.reset();
+    return ReplayOutcome::kApplied;
   }
-  const bool is_blocked = awaited_lock_mode != NoLock;
-  const bool has_dependents = error->sqlerrcode == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
-  const bool is_own_entry = is_blocked && get_shared_state().committing_pid != 0;
-  const auto now = std::chrono::steady_clock::now();
-  // The time in which the gateway commits DDL itself is not held against the other sessions.
-  if (is_own_entry || !first_failure_time) first_failure_time = now;
+  const bool is_blocked = has_yielded || error->sqlerrcode == ERRCODE_T_R_DEADLOCK_DETECTED;
+  const bool is_transient = is_transient_error(error->sqlerrcode);
+  const bool is_own_entry = has_yielded && !shared_state.must_replay_yield;
   pg_call([&] {
     ereport(is_own_entry ? DEBUG1 : LOG,
             errmsg("could not apply DDL log position " UINT64_FORMAT ": %s", entry.position(),
                    is_blocked ? "a transaction holds a conflicting lock" : error->message));
     FreeErrorData(error);
   });
-  if (is_own_entry) return false;
-  if (const auto delay = now - *first_failure_time; delay > kConflictDelay) {
-    run_transaction([&] {
-      if (is_blocked) pg_call([&] { cancel_lock_holders(delay > kTerminationDelay); });
-      if (has_dependents) terminate_temporary_schema_owners();
-    });
+  if (is_own_entry) {
+    // The time in which the gateway commits DDL itself is held against neither it nor its sessions.
+    attempts->start_time = Clock::now();
+    on_progress();
+    return ReplayOutcome::kDelayed;
   }
+  if (!is_blocked) handle_failure(*attempts, is_transient);
   pg_call([] {
     ResetLatch(MyLatch);
     WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kRetryDelayMs, PG_WAIT_EXTENSION);
     CHECK_FOR_INTERRUPTS();
   });
-  return false;
+  return attempts->has_stopped_serving ? ReplayOutcome::kFailed : ReplayOutcome::kDelayed;
 }
 
 }  // namespace nyala

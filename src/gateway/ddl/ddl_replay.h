@@ -1,6 +1,8 @@
 // Applies entries of the DDL log to the local catalog. Requires C++ mode, in the catalog worker.
 #pragma once
 
+#include <chrono>
+#include <cstdint>
 #include <functional>
 
 namespace nyala {
@@ -12,12 +14,19 @@ class DdlEntry;
 /// Runs `function` in a transaction of its own.
 void run_transaction(const std::function<void()>& function);
 
-/// Makes one attempt, and returns true if the local catalog includes `entry`. Otherwise it has
-/// paused briefly, and must be called again.
-///
-/// Queries queue behind a waiting lock request, so each attempt waits only briefly. After 3 s, the
-/// transactions that still block the entry are ended, as on a PostgreSQL standby. `on_progress`
+/// After an entry has been blocked this long, the gateway lets the masters evict it.
+inline constexpr std::chrono::seconds kMaxReplayDelay{60};
+
+enum class ReplayOutcome : uint8_t {
+  kApplied,
+  kDelayed,
+  /// The entry keeps failing, as on a full disk, and the gateway has stopped serving.
+  kFailed,
+};
+
+/// Makes one attempt. Unless the local catalog then includes `entry`, it has paused briefly, and
+/// must be called again. The watchdog (replay_watchdog.h) bounds its waits for locks. `on_progress`
 /// runs after each step, unless the entry has been failing for long.
-bool replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress);
+ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress);
 
 }  // namespace nyala

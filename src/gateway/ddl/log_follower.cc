@@ -31,8 +31,9 @@ void remove_reader(uint64_t reader_id) {
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
 
-/// Keeps the masters waiting, so that a long replay does not get this gateway evicted.
-void report_progress() {
+}  // namespace
+
+void report_replay_progress() {
   // DDL need not wait for a gateway that is still starting.
   if (!get_shared_state().is_serving) return;
   pb::ReadDdlLogRequest request;
@@ -40,8 +41,6 @@ void report_progress() {
   request.set_after_position(kEndOfDdlLog);
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
-
-}  // namespace
 
 LogFollower::LogFollower() {
   SharedState& shared_state = get_shared_state();
@@ -55,7 +54,8 @@ LogFollower::LogFollower() {
 Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time) {
   SharedState& shared_state = get_shared_state();
   pb::ReadDdlLogRequest request;
-  request.set_reader_id(shared_state.reader_id);
+  // A gateway that cannot apply the log does not register, so that only one DDL waits for it.
+  if (last_outcome_ != ReplayOutcome::kFailed) request.set_reader_id(shared_state.reader_id);
   request.set_after_position(shared_state.applied_position);
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
@@ -63,16 +63,19 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       const pb::ReadDdlLogResponse response,
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
   received_generation_ = response.gateway_generation();
-  auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
+  if (last_outcome_ == ReplayOutcome::kApplied) {
+    report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
+  }
   const auto on_progress = [&] {
-    if (std::chrono::steady_clock::now() < report_time) return;
-    report_progress();
-    report_time = std::chrono::steady_clock::now() + kProgressInterval;
+    if (std::chrono::steady_clock::now() < report_time_) return;
+    report_replay_progress();
+    report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
   };
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
     if (changes_definitions(entry)) {
-      if (!replay_entry(entry, on_progress)) break;
+      last_outcome_ = replay_entry(entry, on_progress);
+      if (last_outcome_ != ReplayOutcome::kApplied) break;
       get_registration().record_definitions(entry.position());
       progress.has_restored_entries |= !entry.restored_entries().empty();
       for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
@@ -86,7 +89,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (entry.commit_timestamp() != 0)
       get_registration().applied_commit_time = entry.commit_timestamp();
   }
-  publish_generation(response);
+  if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();
   return progress;
 }

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "gateway/ddl/ddl_replay.h"
 
 namespace nyala {
 
@@ -24,6 +25,9 @@ struct LogProgress {
   std::set<TableId> changed_tables;
 };
 
+/// Keeps the masters waiting, so that a long replay does not get this gateway evicted.
+void report_replay_progress();
+
 class LogFollower {
  public:
   /// Resumes the registration from before a crash, if the local catalog has lost nothing.
@@ -40,6 +44,8 @@ class LogFollower {
   static void publish_generation(const pb::ReadDdlLogResponse& response);
 
   uint64_t received_generation_ = 0;
+  ReplayOutcome last_outcome_ = ReplayOutcome::kApplied;
+  std::chrono::steady_clock::time_point report_time_;
 };
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/statement_text.h"
 #include "gateway/error_bridge.h"
 #include "gateway/sql_execution.h"
 
@@ -110,44 +111,65 @@ void resolve_role_options(Node* statement, std::string& text, int text_offset) {
   }
 }
 
-void check_stored_setting(const VariableSetStmt* setting) {
-  const auto is_named = [&](const char* name) { return pg_strcasecmp(name, setting->name) == 0; };
-  if (setting->kind != VAR_SET_CURRENT || std::ranges::any_of(kLoggedSettings, is_named)) return;
+/// Returns the settings that `statement` stores for a role, the database or a function.
+std::vector<const VariableSetStmt*> list_stored_settings(Node* statement) {
+  List* options = NIL;
+  switch (nodeTag(statement)) {
+    case T_AlterDatabaseSetStmt:
+      return {castNode(AlterDatabaseSetStmt, statement)->setstmt};
+    case T_AlterRoleSetStmt:
+      return {castNode(AlterRoleSetStmt, statement)->setstmt};
+    case T_AlterFunctionStmt:
+      options = castNode(AlterFunctionStmt, statement)->actions;
+      break;
+    case T_CreateFunctionStmt:
+      options = castNode(CreateFunctionStmt, statement)->options;
+      break;
+    default:
+      break;
+  }
+  std::vector<const VariableSetStmt*> settings;
+  foreach_node(DefElem, option, options) {
+    if (option->arg != nullptr && IsA(option->arg, VariableSetStmt))
+      settings.push_back(castNode(VariableSetStmt, option->arg));
+  }
+  return settings;
+}
+
+/// Throws if the replay of `logged` would refuse `setting`, or store another value.
+void check_stored_setting(const VariableSetStmt* setting, const LoggedStatement& logged) {
+  if (setting->kind != VAR_SET_VALUE && setting->kind != VAR_SET_CURRENT) return;
+  // PostgreSQL accepts only the running transaction's own level.
+  if (pg_strcasecmp(setting->name, "transaction_isolation") == 0) {
+    throw_unsupported("transaction_isolation cannot be stored",
+                      "Set default_transaction_isolation.");
+  }
+  // Until the library is loaded, PostgreSQL accepts any name and value with its prefix.
+  if (pg_strncasecmp(setting->name, "plpgsql.", strlen("plpgsql.")) == 0) {
+    pg_call([] { load_file("$libdir/plpgsql", false); });
+  }
+  const auto has_current_value = [&](const std::pair<std::string, std::string>& entry) {
+    return pg_strcasecmp(entry.first.c_str(), setting->name) == 0 &&
+           entry.second == get_setting(setting->name);
+  };
+  if (setting->kind == VAR_SET_VALUE || std::ranges::any_of(logged.settings, has_current_value)) {
+    return;
+  }
   throw_unsupported(fmt::format("SET {} FROM CURRENT is not supported by Nyala", setting->name),
                     "Other gateways do not know this session's value. Use SET name = value.");
 }
 
-void check_function_settings(List* options) {
-  foreach_node(DefElem, option, options) {
-    if (option->arg != nullptr && IsA(option->arg, VariableSetStmt))
-      check_stored_setting(castNode(VariableSetStmt, option->arg));
-  }
-}
-
-/// Throws if `statement` stores the value of a setting that the log does not record.
-void check_stored_settings(Node* statement) {
-  switch (nodeTag(statement)) {
-    case T_AlterDatabaseSetStmt:
-      return check_stored_setting(castNode(AlterDatabaseSetStmt, statement)->setstmt);
-    case T_AlterRoleSetStmt:
-      return check_stored_setting(castNode(AlterRoleSetStmt, statement)->setstmt);
-    case T_AlterFunctionStmt:
-      return check_function_settings(castNode(AlterFunctionStmt, statement)->actions);
-    case T_CreateFunctionStmt:
-      return check_function_settings(castNode(CreateFunctionStmt, statement)->options);
-    default:
-      return;
-  }
-}
-
-void set_setting(const char* name, const char* value) {
-  set_config_option(name, value, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR, false);
+void assume_logged_roles(const LoggedStatement& statement) {
+  const Oid session_role_id = get_role_oid(statement.session_role.c_str(), false);
+  SetSessionAuthorization(session_role_id, superuser_arg(session_role_id));
+  // The flag keeps any function that the statement calls from changing the role.
+  SetUserIdAndSecContext(get_role_oid(statement.current_role.c_str(), false),
+                         SECURITY_LOCAL_USERID_CHANGE);
 }
 
 }  // namespace
 
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string) {
-  check_stored_settings(statement->utilityStmt);
   const int offset = std::max(statement->stmt_location, 0);
   const size_t length = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
   LoggedStatement logged{
@@ -156,39 +178,48 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
       .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); }),
       .transaction_start_time = GetCurrentTransactionStartTimestamp(),
       .statement_id = current_statement_id = generate_request_id()};
-  resolve_role_options(statement->utilityStmt, logged.text, offset);
-  for (const char* name : kLoggedSettings) {
-    logged.settings.emplace_back(name,
-                                 pg_call([&] { return GetConfigOption(name, false, false); }));
+  const std::optional<LexerSettings> lexer_settings =
+      find_lexer_settings(logged.text, statement->utilityStmt);
+  if (!lexer_settings) throw_unsupported("other gateways would parse this statement differently");
+  run_with_local_settings([&] {
+    set_lexer_settings(*lexer_settings);
+    resolve_role_options(statement->utilityStmt, logged.text, offset);
+    for (const char* name : kLoggedSettings) logged.settings.emplace_back(name, get_setting(name));
+  });
+  for (const VariableSetStmt* setting : list_stored_settings(statement->utilityStmt)) {
+    check_stored_setting(setting, logged);
   }
   for (const auto& [name, usual_value] : kRarelyChangedSettings) {
-    const char* value = pg_call([&] { return GetConfigOption(name, false, false); });
-    if (std::string_view(value) != usual_value) logged.settings.emplace_back(name, value);
+    if (get_setting(name) != usual_value) logged.settings.emplace_back(name, get_setting(name));
   }
   return logged;
 }
 
 void replay_statement(const LoggedStatement& statement) {
-  const int setting_level = pg_call([&] {
-    const int level = NewGUCNestLevel();
+  run_with_local_settings([&] {
     for (const auto& [name, value] : kRarelyChangedSettings) set_setting(name, value);
-    for (const auto& [name, value] : statement.settings) set_setting(name.c_str(), value.c_str());
+    for (const auto& [name, value] : statement.settings) set_setting(name, value);
     set_setting("check_function_bodies", "off");
+    // Up to version 0.3.0, the log has the settings from the execution, and not from the parsing.
+    const std::optional<LexerSettings> lexer_settings =
+        find_lexer_settings(statement.text, nullptr);
+    if (!lexer_settings) {
+      throw SqlError{.sqlstate = ERRCODE_SYNTAX_ERROR, .message = "the text is not one statement"};
+    }
+    set_lexer_settings(*lexer_settings);
     if (statement.transaction_start_time != 0) {
       // PostgreSQL has no other setter for the transaction's time. This one assigns two variables.
       SetParallelStartTimestamps(statement.transaction_start_time,
                                  GetCurrentStatementStartTimestamp());
     }
-    const Oid session_role_id = get_role_oid(statement.session_role.c_str(), false);
-    SetSessionAuthorization(session_role_id, superuser_arg(session_role_id));
-    // The flag keeps any function that the statement calls from changing the role.
-    SetUserIdAndSecContext(get_role_oid(statement.current_role.c_str(), false),
-                           SECURITY_LOCAL_USERID_CHANGE);
-    return level;
+    pg_call([&] { assume_logged_roles(statement); });
+    current_statement_id = statement.statement_id;
+    execute_sql(statement.text);
   });
-  current_statement_id = statement.statement_id;
-  execute_sql(statement.text);
-  pg_call([&] { AtEOXact_GUC(false, setting_level); });
+}
+
+void allow_stored_roles(Node* statement) {
+  if (!list_stored_settings(statement).empty()) SetUserIdAndSecContext(GetUserId(), 0);
 }
 
 uint64_t get_statement_id() { return current_statement_id; }

@@ -13,6 +13,10 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
 
 /// Runs `statement` with its roles and settings. Call restore_worker_role afterwards.
 void replay_statement(const LoggedStatement& statement);
+/// Call it just before a replayed statement runs. replay_statement forbids changes of the role, and
+/// PostgreSQL then refuses even to store the setting `role`. A statement that stores settings
+/// evaluates no expression, and so does not need the restriction.
+void allow_stored_roles(Node* statement);
 /// Returns the ID of the statement that was last captured or replayed.
 uint64_t get_statement_id();
 /// Makes the bootstrap superuser the current and session role.

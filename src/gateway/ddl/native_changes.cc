@@ -11,6 +11,7 @@
 
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/default_sequences.h"
+#include "gateway/ddl/replay_failure.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -154,10 +155,8 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
   execute_sql(fmt::format("ALTER TABLE {} {}", get_relation_sql(relation_id), action));
 }
 
-template <class Function>
-bool try_change(const pb::TableDefinition& table, const Function& apply_change) {
-  return try_definition(fmt::format("table \"{}\" is not available through SQL", table.name()),
-                        apply_change);
+std::string describe_omission(const pb::TableDefinition& table) {
+  return fmt::format("table \"{}\" is not available through SQL", table.name());
 }
 
 bool has_same_columns(Oid relation_id, const pb::TableDefinition& table) {
@@ -187,13 +186,13 @@ void apply_native_changes(const pb::DdlEntry& entry) {
   for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
     const pb::TableDefinition& table = applied.table();
     if (applied.change().has_create_table()) {
-      try_change(table, [&] { create_relation(table); });
+      try_replay_step(describe_omission(table), [&] { create_relation(table); });
       continue;
     }
     const Oid relation_id = find_table_relation({table.table_id()});
     if (!OidIsValid(relation_id)) continue;
     if (applied.change().has_drop_table() ||
-        !try_change(table, [&] { alter_relation(relation_id, applied); })) {
+        !try_replay_step(describe_omission(table), [&] { alter_relation(relation_id, applied); })) {
       execute_sql("DROP TABLE " + get_relation_sql(relation_id));
     }
   }

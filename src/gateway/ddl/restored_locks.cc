@@ -12,7 +12,8 @@ namespace {
 /// Listing the locks reads the whole lock table.
 constexpr size_t kEntriesPerRelease = 64;
 
-/// Returns the relation and object locks of this process.
+}  // namespace
+
 std::vector<LockInstanceData> list_object_locks() {
   LockData* data = pg_call([] { return GetLockStatusData(); });
   std::vector<LockInstanceData> locks;
@@ -24,8 +25,6 @@ std::vector<LockInstanceData> list_object_locks() {
   pfree(data->locks);
   return locks;
 }
-
-}  // namespace
 
 RestoredLockReleaser::RestoredLockReleaser() : initial_locks_(list_object_locks()) {}
 

@@ -12,6 +12,9 @@ extern "C" {
 
 namespace nyala {
 
+/// Returns the relation and object locks of this process.
+std::vector<LockInstanceData> list_object_locks();
+
 /// A restored log can create more objects than the lock table holds. It runs in a cluster without
 /// objects of its own, and no session sees the new ones before the commit, so their locks protect
 /// nothing. The locks that are held at construction remain.

@@ -8,6 +8,7 @@
 
 extern "C" {
 #include <catalog/namespace.h>
+#include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
 #include <tcop/utility.h>
 }
@@ -136,6 +137,11 @@ std::vector<const RangeVar*> list_target_relations(Node* statement) {
       if (grant->targtype == ACL_TARGET_OBJECT &&
           (grant->objtype == OBJECT_TABLE || grant->objtype == OBJECT_SEQUENCE)) {
         add_names(grant->objects);
+      } else if (grant->objtype == OBJECT_TYPE) {
+        // A row type has the name of its relation.
+        foreach_ptr(Node, object, grant->objects) {
+          names.push_back(get_named_relation(OBJECT_TABLE, object));
+        }
       }
       break;
     }
@@ -146,6 +152,92 @@ std::vector<const RangeVar*> list_target_relations(Node* statement) {
       break;
   }
   return names;
+}
+
+/// Returns the schemas that a statement changes, or on all of whose objects it changes privileges.
+std::vector<std::string_view> list_target_schemas(Node* statement) {
+  std::vector<std::string_view> names;
+  const auto add_name = [&](ObjectType type, Node* object) {
+    if (type == OBJECT_SCHEMA) names.emplace_back(strVal(object));
+  };
+  const auto add_names = [&](ObjectType type, List* objects) {
+    foreach_ptr(Node, object, objects) add_name(type, object);
+  };
+  if (IsA(statement, AlterDefaultPrivilegesStmt)) {
+    foreach_node(DefElem, option, castNode(AlterDefaultPrivilegesStmt, statement)->options) {
+      if (std::string_view(option->defname) == "schemas") {
+        add_names(OBJECT_SCHEMA, castNode(List, option->arg));
+      }
+    }
+  } else if (IsA(statement, AlterOwnerStmt)) {
+    const AlterOwnerStmt* change = castNode(AlterOwnerStmt, statement);
+    add_name(change->objectType, change->object);
+  } else if (IsA(statement, CommentStmt)) {
+    add_name(castNode(CommentStmt, statement)->objtype, castNode(CommentStmt, statement)->object);
+  } else if (IsA(statement, DropStmt)) {
+    add_names(castNode(DropStmt, statement)->removeType, castNode(DropStmt, statement)->objects);
+  } else if (IsA(statement, GrantStmt)) {
+    const GrantStmt* grant = castNode(GrantStmt, statement);
+    add_names(grant->targtype == ACL_TARGET_ALL_IN_SCHEMA ? OBJECT_SCHEMA : grant->objtype,
+              grant->objects);
+  } else if (IsA(statement, RenameStmt) &&
+             castNode(RenameStmt, statement)->renameType == OBJECT_SCHEMA) {
+    names.emplace_back(castNode(RenameStmt, statement)->subname);
+  }
+  return names;
+}
+
+/// True if a statement changes privileges in temporary schemas only. Throws for any other use of
+/// such a schema, which other gateways do not have.
+bool has_temporary_schemas(Node* statement) {
+  const std::vector<std::string_view> names = list_target_schemas(statement);
+  // PostgreSQL reserves the prefix pg_.
+  const auto is_temporary = [](std::string_view name) {
+    return name.starts_with("pg_temp") || name.starts_with("pg_toast_temp");
+  };
+  if (std::ranges::none_of(names, is_temporary)) return false;
+  if (!std::ranges::all_of(names, is_temporary) || !IsA(statement, GrantStmt) ||
+      castNode(GrantStmt, statement)->targtype != ACL_TARGET_ALL_IN_SCHEMA) {
+    throw_unsupported("this statement cannot name a temporary schema",
+                      "Other gateways do not have the schema. Name only permanent ones.");
+  }
+  return true;
+}
+
+/// True if a relation is permanent, or a view of one. Requires PostgreSQL mode.
+bool reaches_permanent_relation(Oid relation_id, List* outer_view_ids);
+
+bool find_permanent_relation(Node* node, void* outer_view_ids) {
+  if (node == nullptr) return false;
+  if (IsA(node, RangeTblEntry)) {
+    const RangeTblEntry* entry = castNode(RangeTblEntry, node);
+    return entry->rtekind == RTE_RELATION &&
+           reaches_permanent_relation(entry->relid, static_cast<List*>(outer_view_ids));
+  }
+  if (!IsA(node, Query))
+    return expression_tree_walker(node, find_permanent_relation, outer_view_ids);
+  return query_tree_walker(castNode(Query, node), find_permanent_relation, outer_view_ids,
+                           QTW_EXAMINE_RTES_BEFORE);
+}
+
+bool reaches_permanent_relation(Oid relation_id, List* outer_view_ids) {
+  if (get_rel_persistence(relation_id) != RELPERSISTENCE_TEMP) return true;
+  if (get_rel_relkind(relation_id) != RELKIND_VIEW ||
+      list_member_oid(outer_view_ids, relation_id)) {
+    return false;
+  }
+  const Relation view = table_open(relation_id, AccessShareLock);
+  const bool is_found =
+      find_permanent_relation(reinterpret_cast<Node*>(get_view_query(view)),
+                              lappend_oid(list_copy(outer_view_ids), relation_id));
+  table_close(view, AccessShareLock);
+  return is_found;
+}
+
+/// LOCK TABLE on a view also locks the relations of its query.
+bool locks_only_temporary_relations(const RangeVar* name) {
+  const Oid id = find_relation(name);
+  return OidIsValid(id) && !pg_call([&] { return reaches_permanent_relation(id, NIL); });
 }
 
 bool is_temporary_statement(Node* statement) {
@@ -171,7 +263,8 @@ bool is_temporary_statement(Node* statement) {
       }
       [[fallthrough]];
     default:
-      return has_temporary_relations(list_target_relations(statement));
+      return has_temporary_schemas(statement) ||
+             has_temporary_relations(list_target_relations(statement));
   }
 }
 
@@ -207,7 +300,7 @@ bool is_session_statement(Node* statement) {
     case T_LockStmt: {
       const LockStmt* lock = castNode(LockStmt, statement);
       foreach_node(RangeVar, name, lock->relations) {
-        if (lock->mode > RowExclusiveLock && !is_temporary_relation(name)) return false;
+        if (lock->mode > RowExclusiveLock && !locks_only_temporary_relations(name)) return false;
       }
       return true;
     }

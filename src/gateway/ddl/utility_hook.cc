@@ -1,14 +1,18 @@
 #include "gateway/ddl/utility_hook.h"
 
+#include <absl/strings/match.h>
+
 #include <utility>
 
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/dependent_rules.h"
+#include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
 #include "gateway/ddl/table_statements.h"
+#include "gateway/ddl/temporary_objects.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -20,6 +24,7 @@ extern "C" {
 #include <catalog/objectaccess.h>
 #include <catalog/pg_am_d.h>
 #include <catalog/pg_largeobject_d.h>
+#include <storage/proc.h>
 #include <tcop/utility.h>
 }
 
@@ -43,29 +48,20 @@ class ClusterStatementScope {
   Node* outer_statement_;
 };
 
-/// Returns the number of objects that depend on this session's temporary relations and types.
-uint64_t count_temporary_dependents() {
-  Oid namespace_id = InvalidOid;
-  Oid toast_namespace_id = InvalidOid;
-  GetTempNamespaceState(&namespace_id, &toast_namespace_id);
-  if (!OidIsValid(namespace_id)) return 0;
-  return execute_sql(fmt::format(
-      "SELECT FROM pg_catalog.pg_depend WHERE refobjid OPERATOR(pg_catalog.=) ANY ("
-      "SELECT oid FROM pg_catalog.pg_class WHERE relnamespace OPERATOR(pg_catalog.=) {0} UNION ALL "
-      "SELECT oid FROM pg_catalog.pg_type WHERE typnamespace OPERATOR(pg_catalog.=) {0})",
-      namespace_id));
-}
-
 /// Other gateways cannot replay a statement that uses a temporary object.
-void run_without_temporary_objects(Node* statement, const RunStatement& run_statement) {
+void run_without_temporary_objects(Node* statement, const std::string& text,
+                                   const RunStatement& run_statement) {
   if (IsA(statement, DropStmt) || IsA(statement, DropOwnedStmt)) return run_statement();
-  const uint64_t dependent_count = count_temporary_dependents();
+  const CommandId first_command_id = GetCurrentCommandId(false);
   const int outer_flag = MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
   MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
   run_statement();
   const bool has_accessed_temporary_object = MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
   MyXactFlags |= outer_flag;
-  if (has_accessed_temporary_object || count_temporary_dependents() > dependent_count) {
+  const bool can_reach_temporary_schema =
+      OidIsValid(MyProc->tempNamespaceId) || absl::StrContainsIgnoreCase(text, "_temp_");
+  if (has_accessed_temporary_object ||
+      (can_reach_temporary_schema && has_new_temporary_dependency(first_command_id))) {
     throw_unsupported("a permanent object cannot be defined with a temporary object",
                       "Only tables, views and sequences can be temporary. Say TEMPORARY.");
   }
@@ -81,6 +77,13 @@ void drop_dependent_objects(Node* statement) {
       command->behavior = DROP_CASCADE;
     }
   }
+}
+
+/// An earlier version may have skipped a statement that succeeds now, so that its object was
+/// defined a second time. The later definition stays in force.
+void replace_existing_object(Node* statement) {
+  if (IsA(statement, CreateFunctionStmt)) castNode(CreateFunctionStmt, statement)->replace = true;
+  if (IsA(statement, ViewStmt)) castNode(ViewStmt, statement)->replace = true;
 }
 
 void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
@@ -124,16 +127,33 @@ CommandId advance_command_id() {
   });
 }
 
+/// True if `statement` can change the defaults and checks of tables that it does not name.
+bool can_change_other_tables(Node* statement) {
+  if (IsA(statement, AlterTableStmt)) {
+    foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+      if (command->behavior == DROP_CASCADE) return true;
+    }
+  }
+  return IsA(statement, AlterSeqStmt) || IsA(statement, RenameStmt) ||
+         IsA(statement, AlterObjectSchemaStmt) || IsA(statement, DropStmt) ||
+         IsA(statement, DropOwnedStmt);
+}
+
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
                           const RunStatement& run_statement) {
   Node* statement = planned->utilityStmt;
   if (is_catalog_worker()) {
     drop_dependent_objects(statement);
+    replace_existing_object(statement);
+    allow_stored_roles(statement);
+    create_missing_collations(statement);
+    wait_for_table_users(statement);
     return run_cluster_statement(statement, run_statement);
   }
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
   if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);
+  check_collations(statement);
   wait_for_table_users(statement);
   begin_ddl();
   LoggedStatement logged = capture_statement(planned, query_string);
@@ -143,16 +163,15 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
-    run_without_temporary_objects(statement,
+    run_without_temporary_objects(statement, logged.text,
                                   [&] { run_cluster_statement(statement, run_statement); });
   };
-  if (IsA(statement, AlterSeqStmt) || IsA(statement, RenameStmt) ||
-      IsA(statement, AlterObjectSchemaStmt) || IsA(statement, DropStmt) ||
-      IsA(statement, DropOwnedStmt)) {
+  if (can_change_other_tables(statement)) {
     record_dependent_rules(run_checked_statement);
   } else {
     run_checked_statement();
   }
+  check_money_constants(first_command_id);
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
   // changes no definition either, so other gateways need no lock for it.
   if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {

@@ -1,0 +1,9 @@
+// The background worker that acts while the catalog worker waits for a lock: it tells the masters
+// that the gateway is alive, and ends the transactions that block the replay for too long.
+#pragma once
+
+namespace nyala {
+
+void register_replay_watchdog();
+
+}  // namespace nyala
