@@ -11,19 +11,23 @@ extern "C" {
 
 namespace nyala {
 
-/// Returns the fixed-size part of each row for whose HeapTuple `is_selected` is true. That function
-/// runs in PostgreSQL mode.
-template <class Row>
-std::vector<Row> read_catalog_rows(Oid catalog_id, const auto& is_selected) {
-  std::vector<Row> rows;
+/// Calls `visit` with each HeapTuple, in PostgreSQL mode.
+void scan_catalog(Oid catalog_id, const auto& visit) {
   pg_call([&] {
     const Relation catalog = table_open(catalog_id, AccessShareLock);
     const SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, nullptr, 0, nullptr);
-    while (const HeapTuple tuple = systable_getnext(scan)) {
-      if (is_selected(tuple)) rows.push_back(*static_cast<const Row*>(GETSTRUCT(tuple)));
-    }
+    while (const HeapTuple tuple = systable_getnext(scan)) visit(tuple);
     systable_endscan(scan);
     table_close(catalog, AccessShareLock);
+  });
+}
+
+/// Returns the fixed-size part of each row for whose HeapTuple `is_selected` is true.
+template <class Row>
+std::vector<Row> read_catalog_rows(Oid catalog_id, const auto& is_selected) {
+  std::vector<Row> rows;
+  scan_catalog(catalog_id, [&](HeapTuple tuple) {
+    if (is_selected(tuple)) rows.push_back(*static_cast<const Row*>(GETSTRUCT(tuple)));
   });
   return rows;
 }

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "common/limits.h"
+#include "master/definition_trimmer.h"
+#include "master/sql_object_checks.h"
 #include "master/table_change.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -41,7 +43,8 @@ Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
         change.has_create_table() ? change.table_name() : change.rename_table();
     if (std::ranges::contains(sql_objects.relation_names(), name)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "table name \"{}\" belongs to a SQL view or sequence", name);
+                        "table name \"{}\" belongs to a SQL view or sequence, or to a primary key",
+                        name);
     }
   }
   return {};
@@ -59,13 +62,18 @@ class Catalog::Transaction {
         commit_timestamp_(commit_timestamp),
         next_id_(catalog.next_id_) {}
 
-  Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change) {
+  /// `sql_objects` is present for a change that PostgreSQL has not checked.
+  Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change,
+                                                   std::optional<pb::SqlObjectNames>& sql_objects) {
     const uint64_t first_free_id = next_id_;
     ASSIGN_OR_RETURN(const TableId table_id,
                      change.has_create_table() ? create_table(change) : copy_table(change));
     std::optional<pb::TableRecord>& table = changed_tables_[table_id];
     const std::string name = table->definition().name();
     const uint64_t earliest_snapshot = table->definition().earliest_snapshot();
+    if (sql_objects) {
+      RETURN_IF_ERROR(update_sql_dependencies(change, table->definition(), *sql_objects));
+    }
     if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
     if (!change.has_create_table() && !change.has_drop_table()) {
       if (auto altered = alter_table_record(*table, change, timestamp_, next_id_); !altered) {
@@ -235,7 +243,13 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::ServerRecord& server : state.servers()) {
     servers_[{server.claim().server_id()}] = server;
   }
-  for (const pb::DdlEntry& entry : state.ddl_log()) index_ddl_entry(ddl_log_.emplace_back(entry));
+  for (const pb::DdlEntry& stored_entry : state.ddl_log()) {
+    pb::DdlEntry& entry = ddl_log_.emplace_back(stored_entry);
+    // Up to version 0.3.0, every change has the whole definition.
+    DefinitionTrimmer trimmer;
+    for (auto& applied : *entry.mutable_changes()) trimmer.add_change(applied);
+    index_ddl_entry(entry);
+  }
   for (const pb::TransactionId& id : state.aborted_transactions()) {
     aborted_transactions_.insert(convert_from_message(id));
   }
@@ -391,14 +405,20 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()),
                           entry.starts_tables_at_commit() ? commit_timestamp : 0);
   pb::DdlEntry ddl_entry;
+  std::optional<pb::SqlObjectNames> checked_objects;
+  if (request.sql_payload().empty() && !is_staging_request(request)) checked_objects = sql_objects_;
+  DefinitionTrimmer trimmer;
   for (const pb::TableChange& change : request.changes()) {
-    ASSIGN_OR_RETURN(*ddl_entry.add_changes(), transaction.apply_change(change));
+    pb::DdlEntry::AppliedChange& applied = *ddl_entry.add_changes();
+    ASSIGN_OR_RETURN(applied, transaction.apply_change(change, checked_objects));
+    trimmer.add_change(applied);
   }
   if (!request.staged_change_indexes().empty()) {
     RETURN_IF_ERROR(transaction.stage_tables(request, ddl_entry));
   }
   RETURN_IF_ERROR(transaction.attach_staged_tables());
   transaction.commit_changes();
+  if (checked_objects) sql_objects_ = *std::move(checked_objects);
   if (request.has_sql_objects()) sql_objects_ = request.sql_objects();
   for (const uint64_t table_id : request.abandoned_table_ids()) {
     if (staged_table_ids_.contains({table_id})) store_table({table_id}, nullptr);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "io/memory_file.h"
 
 namespace nyala {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr uint32_t kCatalogFormatVersion = 3;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
+
+/// A checkpoint has the state in this file, because it can exceed the size of a message.
+constexpr char kCheckpointFileName[] = "catalog-copy";
 
 std::string get_catalog_path(const std::string& directory) { return directory + "/catalog"; }
 
@@ -85,7 +89,10 @@ class CatalogReplica::Machine final : public StateMachine {
   }
 
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override {
-    on_done(Checkpoint{applied_index_, encode_state()});
+    std::string state = encode_state();
+    CheckpointFile file{.name = kCheckpointFileName, .size_bytes = state.size()};
+    file.file = make_memory_file(std::move(state));
+    on_done(Checkpoint{.index = applied_index_, .files = {std::move(file)}});
   }
 
   void handle_leadership_change(bool is_leader) override { owner_.set_leadership(is_leader); }
@@ -160,7 +167,14 @@ Result<void> CatalogReplica::create_state(TabletId tablet_id, const std::string&
 
 Result<void> CatalogReplica::install_checkpoint(TabletId tablet_id, const std::string& directory,
                                                 LogIndex index, std::string_view metadata) {
-  return create_state(tablet_id, directory, metadata);
+  FileSystem& file_system = environment_.get_file_system();
+  const std::string path = fmt::format("{}/{}", directory, kCheckpointFileName);
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
+  std::string state(size_bytes, '\0');
+  RETURN_IF_ERROR(file->read_bytes(0, state));
+  RETURN_IF_ERROR(create_state(tablet_id, directory, state));
+  return file_system.remove_path(path);
 }
 
 Result<std::unique_ptr<StateMachine>> CatalogReplica::open_state(TabletId tablet_id,

@@ -31,7 +31,7 @@ class CatalogReplica final : public StateMachineFactory {
   /// possibly inside this call. This replica may have stopped leading by then.
   void propose_entry(const pb::CatalogEntry& entry, CompletionCallback on_done);
 
-  /// `metadata` is a pb::CatalogState in both.
+  /// `metadata` is a pb::CatalogState.
   Result<void> create_state(TabletId tablet_id, const std::string& directory,
                             std::string_view metadata) override;
   Result<void> install_checkpoint(TabletId tablet_id, const std::string& directory, LogIndex index,

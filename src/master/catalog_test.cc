@@ -206,6 +206,27 @@ TEST_F(DecisionTest, drops_staged_tables_at_the_next_change) {
   EXPECT_EQ(apply_changes({creation}), ErrorCode::kConflict);
 }
 
+TEST_F(CatalogTest, keeps_one_schema_for_many_changes_also_from_an_old_checkpoint) {
+  ASSERT_FALSE(apply_changes({make_creation("events"), make_column_addition("first"),
+                              make_column_addition("second"), make_column_addition("third")}));
+  const std::string schema = get_table("events").definition().schema();
+  const auto check_entry = [&] {
+    const pb::DdlEntry& entry = catalog_.get_ddl_log().back();
+    EXPECT_NE(entry.changes(0).table().schema(), "");
+    EXPECT_EQ(entry.changes(1).table().schema(), "");
+    EXPECT_EQ(entry.changes(2).table().schema(), "");
+    EXPECT_EQ(entry.changes(2).table().name(), "events");
+    EXPECT_EQ(entry.changes(3).table().schema(), schema);
+  };
+  check_entry();
+  pb::CatalogState state = catalog_.make_state();
+  for (auto& applied : *state.mutable_ddl_log(0)->mutable_changes()) {
+    applied.mutable_table()->set_schema(schema);
+  }
+  catalog_ = Catalog(state);
+  check_entry();
+}
+
 TEST_F(CatalogTest, compacts_old_range_changes_and_still_applies_them_once) {
   pb::TableChange creation = make_creation("events");
   creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);

@@ -18,6 +18,29 @@ constexpr size_t kMaxChangeRequestBytes = 8 << 20;
 /// A restore carries the schemas of all tables, with their defaults, and the DDL log of its backup.
 constexpr size_t kMaxRestoreRequestBytes = 128 << 20;
 
+/// The list of tables must fit in one message, and so must an entry that has each definition twice.
+constexpr size_t kMaxTotalDefinitionBytes = 120 << 20;
+
+Result<void> check_total_definition_size(const Catalog& catalog,
+                                         const pb::ChangeCatalogRequest& request) {
+  size_t total_bytes = 0;
+  for (const pb::TableChange& change : request.changes()) {
+    total_bytes += change.create_table().schema().size() + change.add_column().ByteSizeLong();
+    if (!change.has_set_sql_rules()) continue;
+    const auto table = catalog.find_table({change.table_id()}, change.table_name());
+    const size_t old_bytes = table ? (*table)->definition().sql_rules().ByteSizeLong() : 0;
+    total_bytes += std::max(change.set_sql_rules().ByteSizeLong(), old_bytes) - old_bytes;
+  }
+  if (total_bytes == 0) return {};
+  for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+    total_bytes += table.definition().ByteSizeLong();
+  }
+  if (total_bytes <= kMaxTotalDefinitionBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the definitions of all tables would have {} bytes; the limit is {}",
+                    total_bytes, kMaxTotalDefinitionBytes);
+}
+
 Duration get_wait_duration(uint32_t wait_ms) {
   return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
 }
@@ -56,10 +79,15 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
   }
   const size_t max_request_bytes =
       request.sql_payload().empty() ? kMaxRestoreRequestBytes : kMaxChangeRequestBytes;
-  if (request.ByteSizeLong() > max_request_bytes) {
+  // The list of SQL objects is not stored in the entry.
+  const size_t request_bytes = request.ByteSizeLong() - request.sql_objects().ByteSizeLong();
+  if (request_bytes > max_request_bytes) {
     return reply(make_error(ErrorCode::kLimitExceeded,
-                            "the catalog change has {} bytes; the limit is {}",
-                            request.ByteSizeLong(), max_request_bytes));
+                            "the catalog change has {} bytes; the limit is {}", request_bytes,
+                            max_request_bytes));
+  }
+  if (const auto checked = check_total_definition_size(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
   }
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();

@@ -209,8 +209,11 @@ def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, m
     client.open_table(f"{schema_name}.moved").upsert(pa.table({"id": [3]}))
     assert fetch_value(session, "SELECT sum(size) FROM moved") == 9
     session.execute("CREATE VIEW dependent AS TABLE moved")
+    with pytest.raises(nyala.Error, match="dependent depends on it"):
+        client.drop_table(f"{schema_name}.moved")
+    session.execute("DROP VIEW dependent")
     client.drop_table(f"{schema_name}.moved")
-    assert observe_statement(session, "TABLE dependent") == "42P01"
+    assert observe_statement(session, "TABLE moved") == "42P01"
 
     def try_create_table(name):
         try:
@@ -227,11 +230,12 @@ def test_tables_of_native_clients_appear_in_sql(cluster, session, schema_name, m
     assert not try_create_table("renamed") and try_create_table("a_sequence")
 
     # A table that PostgreSQL cannot represent does not block the DDL that follows it.
-    session.execute("CREATE TABLE keyed (id int CONSTRAINT hidden PRIMARY KEY)")
-    client.create_table(f"{schema_name}.hidden", pa.schema({"id": pa.int64()}), "id")
-    session.execute("CREATE TABLE later (id int PRIMARY KEY); DROP TABLE keyed")
-    assert observe_statement(session, "TABLE hidden") == "42P01"
-    client.drop_table(f"{schema_name}.hidden")
+    hidden_name = f"nyala.{schema_name}"
+    session.execute(f"CREATE VIEW {hidden_name} AS SELECT 1")
+    client.create_table(hidden_name, pa.schema({"id": pa.int64()}), "id")
+    session.execute(f"CREATE TABLE later (id int PRIMARY KEY); DROP VIEW {hidden_name}")
+    assert observe_statement(session, f"TABLE {hidden_name}") == "42P01"
+    client.drop_table(hidden_name)
 
 
 def test_gateway_requires_its_private_password(cluster, cluster_dsn):

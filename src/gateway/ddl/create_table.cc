@@ -77,7 +77,8 @@ void record_created_table(Relation relation, const TableOptions& options,
       column.default_value = find_constant_default(relation, column).value_or(Value());
     }
   }
-  get_or_throw(validate_schema(schema));
+  // The masters have accepted a replayed table, which can have placeholders for dropped columns.
+  if (!is_catalog_worker()) get_or_throw(validate_schema(schema));
   if (options.hash_column_count > schema.key_columns.size()) {
     throw SqlError{.sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
                    .message = fmt::format("hash_columns={} exceeds the {} primary key columns",

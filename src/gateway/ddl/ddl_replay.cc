@@ -76,7 +76,7 @@ void replay_statements(const pb::DdlEntry& entry) {
 
 void apply_definitions(const pb::DdlEntry& entry) {
   if (!entry.sql_payload().empty()) return replay_statements(entry);
-  apply_native_changes(entry);
+  run_with_standard_settings([&] { apply_native_changes(entry); });
   report_progress();
   discard_ddl(TopSubTransactionId);
   mark_entry_applied(entry);

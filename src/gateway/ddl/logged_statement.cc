@@ -1,9 +1,10 @@
 #include "gateway/ddl/logged_statement.h"
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/statement_text.h"
 #include "gateway/error_bridge.h"
 #include "gateway/sql_execution.h"
@@ -20,17 +21,18 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// The settings that change how DDL is parsed or what it does.
-constexpr std::array kLoggedSettings = {"DateStyle",
-                                        "IntervalStyle",
-                                        "TimeZone",
-                                        "array_nulls",
-                                        "backslash_quote",
-                                        "createrole_self_grant",
-                                        "search_path",
-                                        "standard_conforming_strings",
-                                        "timezone_abbreviations",
-                                        "transform_null_equals"};
+/// The settings that change how DDL is parsed or what it does, with their standard values.
+constexpr std::pair<const char*, const char*> kLoggedSettings[] = {
+    {"DateStyle", "ISO, MDY"},
+    {"IntervalStyle", "postgres"},
+    {"TimeZone", "UTC"},
+    {"array_nulls", "on"},
+    {"backslash_quote", "safe_encoding"},
+    {"createrole_self_grant", ""},
+    {"search_path", "pg_catalog"},
+    {"standard_conforming_strings", "on"},
+    {"timezone_abbreviations", "Default"},
+    {"transform_null_equals", "off"}};
 
 /// More of them, which an entry has only if they differ from these values. Some change the result
 /// of a function that PostgreSQL calls immutable, and so the default of a new column.
@@ -184,7 +186,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
   run_with_local_settings([&] {
     set_lexer_settings(*lexer_settings);
     resolve_role_options(statement->utilityStmt, logged.text, offset);
-    for (const char* name : kLoggedSettings) logged.settings.emplace_back(name, get_setting(name));
+    for (const char* name : kLoggedSettings | std::views::keys)
+      logged.settings.emplace_back(name, get_setting(name));
   });
   for (const VariableSetStmt* setting : list_stored_settings(statement->utilityStmt)) {
     check_stored_setting(setting, logged);
@@ -214,7 +217,16 @@ void replay_statement(const LoggedStatement& statement) {
     }
     pg_call([&] { assume_logged_roles(statement); });
     current_statement_id = statement.statement_id;
+    if (has_log_quota()) charge_log_quota(statement);
     execute_sql(statement.text);
+  });
+}
+
+void run_with_standard_settings(const std::function<void()>& function) {
+  run_with_local_settings([&] {
+    for (const auto& [name, value] : kRarelyChangedSettings) set_setting(name, value);
+    for (const auto& [name, value] : kLoggedSettings) set_setting(name, value);
+    function();
   });
 }
 

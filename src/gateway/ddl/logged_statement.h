@@ -1,6 +1,8 @@
 // Records DDL statements for the DDL log, and replays them. Requires C++ mode.
 #pragma once
 
+#include <functional>
+
 #include "gateway/ddl/ddl_payload.h"
 #include "gateway/postgres.h"
 
@@ -13,6 +15,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
 
 /// Runs `statement` with its roles and settings. Call restore_worker_role afterwards.
 void replay_statement(const LoggedStatement& statement);
+/// Runs `function`, which defines objects, independently of the gateway's configuration.
+void run_with_standard_settings(const std::function<void()>& function);
 /// Call it just before a replayed statement runs. replay_statement forbids changes of the role, and
 /// PostgreSQL then refuses even to store the setting `role`. A statement that stores settings
 /// evaluates no expression, and so does not need the restriction.

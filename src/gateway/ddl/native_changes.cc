@@ -12,6 +12,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/ddl/default_sequences.h"
 #include "gateway/ddl/replay_failure.h"
+#include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -19,6 +20,9 @@
 
 extern "C" {
 #include <catalog/namespace.h>
+#include <commands/defrem.h>
+#include <commands/tablecmds.h>
+#include <utils/snapmgr.h>
 }
 
 namespace nyala {
@@ -51,8 +55,21 @@ struct QualifiedName {
     });
   }
 
-  void create_schema() const {
+  /// Creates the schema, and renames a primary key that has the name.
+  void reserve_name() const {
     execute_sql("CREATE SCHEMA IF NOT EXISTS " + quote_name(schema_name));
+    if (!is_generated_key_name(relation_name)) return;
+    const Oid id = find_relation();
+    pg_call([&] {
+      if (get_rel_relkind(id) != RELKIND_INDEX) return;
+      PushActiveSnapshot(GetTransactionSnapshot());
+      RenameRelationInternal(
+          id,
+          ChooseRelationName(relation_name.c_str(), nullptr, "pkey", get_rel_namespace(id), true),
+          true, true);
+      PopActiveSnapshot();
+      CommandCounterIncrement();
+    });
   }
 
   std::string schema_name = "public";
@@ -96,14 +113,15 @@ void create_relation(const pb::TableDefinition& table) {
       definitions.push_back(make_column_definition(*column, table.sql_rules()));
     } else {
       definitions.push_back(fmt::format("\"unused column {}\" boolean", id));
-      gap_removal += fmt::format("; ALTER TABLE {} DROP \"unused column {}\"", name.get_sql(), id);
+      gap_removal += gap_removal.empty() ? "; ALTER TABLE " + name.get_sql() : ",";
+      gap_removal += fmt::format(" DROP \"unused column {}\"", id);
     }
   }
   std::vector<std::string> key_names;
   for (const ColumnId id : schema.key_columns) {
     key_names.push_back(quote_name(schema.find_column(id)->name));
   }
-  name.create_schema();
+  name.reserve_name();
   execute_sql(fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})) WITH (tablets = {}){}",
                           name.get_sql(), fmt::join(definitions, ", "), fmt::join(key_names, ", "),
                           table.partition_schema().bucket_count(), gap_removal));
@@ -120,7 +138,7 @@ void create_relation(const pb::TableDefinition& table) {
 /// Passes through a unique name, because either intermediate name could be taken.
 void rename_relation(Oid relation_id, const pb::TableDefinition& table) {
   const QualifiedName name(table.name());
-  name.create_schema();
+  name.reserve_name();
   for (const std::string& action : {fmt::format("RENAME TO \"table {}\"", table.table_id()),
                                     "SET SCHEMA " + quote_name(name.schema_name),
                                     "RENAME TO " + quote_name(name.relation_name)}) {
@@ -135,8 +153,15 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
     case pb::TableChange::kRenameTable:
       return rename_relation(relation_id, applied.table());
     case pb::TableChange::kAddColumn: {
-      const Schema schema = get_or_throw(decode_schema(applied.table().schema()));
-      action = "ADD " + make_column_definition(*schema.find_column(change.add_column().name()));
+      const pb::AddColumn& addition = change.add_column();
+      ByteReader type_reader(addition.type());
+      ByteReader default_reader(addition.default_value());
+      action = "ADD " + make_column_definition({.name = addition.name(),
+                                                .type = read_type(type_reader),
+                                                .is_nullable = addition.is_nullable(),
+                                                .default_value = default_reader.is_at_end()
+                                                                     ? Value()
+                                                                     : read_value(default_reader)});
       break;
     }
     case pb::TableChange::kDropColumn:

@@ -7,6 +7,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/table_dependencies.h"
 #include "gateway/error_bridge.h"
 #include "gateway/shared_state.h"
 
@@ -50,7 +51,8 @@ void visit_user_objects(Oid catalog_id, Oid index_id, const auto& visit) {
 List* list_relation_names() {
   List* names = NIL;
   visit_user_objects<FormData_pg_class>(RelationRelationId, ClassOidIndexId, [&](const auto& row) {
-    if (row.relkind == RELKIND_VIEW || row.relkind == RELKIND_SEQUENCE)
+    if (row.relkind == RELKIND_VIEW || row.relkind == RELKIND_SEQUENCE ||
+        (row.relkind == RELKIND_INDEX && !is_generated_key_name(NameStr(row.relname))))
       names = append_name(names, row.relnamespace, row.relname);
   });
   return names;
@@ -66,6 +68,10 @@ List* list_function_names() {
 
 }  // namespace
 
+bool is_generated_key_name(std::string_view name) {
+  return name.substr(0, name.find_last_not_of("0123456789") + 1).ends_with("_pkey");
+}
+
 pb::SqlObjectNames read_sql_object_names() {
   const auto copy_sorted = [](const List* source, auto& names) {
     foreach_node(String, name, source) names.Add(name->sval);
@@ -74,6 +80,7 @@ pb::SqlObjectNames read_sql_object_names() {
   pb::SqlObjectNames objects;
   copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
+  add_table_dependencies(objects);
   return objects;
 }
 

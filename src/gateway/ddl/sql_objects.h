@@ -1,5 +1,6 @@
 // Keeps the masters' list of views, sequences and functions (pb::SqlObjectNames), by which they
-// refuse a native table's name, and a restore refuses a table's rules. Requires C++ mode.
+// refuse a native table's name or its drop, and a restore refuses a table's rules. Requires C++
+// mode.
 #pragma once
 
 #include "common/result.h"
@@ -10,6 +11,10 @@ namespace nyala {
 namespace pb {
 class SqlObjectNames;
 }
+
+/// True if PostgreSQL could have chosen `name` for a primary key. A native table may take such a
+/// name, because the keys of native tables get theirs without the masters' knowledge.
+bool is_generated_key_name(std::string_view name);
 
 /// Reads the local catalog. Requires a transaction.
 pb::SqlObjectNames read_sql_object_names();

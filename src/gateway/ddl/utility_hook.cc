@@ -7,6 +7,7 @@
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/dependent_rules.h"
+#include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/sequence_statements.h"
@@ -161,6 +162,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const bool restarts_sequences =
       IsA(statement, TruncateStmt) &&
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
+  const bool has_quota = has_log_quota();
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     run_without_temporary_objects(statement, logged.text,
@@ -175,6 +177,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
   // changes no definition either, so other gateways need no lock for it.
   if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {
+    if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
   }
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));

@@ -4,7 +4,8 @@
 #include <climits>
 
 #include "client/transaction.h"
-#include "gateway/postgres.h"
+#include "gateway/error_bridge.h"
+#include "gateway/transaction/caller_settings.h"
 
 extern "C" {
 #include <storage/proc.h>
@@ -14,8 +15,13 @@ extern "C" {
 namespace nyala {
 namespace {
 
+constexpr char kAtomicCommit[] = "nyala.atomic_commit";
+
 int commit_timeout_ms = 0;
 bool is_atomic_commit = true;
+/// The last transaction in which a function has relied on an atomic commit. Its caller cannot undo
+/// that by changing the setting.
+LocalTransactionId atomic_transaction_id = InvalidLocalTransactionId;
 int max_transaction_rows = 0;
 char* last_commit_timestamp_setting = nullptr;
 Timestamp last_commit_timestamp;
@@ -36,8 +42,8 @@ void define_commit_settings() {
       "nyala.commit_timeout", "The time for which a write is retried before it fails.", nullptr,
       &commit_timeout_ms, 30'000, 1, INT_MAX, PGC_USERSET, GUC_UNIT_MS, nullptr, nullptr, nullptr);
   DefineCustomBoolVariable(
-      "nyala.atomic_commit", "If off, a transaction of blind writes commits each row by itself.",
-      nullptr, &is_atomic_commit, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+      kAtomicCommit, "If off, a transaction of blind writes commits each row by itself.", nullptr,
+      &is_atomic_commit, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("nyala.max_transaction_rows",
                           "The greatest number of rows that a transaction writes and checks.",
                           nullptr, &max_transaction_rows, kMaxTransactionRowCount, 1,
@@ -58,7 +64,14 @@ Duration get_commit_timeout() {
       has_statement_limit ? std::min(StatementTimeout, commit_timeout_ms) : commit_timeout_ms);
 }
 
-bool is_atomic_commit_enabled() { return is_atomic_commit; }
+bool is_atomic_commit_enabled() {
+  const bool is_required_by_function = pg_call([] {
+    return is_atomic_commit ? GetUserId() != GetOuterUserId() || is_set_by_function(kAtomicCommit)
+                            : is_imposed_on_definer(kAtomicCommit);
+  });
+  if (is_required_by_function) atomic_transaction_id = MyProc->vxid.lxid;
+  return is_atomic_commit || atomic_transaction_id == MyProc->vxid.lxid;
+}
 
 uint64_t get_max_transaction_rows() { return max_transaction_rows; }
 

@@ -1,0 +1,15 @@
+// Checks the table changes of native clients against the objects that only gateways define.
+// PostgreSQL has already checked a request with SQL statements.
+#pragma once
+
+#include "common/result.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+/// Refuses a change that would remove what an object uses, and follows renames. `table` is the
+/// definition before the change.
+Result<void> update_sql_dependencies(const pb::TableChange& change,
+                                     const pb::TableDefinition& table, pb::SqlObjectNames& objects);
+
+}  // namespace nyala
