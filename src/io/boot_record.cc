@@ -9,6 +9,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <vector>
 
 namespace nyala {
 namespace {
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 /// The name of a file is this prefix, which holds the format version, the boot ID and the server
 /// ID. Its contents are a BootRecord and the absolute path of the data directory.
 constexpr std::string_view kFilePrefix = "boot-record-v2-";
+/// Only a machine that creates and deletes clusters all the time has this many.
+constexpr size_t kMaxRecordCount = 1024;
 
 std::string read_file(const fs::path& path) {
   std::ifstream stream(path, std::ios::binary);
@@ -41,15 +44,26 @@ Result<void> create_private_directory(const std::string& path) {
                     "path={} is not a directory that only uid={} can write", path, geteuid());
 }
 
-void remove_orphaned_records(const std::string& directory) {
+void remove_obsolete_records(const std::string& directory, const std::string& boot_id) {
+  std::vector<fs::path> current_paths;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry);
        entry.increment(error)) {
-    if (!entry->path().filename().string().starts_with(kFilePrefix)) continue;
-    const std::string contents = read_file(entry->path());
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(kFilePrefix)) continue;
+    if (name.contains(boot_id)) {
+      current_paths.push_back(entry->path());
+    } else {
+      unlink(entry->path().c_str());
+    }
+  }
+  // A data directory that seems absent may be in another container, or in the middle of a restore.
+  if (current_paths.size() <= kMaxRecordCount) return;
+  for (const fs::path& path : current_paths) {
+    const std::string contents = read_file(path);
     if (contents.size() > sizeof(BootRecord) && access(&contents[sizeof(BootRecord)], F_OK) != 0 &&
         errno == ENOENT) {
-      unlink(entry->path().c_str());
+      unlink(path.c_str());
     }
   }
 }
@@ -58,9 +72,13 @@ void remove_orphaned_records(const std::string& directory) {
 Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
                                                     const std::string& data_directory) {
   std::string contents = read_file(path);
-  if (contents.size() <= sizeof(BootRecord)) contents.clear();
-  contents.resize(sizeof(BootRecord));
   std::error_code ignored_error;
+  // The record of a copy in another directory neither proves nor refutes this one.
+  if (contents.size() <= sizeof(BootRecord) ||
+      !fs::equivalent(contents.substr(sizeof(BootRecord)), data_directory, ignored_error)) {
+    contents.clear();
+  }
+  contents.resize(sizeof(BootRecord));
   contents += fs::absolute(data_directory, ignored_error).string();
   std::string temporary_path = path + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
@@ -95,7 +113,7 @@ Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_d
                                    ? make_error(ErrorCode::kIoError, "cannot read the boot ID")
                                    : create_private_directory(runtime_directory);
   Result<std::shared_ptr<BootRecord>> record = created.and_then([&] {
-    remove_orphaned_records(runtime_directory);
+    remove_obsolete_records(runtime_directory, boot_id);
     return map_record_copy(path, data_directory);
   });
   if (record) return record;

@@ -11,6 +11,20 @@ uint32_t intern_label(std::map<std::string, uint32_t>& indexes, const std::strin
   return indexes.try_emplace(label, indexes.size() + 1).first->second;
 }
 
+/// Returns the live server that has reported last from each address.
+std::map<std::string_view, ServerId> find_address_owners(const Catalog& catalog,
+                                                         const ClusterView& view) {
+  std::map<std::string_view, ServerId> owners;
+  for (const auto& [server_id, record] : catalog.get_servers()) {
+    if (!view.is_server_live(server_id)) continue;
+    ServerId& owner_id = owners.try_emplace(record.address(), server_id).first->second;
+    if (view.get_server(server_id).heartbeat_time > view.get_server(owner_id).heartbeat_time) {
+      owner_id = server_id;
+    }
+  }
+  return owners;
+}
+
 }  // namespace
 
 ReplicaCounts ServerLoad::get_table_counts(TableId table_id) const {
@@ -40,12 +54,17 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
     : unknown_server_{.record = &pb::ServerRecord::default_instance(), .has_failed = true} {
   std::map<std::string, uint32_t> rack_indexes;
   std::map<std::string, uint32_t> host_indexes;
+  const std::map<std::string_view, ServerId> address_owners = find_address_owners(catalog, view);
   for (const auto& [server_id, record] : catalog.get_servers()) {
     const std::string host = record.address().substr(0, record.address().rfind(':'));
     const bool is_live = view.is_server_live(server_id);
     const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
     const bool is_overdue =
         is_repairable && view.get_silence_duration(server_id) > options.repair_grace_period;
+    const auto owner = address_owners.find(record.address());
+    const bool has_lost_address = owner != address_owners.end() && owner->second != server_id;
+    const bool is_superseded = (record.is_replaced() || (has_lost_address && is_repairable)) &&
+                               view.is_server_unreachable(server_id);
     indexes_[server_id] = servers_.size();
     servers_.push_back(
         {.server_id = server_id,
@@ -53,7 +72,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .rack_index = intern_label(rack_indexes, record.rack().empty() ? host : record.rack()),
          .host_index = intern_label(host_indexes, host),
          .is_live = is_live,
-         .has_failed = !is_live && (record.is_replaced() || is_overdue),
+         .has_lost_address = has_lost_address,
+         .has_failed = !is_live && (is_superseded || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full});
   }

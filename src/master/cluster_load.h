@@ -29,7 +29,10 @@ struct ServerLoad {
   uint32_t rack_index = 0;
   uint32_t host_index = 0;
   bool is_live = false;
-  /// Its replicas must be replaced: it has been silent beyond the grace period, or was replaced.
+  /// Another identity has reported from its address since, as after a change of the disk.
+  bool has_lost_address = false;
+  /// Its replicas must be replaced: it has been silent beyond the grace period, or it has a
+  /// successor and nobody reaches it.
   bool has_failed = false;
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
@@ -43,11 +46,15 @@ struct ServerLoad {
   absl::btree_set<ServerId> unreachable_ids;
   std::vector<TabletId> tablet_ids;
 
+  /// No proof that it has stopped: the successor may have a copy of its disk or its configuration.
+  bool has_successor() const { return record->is_replaced() || has_lost_address; }
   bool is_active() const {
     return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed && !is_stalled;
   }
   /// True if it may be given replicas and leaderships.
-  bool is_assignable() const { return is_live && is_active() && !is_disk_full; }
+  bool is_assignable() const {
+    return is_live && is_active() && !is_disk_full && !has_lost_address;
+  }
   /// True if its replicas do not count towards the replication factor.
   bool is_leaving() const {
     return has_failed || is_stalled || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;

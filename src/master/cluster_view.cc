@@ -136,6 +136,7 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .state = report.state(),
                       .term = {report.term()},
                       .last_index = {report.last_index()},
+                      .last_term = {report.last_term()},
                       .is_leader = report.is_leader(),
                       .schema_version = report.schema_version(),
                       .is_waiting = report.is_waiting()};
@@ -187,6 +188,13 @@ const TabletView& ClusterView::get_tablet(TabletId tablet_id) const {
 bool ClusterView::is_server_live(ServerId server_id) const {
   const ServerView& server = get_server(server_id);
   return server.has_full_report && now_ - *server.heartbeat_time < options_.liveness_timeout;
+}
+
+bool ClusterView::is_server_unreachable(ServerId server_id) const {
+  return get_silence_duration(server_id) > options_.liveness_timeout &&
+         std::ranges::none_of(get_server(server_id).peer_observations, [&](const auto& entry) {
+           return entry.second.is_up && now_ - entry.second.time <= options_.liveness_timeout;
+         });
 }
 
 bool ClusterView::is_server_stalled(ServerId server_id) const {

@@ -18,6 +18,7 @@ struct ReplicaView {
   pb::ReplicaState state = pb::REPLICA_STATE_OPENING;
   Term term;
   LogIndex last_index;
+  Term last_term;
   bool is_leader = false;
   /// Absent if the replica has no data.
   std::optional<LogIndex> membership_index;
@@ -122,6 +123,9 @@ class ClusterView {
   bool are_connected(ServerId first_id, ServerId second_id) const;
   /// True if the server has sent a full report and a recent heartbeat.
   bool is_server_live(ServerId server_id) const;
+  /// True if neither this master nor one of the server's peers has heard it for the liveness
+  /// timeout.
+  bool is_server_unreachable(ServerId server_id) const;
   /// The time since the server's last heartbeat. It starts again after a time in which no server
   /// was heard, because then this master was paused or cut off, or the whole cluster was down.
   Duration get_silence_duration(ServerId server_id) const;

@@ -68,14 +68,26 @@ MasterDiskCheck::Verdict MasterDiskCheck::get_verdict() const {
     return Verdict::kOutdated;
   }
   if (2 * poll_.get_foreign_count() >= count_masters()) return Verdict::kForeign;
-  if (poll_.get_acceptance_count() == poll_.get_witness_count()) return Verdict::kAccepted;
-  return has_master_quorum() && has_tablet_server_evidence() ? Verdict::kAccepted
-                                                             : Verdict::kPending;
+  const bool may_all_be_old = !core_.get_verifier().is_disk_current() &&
+                              !poll_.has_started_witness() &&
+                              count_known_voters(core_.get_host()) > 0;
+  if (may_all_be_old && (evidence_timer_ || !has_heard_tablet_server_)) return Verdict::kPending;
+  return have_all_masters_accepted() || (has_master_quorum() && has_tablet_server_evidence())
+             ? Verdict::kAccepted
+             : Verdict::kPending;
+}
+
+bool MasterDiskCheck::have_all_masters_accepted() const {
+  return poll_.get_acceptance_count() == poll_.get_witness_count();
+}
+
+bool MasterDiskCheck::has_expired() const {
+  return !evidence_timer_ && !has_heard_tablet_server_ && poll_.get_acceptance_count() > 0;
 }
 
 std::string_view MasterDiskCheck::describe_missing_witnesses() const {
   if (evidence_timer_) return {};
-  if (has_master_quorum()) return "all masters or one tablet server";
+  if (have_all_masters_accepted() || has_master_quorum()) return "a tablet server";
   return core_.get_cluster_id() ? "a majority of the masters" : "all masters";
 }
 

@@ -2,7 +2,8 @@
 //
 // A majority of the masters is not enough as witnesses: the one master that saw this one's last
 // acknowledgement may be the one that is down. So the tablet servers remember the masters' WAL
-// positions too, and present them in the requests with which they search for a leader.
+// positions too, and present them in the requests with which they search for a leader. Nor are all
+// masters enough if none of them has a proof of its disk: they may all have been restored.
 #pragma once
 
 #include <memory>
@@ -35,6 +36,10 @@ class MasterDiskCheck {
   std::string_view describe_missing_witnesses() const;
   /// The cluster of the other masters, or 0 if none of those that answered has joined one.
   ClusterId get_cluster_id() const { return poll_.get_cluster_id(); }
+  bool has_master_with_data() const { return poll_.has_witness_with_data(); }
+  /// True if a pending check must be repeated, because another master may have started since it
+  /// answered, and the tablet servers then go there.
+  bool has_expired() const;
 
  private:
   template <class Request, class Response>
@@ -43,6 +48,7 @@ class MasterDiskCheck {
   /// on_progress runs when it fires.
   void start_evidence_timer(Duration delay);
   size_t count_masters() const;
+  bool have_all_masters_accepted() const;
   bool has_master_quorum() const;
   bool has_tablet_server_evidence() const;
 

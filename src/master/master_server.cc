@@ -111,7 +111,10 @@ class MasterServer final : public Server {
     } else if (verdict == kOutdated) {
       if (!std::exchange(is_disk_outdated_, true)) replace_outdated_disk();
     } else if (const auto missing = disk_check_->describe_missing_witnesses(); !missing.empty()) {
-      spdlog::warn("waiting for {} to start", missing);
+      if (std::exchange(missing_witnesses_, missing) != missing) {
+        spdlog::warn("waiting for {} to start", missing);
+      }
+      if (disk_check_->has_expired()) start_disk_check();
     }
   }
 
@@ -133,14 +136,29 @@ class MasterServer final : public Server {
   }
 
   void start_replica(ClusterId cluster_id) {
+    const bool is_first = get_address() == std::ranges::min(core_->get_options().master_addresses);
+    const bool creates_cluster = is_first && !cluster_id && !core_->get_cluster_id() &&
+                                 count_known_voters(core_->get_host()) == 0 &&
+                                 !disk_check_->has_master_with_data();
+    if (creates_cluster && core_->get_directory().has_suspect_data()) {
+      return environment_.abort_process(
+          {ErrorCode::kCorruption,
+           fmt::format("the identity file was lost, and {} has no single catalog: keep only the "
+                       "newest replicas-* directory that has one, and remove the file `identity`",
+                       core_->get_directory().get_path())});
+    }
     disk_check_.reset();
     if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
-    const Result<void> started = core_->start_replication([this] {
-      if (options_.recovery_incarnation) force_sole_voter();
-    });
+    const Result<void> started = core_->start_replication(
+        [this] {
+          if (options_.recovery_incarnation) force_sole_voter();
+        },
+        [this] {
+          environment_.abort_process(
+              {ErrorCode::kCorruption, "another master has run with another copy of this disk"});
+        });
     if (!check_start_step(started)) return;
-    const bool is_first = get_address() == std::ranges::min(core_->get_options().master_addresses);
-    !core_->get_cluster_id() && is_first ? create_cluster() : start_services();
+    creates_cluster ? create_cluster() : start_services();
   }
 
   void force_sole_voter() {
@@ -159,7 +177,7 @@ class MasterServer final : public Server {
   }
 
   void create_cluster() {
-    // Derived from the server ID, so that a start after a crash in these steps repeats them.
+    // After a crash that follows the replica's creation, the join request fetches the ID from it.
     const ServerId server_id = core_->get_server_id();
     const ClusterId cluster_id{hash_bytes(format_hex_id(server_id.value)) | 1};
     spdlog::info("creating a cluster: cluster_id={}", format_hex_id(cluster_id.value));
@@ -222,6 +240,8 @@ class MasterServer final : public Server {
   std::unique_ptr<ServerCore> core_;
   /// Present until the claim is accepted.
   std::optional<MasterDiskCheck> disk_check_;
+  /// As last logged.
+  std::string_view missing_witnesses_;
   bool is_disk_outdated_ = false;
   std::optional<Services> services_;
   Duration join_step_delay_ = kJoinStepDelay;

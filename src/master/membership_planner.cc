@@ -127,8 +127,10 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_member_update(
     const pb::TabletRecord& tablet) {
   for (const pb::Member& member : tablet.membership().members()) {
     const ServerLoad& server = load_.get_server({member.server_id()});
-    // A replaced server has no data to contribute, and its successor may have its address.
-    if (server.has_failed && server.record->is_replaced()) return make_removal(server.server_id);
+    // Its machine has lost the disk. While it is a member, a rebooted voter waits for it.
+    if (server.has_failed && server.record->is_replaced() && server.has_lost_address) {
+      return make_removal(server.server_id);
+    }
     if (server.is_live && server.record->address() != member.address()) {
       pb::ChangeMembership change;
       *change.mutable_set_address() = server.make_member();
@@ -153,6 +155,12 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
     const bool is_needed = needs_repair || (has_move && move->second.target_id == learner_id);
     if (!is_needed || server.is_leaving() || server.is_disk_full) return make_removal(learner_id);
     if (!std::ranges::contains(leader.caught_up_ids, learner_id)) return std::nullopt;
+    // Two identities of one machine must never both vote: one more change of its disk would then
+    // lose both.
+    for (const ServerLoad* voter : load_.list_voters(tablet.membership())) {
+      if (voter->has_successor() && voter->has_failed) return make_removal(voter->server_id);
+      if (voter->record->address() == server.record->address()) return std::nullopt;
+    }
     change.set_promote_learner(learner_id.value);
     return change;
   }

@@ -10,10 +10,16 @@ namespace {
 /// servers that are down, so that a small cluster can create tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
+  // After a server's disk has been exchanged twice, one of its former identities is not replaced.
+  const auto shares_address = [&](const ServerLoad& server) {
+    return std::ranges::any_of(candidates, [&](const ServerLoad* candidate) {
+      return candidate->record->address() == server.record->address();
+    });
+  };
   for (const bool is_live : {true, false}) {
     for (ServerLoad& server : load.get_servers()) {
       if (candidates.size() < replication_factor && server.is_live == is_live &&
-          !server.is_assignable() && !server.record->is_replaced() &&
+          !server.is_assignable() && !server.has_successor() && !shares_address(server) &&
           server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
         candidates.push_back(&server);
       }

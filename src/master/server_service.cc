@@ -94,6 +94,9 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   pb::RegisterServerResponse response;
   response.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
   response.set_next_tablet_id(replica_.get_catalog().get_next_tablet_id().value);
+  // The server may have lost the fence that it has reported.
+  response.set_gateway_fence(
+      std::max(get_gateway_fence(), coordinator_.get_view().get_server(server_id).gateway_fence));
   // The view has positions that are not yet in the catalog.
   if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
     response.set_is_disk_outdated(true);
@@ -148,8 +151,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
-  response.set_gateway_fence(
-      std::max(view.get_gateway_fence(), catalog.get_gateways().fenced_eviction_count() + 1));
+  response.set_gateway_fence(get_gateway_fence());
   response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
@@ -164,6 +166,11 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
                                           coordinator_.get_relay_addresses().end());
   describe_masters(response);
   reply(response);
+}
+
+uint64_t ServerService::get_gateway_fence() {
+  return std::max(coordinator_.get_view().get_gateway_fence(),
+                  replica_.get_catalog().get_gateways().fenced_eviction_count() + 1);
 }
 
 void ServerService::describe_masters(pb::HeartbeatResponse& response) {

@@ -30,6 +30,7 @@ class ServerService {
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
 
+  uint64_t get_gateway_fence();
   void describe_masters(pb::HeartbeatResponse& response);
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
   Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version);

@@ -59,7 +59,15 @@ void RaftGroup::advance_term(Term term) {
   hard_state_.voted_for = {};
   matched_index_ = acknowledged_index_ = {};
   is_ack_requested_ = false;
+  record_committed_configuration();
   driver_.persist_state();
+}
+
+bool RaftGroup::record_committed_configuration() {
+  const LogIndex index = get_configuration().index;
+  if (index <= hard_state_.committed_configuration_index || index > commit_index_) return false;
+  hard_state_.committed_configuration_index = index;
+  return true;
 }
 
 void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
@@ -238,6 +246,7 @@ void RaftGroup::abandon_data() {
 void RaftGroup::replace_log(RaftLog log, bool has_data) {
   if (has_data_) abandon_data();
   hard_state_.vote_floor = get_voting_position();
+  hard_state_.committed_configuration_index = {};
   log_ = std::move(log);
   has_data_ = has_data;
   commit_index_ = durable_index_ = log_.get_last_index();

@@ -27,6 +27,10 @@ struct HardState {
   /// This state and the log may be older than the replica's votes and acknowledgements. The replica
   /// takes no part in its group until the other voters have bounded those.
   bool is_unverified = false;
+  /// They are known to be older. Implies is_unverified.
+  bool is_refuted = false;
+  /// The configuration at this index is committed. A restart forgets the commit index itself.
+  LogIndex committed_configuration_index;
 };
 
 enum class ElectionTrigger : uint8_t {
@@ -151,9 +155,9 @@ class RaftGroup {
   /// Asks the leader for a transfer to this replica.
   void request_leadership();
 
-  /// Sets HardState::is_unverified without persisting it, unless no other voter exists. Requires
-  /// that no message has been handled.
-  void begin_verification();
+  /// Sets HardState::is_unverified without persisting it, unless the group has no other member and
+  /// `is_refuted` is false. Requires that no message has been handled.
+  void begin_verification(bool is_refuted);
   /// The driver calls it periodically while unverified. Voters that have responded are asked again
   /// less often, in case the configuration has changed.
   void repeat_state_requests(bool includes_responders);
@@ -161,6 +165,8 @@ class RaftGroup {
   /// True if the replica is an unverified member, or knows no leader and lacks the entries up to
   /// its vote floor.
   bool is_waiting() const;
+  /// True if the replica is waiting, and a member whose state or log it may need is down.
+  bool awaits_down_member() const;
   /// Stops waiting for the voters that are down. Entries that only they have can be lost.
   void trust_state();
 
@@ -272,6 +278,8 @@ class RaftGroup {
     Configuration configuration;
     /// Has no members if `configuration` is known to be committed.
     Configuration previous_configuration;
+    bool is_refuted = false;
+    bool is_established_leader = false;
   };
 
   Leader& get_leader() { return std::get<Leader>(role_); }
@@ -281,6 +289,8 @@ class RaftGroup {
   void set_leader(ServerId leader_id);
   void become_follower();
   void advance_term(Term term);
+  /// Updates HardState::committed_configuration_index, and returns true if it has changed.
+  bool record_committed_configuration();
 
   // raft_group.cc
   void handle_leader_message(ServerId sender, const RaftMessage& message);
@@ -311,7 +321,11 @@ class RaftGroup {
   static bool is_irrevocable(const Configuration& configuration,
                              std::span<const MemberState* const> holders);
   /// Returns the other servers whose kStateResponse is needed.
-  std::set<ServerId> list_required_voters() const;
+  std::set<ServerId> list_required_members() const;
+  /// True if a leader that a majority has confirmed does not count this replica as a voter.
+  bool is_verified_by_leader() const;
+  /// True if the voters with refuted disks, this one included, can have committed by themselves.
+  bool has_refuted_majority() const;
   bool has_verification_quorum() const;
   void advance_verification();
   void finish_verification();

@@ -279,7 +279,10 @@ void RaftGroup::advance_commit_index() {
   const LogIndex index = get_majority_value(leader.progress, &Progress::match_index);
   // Replicas are counted only for entries of the current term (section 3.6.2).
   if (index <= commit_index_ || index < leader.first_index) return;
+  // A promoted member counts only once its own log shows it as a voter (see finish_verification).
+  if (index < get_configuration().index) return;
   commit_index_ = index;
+  if (record_committed_configuration()) driver_.persist_state();
   const std::span<const LogEntry> entries = log_.get_cached_entries(index);
   leader.commit_timestamp_bound =
       entries.empty() ? leader.last_timestamp : entries.front().timestamp;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "common/check.h"
 
@@ -16,6 +17,15 @@ Term RaftLog::get_term(LogIndex index) const {
   auto start = term_starts_.rbegin();
   while (start->index > index) ++start;
   return start->term;
+}
+
+uint64_t RaftLog::sum_terms() const {
+  uint64_t sum = 0;
+  LogIndex end_index = last_index_ + 1;
+  for (const EntryId& start : term_starts_ | std::views::reverse) {
+    sum += start.term.value * (std::exchange(end_index, start.index) - start.index);
+  }
+  return sum - get_base().term.value;
 }
 
 bool RaftLog::has_entry(EntryId id) const {

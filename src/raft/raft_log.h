@@ -25,6 +25,8 @@ class RaftLog {
   EntryId get_last_id() const { return {term_starts_.back().term, last_index_}; }
   /// Requires base.index <= `index` <= last_index.
   Term get_term(LogIndex index) const;
+  /// Returns the sum of the terms of the entries after the base, modulo 2^64.
+  uint64_t sum_terms() const;
   /// True if `id` is the base or a later entry of this log.
   bool has_entry(EntryId id) const;
   /// Returns the highest index that can match another log whose entry at `bound.index` has

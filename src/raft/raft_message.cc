@@ -61,6 +61,8 @@ void encode_message(const RaftMessage& message, std::string& output) {
     writer.write_string(message.previous_configuration);
     writer.write_varint(message.vote_floor.term.value);
     writer.write_varint(message.vote_floor.index.value);
+    writer.write_fixed<uint8_t>(message.is_refuted);
+    writer.write_fixed<uint8_t>(message.is_established_leader);
   }
   if (message.kind != MessageKind::kAppend) return;
   writer.write_varint(message.entries.size());
@@ -92,6 +94,8 @@ RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
     message.configuration = reader.read_string();
     message.previous_configuration = reader.read_string();
     message.vote_floor = {Term{read_counter(reader)}, LogIndex{read_counter(reader)}};
+    message.is_refuted = reader.read_fixed<uint8_t>() != 0;
+    message.is_established_leader = reader.read_fixed<uint8_t>() != 0;
   }
   if (message.kind == MessageKind::kAppend) decode_entries(reader, buffer, message, entry_storage);
   message.entries = entry_storage;

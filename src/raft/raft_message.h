@@ -37,7 +37,7 @@ enum class MessageKind : uint8_t {
   kStateRequest,   ///< The sender is unverified. `round` is a nonce.
   /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
   /// `configuration` (empty without a log) are durable on the sender. `previous_configuration` is
-  /// empty if `configuration` is known to be committed.
+  /// empty if `configuration` is known to be committed. Also uses the two flags.
   kStateResponse,
   kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
 };
@@ -56,6 +56,10 @@ struct RaftMessage {
   std::string_view configuration;
   std::string_view previous_configuration;
   EntryId vote_floor;
+  /// See HardState.
+  bool is_refuted = false;
+  /// The sender leads, and has committed its last configuration and an entry of its term.
+  bool is_established_leader = false;
 };
 
 std::string_view get_kind_name(MessageKind kind);

@@ -4,6 +4,7 @@
 // committed entry that it has forgotten is in another voter's log. So it adopts the highest term of
 // the other voters, in which it no longer votes, and the end of their best log as its vote floor.
 #include <algorithm>
+#include <ranges>
 
 #include "raft/raft_group.h"
 
@@ -23,13 +24,20 @@ Configuration decode_optional_configuration(std::string_view encoded) {
 
 }  // namespace
 
-void RaftGroup::begin_verification() {
-  if (!has_verification_quorum()) hard_state_.is_unverified = true;
+void RaftGroup::begin_verification(bool is_refuted) {
+  hard_state_.is_refuted |= is_refuted;
+  if (is_refuted || !has_verification_quorum()) hard_state_.is_unverified = true;
 }
 
 bool RaftGroup::is_waiting() const {
   if (is_unverified()) return find_newest_configuration().find_member(server_id_) != nullptr;
   return has_data_ && !leader_id_ && log_.get_last_id() < hard_state_.vote_floor;
+}
+
+bool RaftGroup::awaits_down_member() const {
+  return is_waiting() && std::ranges::any_of(list_required_members(), [&](ServerId server_id) {
+           return !driver_.is_peer_up(server_id);
+         });
 }
 
 void RaftGroup::trust_state() {
@@ -63,10 +71,13 @@ void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& 
         .last_id = message.id,
         .vote_floor = message.vote_floor,
         .configuration = decode_optional_configuration(message.configuration),
-        .previous_configuration = decode_optional_configuration(message.previous_configuration)};
+        .previous_configuration = decode_optional_configuration(message.previous_configuration),
+        .is_refuted = message.is_refuted,
+        .is_established_leader = message.is_established_leader};
     return advance_verification();
   }
-  if (message.kind == kVerified) requested_ids_.erase(sender);
+  // An earlier response of the sender is outdated, or may precede its leadership.
+  if (message.kind == kVerified || message.kind == kCopyOffer) requested_ids_.erase(sender);
   // The sender may be a member that this replica does not know.
   send_state_request(sender);
 }
@@ -80,6 +91,9 @@ void RaftGroup::send_state_request(ServerId target) {
 void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
   // The target may have forgotten its promises, and adopts this clock instead.
   driver_.advance_clock(greatest_promise_);
+  // It may have forgotten its acknowledgements too.
+  if (Progress* progress = is_leader() ? find_progress(target) : nullptr)
+    progress->match_index = {};
   // The response waits for this record, and so for all entries. A vote floor at an entry that a
   // power loss then removes would block elections forever.
   driver_.persist_state();
@@ -91,13 +105,23 @@ void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
                         .round = nonce,
                         .configuration = configuration,
                         .previous_configuration = previous,
-                        .vote_floor = state.vote_floor});
+                        .vote_floor = state.vote_floor,
+                        .is_refuted = state.is_refuted,
+                        .is_established_leader = state.is_established_leader});
 }
 
 RaftGroup::MemberState RaftGroup::get_own_state() const {
   const LogIndex index = get_configuration().index;
-  return {get_term(), log_.get_last_id(), hard_state_.vote_floor, get_configuration(),
-          index > commit_index_ ? log_.get_configuration_at(index - 1) : Configuration{}};
+  const bool is_committed =
+      index <= std::max(commit_index_, hard_state_.committed_configuration_index);
+  return {.term = get_term(),
+          .last_id = log_.get_last_id(),
+          .vote_floor = hard_state_.vote_floor,
+          .configuration = get_configuration(),
+          .previous_configuration =
+              is_committed ? Configuration{} : log_.get_configuration_at(index - 1),
+          .is_refuted = hard_state_.is_refuted,
+          .is_established_leader = is_leader() && has_committed_in_term() && is_committed};
 }
 
 const Configuration& RaftGroup::find_newest_configuration() const {
@@ -127,7 +151,7 @@ bool RaftGroup::is_irrevocable(const Configuration& configuration,
   });
 }
 
-std::set<ServerId> RaftGroup::list_required_voters() const {
+std::set<ServerId> RaftGroup::list_required_members() const {
   const Configuration& newest = find_newest_configuration();
   const MemberState own_state = get_own_state();
   std::vector<const Configuration*> configurations{&newest, &own_state.configuration};
@@ -143,17 +167,46 @@ std::set<ServerId> RaftGroup::list_required_voters() const {
   // While a removal can be overwritten, the removed voter can lead under the previous
   // configuration.
   if (is_irrevocable(newest, holders)) configurations.resize(1);
-  std::set<ServerId> voter_ids;
+  std::set<ServerId> member_ids;
   for (const Configuration* configuration : configurations) {
+    // This replica and a learner that it has promoted can then be a majority by themselves.
+    const bool includes_learners =
+        configuration->count_voters() <= 2 && configuration->has_voter(server_id_);
     for (const Member& member : configuration->members) {
-      if (member.is_voter && member.server_id != server_id_) voter_ids.insert(member.server_id);
+      if (member.is_voter || includes_learners) member_ids.insert(member.server_id);
     }
   }
-  return voter_ids;
+  member_ids.erase(server_id_);
+  return member_ids;
+}
+
+// Every response was sent after this process started. So the majority shows that no later leader
+// has a forgotten vote or acknowledgement, and this leader counts none from a learner.
+bool RaftGroup::is_verified_by_leader() const {
+  return std::ranges::any_of(member_states_ | std::views::values, [&](const MemberState& leader) {
+    if (!leader.is_established_leader || leader.configuration.has_voter(server_id_)) return false;
+    const size_t count = std::ranges::count_if(member_states_, [&](const auto& entry) {
+      const auto& [server_id, state] = entry;
+      return leader.configuration.has_voter(server_id) && state.term <= leader.term &&
+             !state.is_refuted;
+    });
+    return 2 * count > leader.configuration.count_voters();
+  });
+}
+
+bool RaftGroup::has_refuted_majority() const {
+  const Configuration& configuration = find_newest_configuration();
+  if (!hard_state_.is_refuted || !configuration.has_voter(server_id_)) return false;
+  const size_t other_count = std::ranges::count_if(member_states_, [&](const auto& entry) {
+    return entry.second.is_refuted && configuration.has_voter(entry.first);
+  });
+  return 2 * (other_count + 1) > configuration.count_voters();
 }
 
 bool RaftGroup::has_verification_quorum() const {
   if (find_newest_configuration().members.empty()) return false;
+  if (is_verified_by_leader()) return true;
+  if (has_refuted_majority() && !ignores_down_voters_) return false;
   EntryId last_id = log_.get_last_id();
   EntryId vote_floor;
   for (const auto& [server_id, state] : member_states_) {
@@ -163,7 +216,7 @@ bool RaftGroup::has_verification_quorum() const {
   // A responder has discarded entries that no known log has, and they may have added voters.
   if (vote_floor > last_id && !ignores_down_voters_) return false;
   // A majority is not enough: a missing voter may still count a forgotten vote or acknowledgement.
-  return std::ranges::all_of(list_required_voters(), [&](ServerId server_id) {
+  return std::ranges::all_of(list_required_members(), [&](ServerId server_id) {
     return member_states_.contains(server_id) ||
            (ignores_down_voters_ && !driver_.is_peer_up(server_id));
   });
@@ -171,7 +224,7 @@ bool RaftGroup::has_verification_quorum() const {
 
 void RaftGroup::advance_verification() {
   if (has_verification_quorum()) return finish_verification();
-  for (const ServerId server_id : list_required_voters()) send_state_request(server_id);
+  for (const ServerId server_id : list_required_members()) send_state_request(server_id);
 }
 
 void RaftGroup::finish_verification() {
@@ -182,12 +235,17 @@ void RaftGroup::finish_verification() {
   for (const auto& [server_id, state] : std::exchange(member_states_, {})) {
     if (state.term > get_term()) advance_term(state.term);
     if (ignores_down_voters_ && !driver_.is_peer_up(server_id)) continue;
-    hard_state_.vote_floor = std::max({hard_state_.vote_floor, state.last_id, state.vote_floor});
+    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.vote_floor);
+    // After a power loss a learner can have the longest log, with which nobody could campaign. No
+    // entry has committed by its acknowledgement (see advance_commit_index).
+    const Member* member = state.configuration.find_member(server_id);
+    if (member != nullptr && !member->is_voter) continue;
+    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.last_id);
   }
   requested_ids_.clear();
   ignores_down_voters_ = false;
   if (!hard_state_.voted_for) hard_state_.voted_for = server_id_;
-  hard_state_.is_unverified = false;
+  hard_state_.is_unverified = hard_state_.is_refuted = false;
   driver_.persist_state();
   for (const ServerId server_id : notified_ids) send_in_term(server_id, {.kind = kVerified});
   driver_.schedule_election(ElectionTrigger::kLeaderLost);

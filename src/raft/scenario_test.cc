@@ -9,6 +9,7 @@
 //   settle [S...]              syncs and delivers until nothing is left; "quietly" before a command
 //                              suppresses its output
 //   save S | restore S         takes an image of the durable state; restarts with that image
+//   restore S refuted          the same, with evidence that the image is old
 //   isolate S | connect S | heal | restart S | trim S INDEX | copy S SOURCE | tombstone S | status
 //
 // An entry is printed as term/index.
@@ -78,10 +79,10 @@ class Server final : public RaftDriver {
   }
 
   void save_image() { image_ = durable_; }
-  void restore_image() {
+  void restore_image(bool is_refuted) {
     durable_ = image_;
     restart_group();
-    group_->begin_verification();
+    group_->begin_verification(is_refuted);
   }
 
   void sync_state() {
@@ -241,7 +242,8 @@ class Scenario {
       const bool was_isolated = network_.isolated_servers.contains({get_number(1)});
       isolate_server({get_number(1)});
       Server& server = servers_.at({get_number(1)});
-      command == "restart" ? server.restart_group() : server.restore_image();
+      command == "restart" ? server.restart_group()
+                           : server.restore_image(words_.back() == "refuted");
       if (!was_isolated) connect_server({get_number(1)});
     } else if (command == "status") {
       for (const auto& [server_id, server] : servers_) output_.push_back(server.describe_state());

@@ -81,9 +81,11 @@ ReplicaStatus HostedReplica::get_status() const {
       .is_leader = is_leader(),
       .leader_id = group_.get_leader_id(),
       .last_index = group_.get_log().get_last_index(),
+      .last_term = group_.get_log().get_last_id().term,
       .commit_index = group_.get_commit_index(),
       .applied_index = get_applier() ? get_applier()->get_applied_index() : LogIndex{},
-      .is_waiting = group_.is_waiting()};
+      .is_waiting = group_.is_waiting(),
+      .awaits_down_member = group_.awaits_down_member()};
   if (group_.has_data()) {
     status.configuration = group_.get_log().get_configuration_at(status.commit_index);
     status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
@@ -445,9 +447,10 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
 void HostedReplica::persist_state() {
   is_membership_settled_ = false;
   const RaftLog& log = group_.get_log();
-  record_position_ = context_.wal->append_record(encode_replica_record(
-      {tablet_id_, phase_.get_stored_state(), directory_id_, group_.get_hard_state(),
-       log.get_base(), log.get_last_index(), log.get_configuration_at(log.get_base().index)}));
+  record_position_ = context_.wal->append_record(
+      encode_replica_record({tablet_id_, phase_.get_stored_state(), directory_id_,
+                             group_.get_hard_state(), log.get_base(), log.get_last_index(),
+                             log.get_configuration_at(log.get_base().index), log.sum_terms()}));
   context_.schedule_flush();
 }
 

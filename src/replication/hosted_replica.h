@@ -74,7 +74,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool resign_leadership();
 
   // Verification of the disk, in replica_verification.cc. See RaftGroup for the methods.
-  void begin_verification();
+  void begin_verification(bool is_refuted);
   void trust_state();
 
   // Log trimming, in replica_retention.cc.

@@ -9,7 +9,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 4;
+constexpr uint8_t kFrameFormatVersion = 5;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
@@ -59,6 +59,7 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint32_t session;
   uint64_t boot_id;
   uint64_t sender;
+  uint64_t lineage;
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
@@ -184,6 +185,7 @@ void PeerTransport::send_frame(Peer& peer) {
       .session = peer.outgoing_session,
       .boot_id = boot_id_,
       .sender = options_.server_id.value,
+      .lineage = options_.get_lineage(),
       .target = peer.server_id.value,
       .wal_position = wal_.get_durable_position().value,
       .timestamp = clock_.get_shared_timestamp(now).value,
@@ -212,6 +214,7 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
   }
   rpc_server_->raise_fence(header.gateway_fence);
   Peer& peer = get_or_add_peer(sender);
+  if (!admit_lineage(peer, header.lineage, is_ping ? reader.get_remaining() : "")) return;
   if (is_ping) {
     peer.address = reader.read_raw(reader.get_remaining().size());
     peer.has_told_address = true;
@@ -223,6 +226,8 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
   while (!reader.is_at_end()) {
     const TabletId tablet_id{reader.read_varint()};
     const RaftMessage message = decode_message(reader, frame, received_entries_);
+    // The response lets this lineage vote, so the previous one must be refused for good.
+    if (message.kind == MessageKind::kStateRequest && !peer.durable_lineage) continue;
     if (!reader.has_failed()) handler_.handle_message(sender, tablet_id, message);
   }
   received_entries_.clear();
@@ -231,6 +236,15 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
     peer.is_heard = false;
     update_peer_state(peer);
   }
+}
+
+bool PeerTransport::admit_lineage(Peer& peer, uint64_t lineage, std::string_view address) {
+  if (lineage == peer.durable_lineage) return true;
+  const LineageVerdict verdict = options_.admit_lineage(peer.server_id, lineage, address);
+  if (verdict == LineageVerdict::kOutdated) return false;
+  peer.durable_lineage =
+      verdict == LineageVerdict::kDurable ? std::optional(lineage) : std::nullopt;
+  return true;
 }
 
 bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
@@ -480,7 +494,7 @@ std::vector<PeerStatus> PeerTransport::get_peers() const {
   std::vector<PeerStatus> statuses;
   for (const auto& [server_id, peer] : peers_) {
     statuses.push_back({server_id, peer.address, peer.is_up, peer.shares_group, peer.wal_position,
-                        peer.is_relayed});
+                        peer.is_relayed, peer.health.is_disk_full});
   }
   return statuses;
 }

@@ -144,6 +144,8 @@ class PeerTransport {
     /// Empty, or space for a header and then the queued messages.
     std::string frame;
     size_t ticks_since_send = 0;
+    /// That of its last frame, if ReplicaHostOptions::admit_lineage has found it durable.
+    std::optional<uint64_t> durable_lineage;
     /// An upper bound on RpcClient::get_queued_bytes.
     size_t queued_bytes = 0;
   };
@@ -154,6 +156,7 @@ class PeerTransport {
   void open_frame(Peer& peer);
   void send_frame(Peer& peer);
   void handle_frame(const SharedBytes& frame);
+  bool admit_lineage(Peer& peer, uint64_t lineage, std::string_view address);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
   void observe_clock_sample(Peer& peer, const FrameHeader& header);

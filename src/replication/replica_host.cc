@@ -83,13 +83,14 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     handle_tick();
   }
 
-  void begin_verification(Task on_durable) override {
-    for (HostedReplica* replica : live_replicas_) replica->begin_verification();
+  void begin_verification(bool is_refuted, Task on_durable) override {
+    for (HostedReplica* replica : live_replicas_) replica->begin_verification(is_refuted);
     context_->run_when_durable(context_->clock->rewrite_ceiling(), std::move(on_durable));
   }
 
-  void set_verification_horizon(TabletId next_tablet_id) override {
-    verification_horizon_ = next_tablet_id;
+  void set_verification_horizon(TabletId horizon, TabletId refutation_horizon) override {
+    verification_horizon_ = horizon;
+    refutation_horizon_ = refutation_horizon;
   }
 
   void trust_replicas() override {
@@ -267,7 +268,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return add_replica(
         {.record = {.tablet_id = tablet_id,
                     .state = is_retired ? StoredState::kDropped : StoredState::kVacant,
-                    .hard_state = {.is_unverified = tablet_id < verification_horizon_}}});
+                    .hard_state = {.is_unverified = tablet_id < verification_horizon_,
+                                   .is_refuted = tablet_id < refutation_horizon_}}});
   }
 
   void create_checkpoint(TabletId tablet_id, CheckpointCallback on_done) {
@@ -307,8 +309,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
                                         {.kind = MessageKind::kCopyNeeded, .term = message.term});
     } else if (message.kind == MessageKind::kStateRequest &&
                !context_->retired_tablets.contains_id(tablet_id)) {
-      context_->transport->send_message(
-          sender, tablet_id, {.kind = MessageKind::kStateResponse, .round = message.round});
+      context_->transport->send_message(sender, tablet_id,
+                                        {.kind = MessageKind::kStateResponse,
+                                         .round = message.round,
+                                         .is_refuted = tablet_id < refutation_horizon_});
     }
   }
 
@@ -450,6 +454,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::set<std::string> unused_directory_names_;
   WalPosition first_record_position_;
   TabletId verification_horizon_;
+  TabletId refutation_horizon_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
   size_t unresponsive_tick_count_ = 0;

@@ -59,12 +59,14 @@ struct ReplicaStatus {
   /// The log holds a later configuration.
   bool has_pending_configuration = false;
   LogIndex last_index;
+  Term last_term;
   LogIndex commit_index;
   LogIndex applied_index;
   /// Empty unless is_leader.
   std::vector<MemberProgress> progress;
-  /// See RaftGroup::is_waiting.
+  /// See RaftGroup for these two.
   bool is_waiting = false;
+  bool awaits_down_member = false;
 };
 
 enum class ProposalClass : uint8_t {
@@ -171,6 +173,15 @@ struct PeerStatus {
   WalPosition wal_position;
   /// The direct link is broken, and a third server relays the frames.
   bool is_relayed = false;
+  bool is_disk_full = false;
+};
+
+/// See server/lineage.h.
+enum class LineageVerdict : uint8_t {
+  kOutdated,
+  /// Accepted, but a restart of this server would accept the previous lineage again.
+  kNotDurable,
+  kDurable,
 };
 
 struct ReplicaHostOptions {
@@ -186,6 +197,11 @@ struct ReplicaHostOptions {
   std::function<void(WalPosition)> on_wal_write;
   /// The same for each clock ceiling that is written outside the WAL. May be null.
   std::function<void(Timestamp)> on_ceiling_write;
+  /// Returns this server's lineage, which must not change once replication has started.
+  std::function<uint64_t()> get_lineage = [] { return 0; };
+  /// Judges the lineage in a peer's frame. `address` is empty unless the frame has it.
+  std::function<LineageVerdict(ServerId, uint64_t lineage, std::string_view address)>
+      admit_lineage = [](ServerId, uint64_t, std::string_view) { return LineageVerdict::kDurable; };
 
   /// A silent leader is replaced within this time, or twice that if it was overloaded just before.
   /// Pings are sent at a
@@ -237,10 +253,11 @@ class ReplicaHost {
   virtual void start_replication(Task on_joined = nullptr) = 0;
   /// Makes every replica unverified (see HardState), because the disk may be an old image. Call it
   /// just before start_replication. `on_durable` runs when the WAL has recorded that.
-  virtual void begin_verification(Task on_durable) = 0;
-  /// A replica that is new to the host starts unverified if its ID is below `next_tablet_id`, since
-  /// a newer state of the disk may have had it. The default is zero.
-  virtual void set_verification_horizon(TabletId next_tablet_id) = 0;
+  virtual void begin_verification(bool is_refuted, Task on_durable) = 0;
+  /// A replica that is new to the host starts unverified if its ID is below `horizon`, since a
+  /// newer state of the disk may have had it, and refuted too below `refutation_horizon`, which
+  /// must not be higher. The defaults are zero.
+  virtual void set_verification_horizon(TabletId horizon, TabletId refutation_horizon) = 0;
   /// Lets the waiting replicas vote without proof, which can lose acknowledged writes.
   virtual void trust_replicas() = 0;
   /// Stops campaigning and transfers every leadership, for a graceful shutdown. `on_done` runs when

@@ -9,9 +9,9 @@ constexpr uint64_t kTicksPerStateRefresh = 10 * kTicksPerStateRequest;
 
 }  // namespace
 
-void HostedReplica::begin_verification() {
+void HostedReplica::begin_verification(bool is_refuted) {
   if (get_state() == ReplicaState::kDropped) return;
-  group_.begin_verification();
+  group_.begin_verification(is_refuted);
   if (group_.is_unverified()) persist_state();
 }
 

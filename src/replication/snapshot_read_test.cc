@@ -122,7 +122,7 @@ TEST_F(SnapshotRead, a_voter_abstains_below_its_vote_floor) {
   follower_.machine->kill_process();
   ASSERT_TRUE(cluster_.write_value(kTabletId));
   check_ok(cluster_.start_host(follower_));
-  follower_.host->begin_verification([] {});
+  follower_.host->begin_verification(/*is_refuted=*/false, [] {});
   // The leader sends no entries to a full server.
   follower_.host->set_storage_full(true);
   const auto get_voter_count = [&] {

@@ -8,8 +8,9 @@ namespace {
 
 enum class RecordKind : uint8_t { kEntry = 1, kReplica, kClockCeiling };
 
-/// Holds HardState::is_unverified in the byte of a replica record's StoredState.
+/// These hold the flags of HardState in the byte of a replica record's StoredState.
 constexpr uint8_t kUnverifiedFlag = 0x80;
+constexpr uint8_t kRefutedFlag = 0x40;
 
 void write_entry_id(ByteWriter& writer, EntryId id) {
   writer.write_varint(id.term.value);
@@ -31,8 +32,9 @@ ReplicaRecord read_replica_record(ByteReader& reader) {
   ReplicaRecord record;
   record.tablet_id = {reader.read_varint()};
   const auto state_byte = reader.read_fixed<uint8_t>();
-  record.state = static_cast<StoredState>(state_byte & ~kUnverifiedFlag);
+  record.state = static_cast<StoredState>(state_byte & ~(kUnverifiedFlag | kRefutedFlag));
   record.hard_state.is_unverified = (state_byte & kUnverifiedFlag) != 0;
+  record.hard_state.is_refuted = (state_byte & kRefutedFlag) != 0;
   record.directory_id = reader.read_fixed<DirectoryId>();
   record.hard_state.term = {reader.read_varint()};
   record.hard_state.voted_for = reader.read_fixed<ServerId>();
@@ -45,6 +47,10 @@ ReplicaRecord read_replica_record(ByteReader& reader) {
     Result<Configuration> configuration = decode_configuration(reader.read_string());
     if (!configuration) reader.mark_failed();
     record.configuration = std::move(configuration).value_or(Configuration{});
+    if (!reader.is_at_end()) {
+      record.term_sum = reader.read_varint();
+      record.hard_state.committed_configuration_index = {reader.read_varint()};
+    }
   }
   return record;
 }
@@ -71,7 +77,8 @@ std::string encode_replica_record(const ReplicaRecord& record) {
   writer.write_fixed(RecordKind::kReplica);
   writer.write_varint(record.tablet_id.value);
   writer.write_fixed(static_cast<uint8_t>(std::to_underlying(record.state) |
-                                          record.hard_state.is_unverified * kUnverifiedFlag));
+                                          record.hard_state.is_unverified * kUnverifiedFlag |
+                                          record.hard_state.is_refuted * kRefutedFlag));
   writer.write_fixed(record.directory_id);
   writer.write_varint(record.hard_state.term.value);
   writer.write_fixed(record.hard_state.voted_for);
@@ -80,6 +87,10 @@ std::string encode_replica_record(const ReplicaRecord& record) {
   writer.write_varint(record.last_index.value);
   if (record.state == StoredState::kPresent) {
     writer.write_string(encode_configuration(record.configuration));
+    if (record.term_sum) {
+      writer.write_varint(*record.term_sum);
+      writer.write_varint(record.hard_state.committed_configuration_index.value);
+    }
   }
   return bytes;
 }
@@ -129,6 +140,16 @@ void WalReplay::ReplicaHistory::keep_entries(LogIndex first_index, LogIndex last
   entries.remove_prefix(count_below(first_index));
 }
 
+bool WalReplay::ReplicaHistory::matches_record(const ReplicaRecord& record) const {
+  const std::span<const StoredEntry> stored = entries.get_span();
+  if (record.base.index + stored.size() != record.last_index) return false;
+  // An older spill file may have the entries that those of a missing one had overwritten.
+  return stored.empty() || !record.term_sum ||
+         *record.term_sum == stored.back().cumulative_term_sum -
+                                 stored.front().cumulative_term_sum +
+                                 stored.front().entry.term.value;
+}
+
 Result<void> WalReplay::replay_record(WalPosition position, std::string_view contents) {
   ByteReader reader(contents);
   switch (reader.read_fixed<RecordKind>()) {
@@ -140,13 +161,19 @@ Result<void> WalReplay::replay_record(WalPosition position, std::string_view con
       }
       if (!is_entry_valid(entry)) reader.mark_failed();
       history.keep_entries({}, entry.index - 1);
-      history.entries.push_back({std::move(entry), position});
+      // The files of overwritten entries may have been released.
+      history.has_recorded_entries |= entry.index <= history.replica.record.last_index;
+      const std::span<const StoredEntry> stored = history.entries.get_span();
+      const uint64_t term_sum =
+          entry.term.value + (stored.empty() ? 0 : stored.back().cumulative_term_sum);
+      history.entries.push_back({std::move(entry), position, term_sum});
       break;
     }
     case RecordKind::kReplica: {
       ReplicaRecord record = read_replica_record(reader);
       ReplicaHistory& history = histories_[record.tablet_id];
       history.keep_entries(record.base.index + 1, record.last_index);
+      history.has_recorded_entries = history.matches_record(record);
       history.replica.record = std::move(record);
       history.replica.record_position = position;
       break;
@@ -184,9 +211,8 @@ Result<std::vector<RecoveredReplica>> WalReplay::finish_replay() {
       log.evict_through(stored.entry.index);
       replica.entry_positions.push_back(stored.position);
     }
-    if (!replica.record_position ||
-        replica.entry_positions.get_size() != history.entries.get_size() ||
-        (history.entries.is_empty() && replica.record.last_index != log.get_last_index())) {
+    if (!history.has_recorded_entries ||
+        replica.entry_positions.get_size() != history.entries.get_size()) {
       return make_error(ErrorCode::kCorruption,
                         "WAL lacks records of tablet_id={}: has_replica_record={} next_index={}",
                         tablet_id, replica.record_position.has_value(), log.get_last_index() + 1);

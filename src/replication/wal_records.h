@@ -38,6 +38,8 @@ struct ReplicaRecord {
   LogIndex last_index;
   /// In effect at `base`. Has no members unless the state is kPresent.
   Configuration configuration;
+  /// RaftLog::sum_terms. Absent in the records of releases before 0.4.0.
+  std::optional<uint64_t> term_sum;
 };
 
 std::string encode_replica_record(const ReplicaRecord& record);
@@ -71,13 +73,18 @@ class WalReplay {
     /// Only a configuration keeps its payload.
     LogEntry entry;
     WalPosition position;
+    /// The entry's term plus this field of the preceding entry.
+    uint64_t cumulative_term_sum = 0;
   };
   struct ReplicaHistory {
     RecoveredReplica replica;
     /// Ascending. Released files leave gaps, next to entries that a later record discards.
     SlidingVector<StoredEntry> entries;
+    /// The latest replica record found the entries that it describes, or some are overwritten.
+    bool has_recorded_entries = false;
 
     void keep_entries(LogIndex first_index, LogIndex last_index);
+    bool matches_record(const ReplicaRecord& record) const;
   };
 
   std::map<TabletId, ReplicaHistory> histories_;

@@ -54,7 +54,8 @@ class ClusterMemberImpl final : public ClusterMember {
   void present_claim() {
     claim_ = core_->make_claim();
     registration_ = Registration::kPending;
-    poll_.emplace(environment_, claim_, core_->list_peer_addresses(), [this] { evaluate_claim(); });
+    poll_.emplace(environment_, claim_, core_->list_witness_addresses(),
+                  [this] { evaluate_claim(); });
     send_registration();
   }
 
@@ -84,6 +85,7 @@ class ClusterMemberImpl final : public ClusterMember {
       return handle_outdated_disk("a Raft peer has reported a later position to the masters");
     }
     registration_ = Registration::kAccepted;
+    heartbeater_->get_fence_file().raise_fence(response->gateway_fence());
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
     if (poll_) return evaluate_claim();
@@ -107,13 +109,12 @@ class ClusterMemberImpl final : public ClusterMember {
   void evaluate_claim() {
     if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
+    if (registration_ == Registration::kAccepted) return start_service();
+    if (heartbeater_->get_fence_file().get_durable_fence() == 0) return;
     // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
     const size_t required_count =
-        core_->get_verifier().is_disk_contradicted() ? poll_->get_witness_count() : 0;
-    if (registration_ == Registration::kAccepted ||
-        poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) {
-      start_service();
-    }
+        core_->get_verifier().is_disk_contradicted() ? core_->list_peer_addresses().size() : 0;
+    if (poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) start_service();
   }
 
   void handle_outdated_disk(std::string_view verdict) {
@@ -138,9 +139,10 @@ class ClusterMemberImpl final : public ClusterMember {
       return environment_.abort_process(saved.error());
     }
     service_.start_service(core_->get_rpc_server(), core_->get_host());
-    if (const auto started = core_->start_replication([this] { finish_start(); }); !started) {
-      environment_.abort_process(started.error());
-    }
+    const Result<void> started = core_->start_replication(
+        [this] { finish_start(); },
+        [this] { handle_outdated_disk("a Raft peer has run with another copy of this disk"); });
+    if (!started) environment_.abort_process(started.error());
   }
 
   void start_heartbeats() {

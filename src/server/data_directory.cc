@@ -1,10 +1,15 @@
 #include "server/data_directory.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "io/rpc.h"
 
 #include "io/reserved_metadata_file.h"
+#include "replication/wal_records.h"
+#include "server/server.h"
 
 namespace nyala {
 namespace {
@@ -85,10 +90,34 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
   } else if (stored.error().code != ErrorCode::kNotFound) {
     return add_context(stored.error(), "open data directory");
   }
-  is_identity_new_ = true;
+  // The catalog may be the only one. If other masters exist, they refuse the claim.
+  ServerId server_id;
+  if (role == pb::ServerIdentity::ROLE_MASTER) {
+    ASSIGN_OR_RETURN(server_id, find_catalog_owner());
+  }
+  is_identity_new_ = !server_id;
   identity_.set_role(role);
-  identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
+  identity_.set_server_id(server_id ? server_id.value
+                                    : draw_nonzero_id(environment_->get_random()));
   return {};
+}
+
+Result<ServerId> DataDirectory::find_catalog_owner() const {
+  FileSystem& file_system = environment_->get_file_system();
+  ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path_, {}));
+  ServerId server_id;
+  if (paths.size() != 1 ||
+      !absl::SimpleHexAtoi(paths[0].substr(paths[0].rfind('-') + 1), &server_id.value)) {
+    return ServerId{};
+  }
+  const auto names = file_system.list_directory(paths[0] + "/replicas");
+  if (!names && names.error().code == ErrorCode::kNotFound) return ServerId{};
+  RETURN_IF_ERROR(names);
+  const auto is_catalog = [](const std::string& name) {
+    const auto ids = parse_directory_name(name);
+    return ids && ids->first == kCatalogTabletId;
+  };
+  return std::ranges::any_of(*names, is_catalog) ? server_id : ServerId{};
 }
 
 std::string DataDirectory::get_replicas_path() const {
@@ -108,10 +137,9 @@ Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
   return save_identity();
 }
 
-Result<void> DataDirectory::save_verification_state(uint64_t boot_token,
-                                                    TabletId verification_horizon) {
-  identity_.set_boot_token(boot_token);
-  identity_.set_verification_horizon(verification_horizon.value);
+Result<void> DataDirectory::update_identity(
+    const std::function<void(pb::ServerIdentity&)>& update) {
+  update(identity_);
   return save_identity();
 }
 
@@ -120,6 +148,10 @@ Result<void> DataDirectory::replace_identity() {
   identity_.set_predecessor_id(identity_.server_id());
   identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
   identity_.set_incarnation(0);
+  identity_.clear_verification_horizon();
+  identity_.clear_refutation_horizon();
+  identity_.clear_is_refuted();
+  identity_.clear_lineage();
   has_suspect_data_ = true;
   return begin_incarnation();
 }

@@ -8,6 +8,7 @@
 // identity that was given up, and is never read.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "io/environment.h"
@@ -19,8 +20,9 @@ namespace nyala {
 class DataDirectory {
  public:
   /// Creates and locks `path`, and begins an incarnation. An absent or damaged identity is replaced
-  /// by a new one. Errors: kAlreadyExists if another process uses `path`, kUnsupported for a newer
-  /// format, kInvalidArgument for the directory of another role.
+  /// by a new one, but a master keeps the ID of its only replicas directory. Errors: kAlreadyExists
+  /// if another process uses `path`, kUnsupported for a newer format, kInvalidArgument for the
+  /// directory of another role.
   static Result<DataDirectory> open_directory(Environment& environment, std::string path,
                                               pb::ServerIdentity::Role role);
 
@@ -32,7 +34,9 @@ class DataDirectory {
   Result<void> accept_incarnation(ClusterId cluster_id);
   /// True if this process has drawn the server ID, so that no other state of the disk exists.
   bool is_identity_new() const { return is_identity_new_; }
-  Result<void> save_verification_state(uint64_t boot_token, TabletId verification_horizon);
+  bool has_suspect_data() const { return has_suspect_data_; }
+  /// For the fields that DiskVerifier maintains.
+  Result<void> update_identity(const std::function<void(pb::ServerIdentity&)>& update);
   /// Takes a new server ID in the same cluster, which makes the current replicas suspect data.
   Result<void> replace_identity();
   /// Removes the suspect data on the executor.
@@ -43,6 +47,8 @@ class DataDirectory {
       : environment_(&environment), path_(std::move(path)) {}
 
   Result<void> load_identity(pb::ServerIdentity::Role role);
+  /// Returns the ID of the replicas directory if there is only one and it has a catalog, or 0.
+  Result<ServerId> find_catalog_owner() const;
   Result<void> begin_incarnation();
   Result<void> save_identity() const;
 

@@ -3,7 +3,10 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
+
+#include "server/lineage.h"
 
 namespace nyala {
 namespace {
@@ -24,7 +27,17 @@ DiskVerifier::DiskVerifier(Environment& environment, DataDirectory& directory, R
       host_(host),
       boot_record_(std::move(boot_record)) {}
 
+Result<void> DiskVerifier::save_refutation() {
+  if (host_.get_wal_position().value >= boot_record_->wal_position) return {};
+  spdlog::error("the disk has lost writes since this machine's boot: wal_position={} expected={}",
+                host_.get_wal_position(), boot_record_->wal_position.load());
+  return directory_.update_identity(
+      [](pb::ServerIdentity& stored) { stored.set_is_refuted(true); });
+}
+
 bool DiskVerifier::is_disk_current() const {
+  if (directory_.is_identity_new()) return true;
+  if (directory_.get_identity().is_refuted()) return false;
   const uint64_t token = directory_.get_identity().boot_token();
   return token != 0 && (token == boot_record_->token || token == boot_record_->previous_token) &&
          host_.get_wal_position().value >= boot_record_->wal_position;
@@ -32,26 +45,29 @@ bool DiskVerifier::is_disk_current() const {
 
 Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   const pb::ServerIdentity& identity = directory_.get_identity();
-  const bool is_new = directory_.is_identity_new();
-  const bool is_current = is_new || is_disk_current();
-  const TabletId horizon = is_new       ? TabletId{}
-                           : is_current ? TabletId{identity.verification_horizon()}
-                                        : kUnknownHorizon;
+  const bool is_current = is_disk_current();
   // Each process has its own token, because an image with an unacknowledged tail can reach the
   // position of a later process with other contents. Both are valid while the identity changes.
   const uint64_t token = environment_.get_random().draw_uint64() | 1;
   boot_record_->previous_token = is_current ? identity.boot_token() : 0;
   boot_record_->token = is_current ? token : 0;
   record_wal_position(host_.get_wal_position());
-  RETURN_IF_ERROR(directory_.save_verification_state(token, horizon));
+  RETURN_IF_ERROR(directory_.update_identity([&](pb::ServerIdentity& stored) {
+    stored.set_boot_token(token);
+    if (is_current) return;
+    stored.set_lineage(make_next_lineage(stored.lineage(), token));
+    stored.set_verification_horizon(kUnknownHorizon.value);
+    if (stored.is_refuted()) stored.set_refutation_horizon(kUnknownHorizon.value);
+  }));
   boot_record_->previous_token = 0;
 
   // On a full disk the ceiling advances while the WAL position does not, so an image can lack it.
   host_.observe_server_timestamp({boot_record_->clock_ceiling});
-  host_.set_verification_horizon(horizon);
+  apply_horizons();
   if (!is_current) {
     spdlog::info("no boot record shows that the disk is current: asking the other voters");
-    host_.begin_verification([this, token] { boot_record_->token = token; });
+    host_.begin_verification(identity.is_refuted(),
+                             [this, token] { handle_durable_verification_start(token); });
   }
   rpc_server.register_handler(kTrustDiskMethod.id, kTrustDiskMethod.required_role,
                               std::bind_front(&DiskVerifier::handle_trust_request, this));
@@ -59,17 +75,33 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   return {};
 }
 
+void DiskVerifier::handle_durable_verification_start(uint64_t token) {
+  boot_record_->token = token;
+  if (!directory_.get_identity().is_refuted()) return;
+  // After a failure, the next start refutes the replicas again.
+  const Result<void> saved =
+      directory_.update_identity([](pb::ServerIdentity& stored) { stored.clear_is_refuted(); });
+  if (!saved) spdlog::warn("cannot save the identity: {}", saved.error());
+}
+
+void DiskVerifier::apply_horizons() {
+  const pb::ServerIdentity& identity = directory_.get_identity();
+  host_.set_verification_horizon({identity.verification_horizon()},
+                                 {identity.refutation_horizon()});
+}
+
 bool DiskVerifier::has_finished() {
   return has_finished_ = has_finished_ || list_waiting_tablets().empty();
 }
 
 void DiskVerifier::lower_horizon(TabletId next_tablet_id) {
-  const pb::ServerIdentity& identity = directory_.get_identity();
-  if (next_tablet_id.value >= identity.verification_horizon()) return;
-  host_.set_verification_horizon(next_tablet_id);
+  if (next_tablet_id.value >= directory_.get_identity().verification_horizon()) return;
   // The higher horizon that a failure leaves on the disk is safe.
-  const Result<void> saved =
-      directory_.save_verification_state(identity.boot_token(), next_tablet_id);
+  const Result<void> saved = directory_.update_identity([&](pb::ServerIdentity& stored) {
+    stored.set_verification_horizon(next_tablet_id.value);
+    stored.set_refutation_horizon(std::min(stored.refutation_horizon(), next_tablet_id.value));
+  });
+  apply_horizons();
   if (!saved) spdlog::warn("cannot save the verification horizon: {}", saved.error());
 }
 
@@ -85,12 +117,15 @@ void DiskVerifier::handle_trust_request(const SharedBytes& request_bytes, RpcRes
   const auto request = parse_message<pb::TrustDiskRequest>(request_bytes.get_view());
   if (!request) return responder.send_error(request.error());
   const std::vector<uint64_t> tablet_ids = list_waiting_tablets();
+  pb::TrustDiskResponse response;
+  response.set_awaits_only_down_servers(std::ranges::all_of(
+      host_.get_replica_statuses(),
+      [](const ReplicaStatus& status) { return !status.is_waiting || status.awaits_down_member; }));
   if (request->accepts_data_loss() && !tablet_ids.empty()) {
     spdlog::warn("the operator trusts the disk: waiting_replica_count={}", tablet_ids.size());
     lower_horizon({});
     host_.trust_replicas();
   }
-  pb::TrustDiskResponse response;
   response.mutable_tablet_ids()->Add(tablet_ids.begin(), tablet_ids.end());
   responder.send_response(response.SerializeAsString());
 }

@@ -2,7 +2,8 @@
 //
 // The machine's boot record follows the durable WAL position ahead of every vote and
 // acknowledgement. A disk that reaches that position is current. On any other disk, each replica
-// waits for the other voters of its group (raft/raft_verification.cc).
+// waits for the other voters of its group (raft/raft_verification.cc). A disk below that position
+// is refuted: it is known to have lost writes, so refuted voters are no proof for each other.
 #pragma once
 
 #include <memory>
@@ -23,6 +24,12 @@ class DiskVerifier {
   DiskVerifier(Environment& environment, DataDirectory& directory, ReplicaHost& host,
                std::shared_ptr<BootRecord> boot_record);
 
+  /// Saves in the identity that the disk is refuted, if it is, before a reboot or this process can
+  /// erase the evidence. Requires that the host is passive. Blocks.
+  Result<void> save_refutation();
+  /// True if the identity is new, or the boot record shows that the disk is current. Requires that
+  /// the host is passive.
+  bool is_disk_current() const;
   /// True if the server has run in this boot with a later or another state of the disk. Requires
   /// that the host is passive.
   bool is_disk_contradicted() const { return boot_record_->token != 0 && !is_disk_current(); }
@@ -38,7 +45,8 @@ class DiskVerifier {
   void lower_horizon(TabletId next_tablet_id);
 
  private:
-  bool is_disk_current() const;
+  void apply_horizons();
+  void handle_durable_verification_start(uint64_t token);
   std::vector<uint64_t> list_waiting_tablets() const;
   void handle_trust_request(const SharedBytes& request_bytes, RpcResponder responder);
   void schedule_warning(Duration delay);

@@ -20,6 +20,9 @@ FenceFile::FenceFile(Environment& environment, RpcServer& rpc_server, std::strin
   if (!contents && is_resource_error(contents.error())) {
     environment.abort_process(add_context(contents.error(), "read the gateway fence").error());
   }
+  if (!contents && contents.error().code != ErrorCode::kNotFound) {
+    spdlog::error("the gateway fence is lost until a master sends it: {}", contents.error());
+  }
   if (uint64_t fence = 0; contents && absl::SimpleAtoi(*contents, &fence)) durable_fence_ = fence;
   rpc_server_.raise_fence(durable_fence_);
 }

@@ -10,20 +10,20 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class FenceFile {
  public:
-  /// Raises the fence of `rpc_server` to the one stored at `path`, blocking. Without an intact
-  /// file, the server learns it again from its peers or the masters.
+  /// Raises the fence of `rpc_server` to the one stored at `path`, blocking.
   FenceFile(Environment& environment, RpcServer& rpc_server, std::string path);
 
   /// Raises the server's fence at once, and saves it in the background.
   void raise_fence(uint64_t fence);
+  /// 0 without an intact file. The server may then have forgotten a fence that the masters count
+  /// on, so it must not vote before they have sent it again.
   uint64_t get_durable_fence() const { return durable_fence_; }
 
  private:
   Environment& environment_;
   RpcServer& rpc_server_;
   const std::string path_;
-  /// No gateway has a generation below 1.
-  uint64_t durable_fence_ = 1;
+  uint64_t durable_fence_ = 0;
   bool is_saving_ = false;
 };
 

@@ -26,6 +26,7 @@ class Heartbeater {
   void report_tablet(TabletId tablet_id);
   /// Reports that the replica is durably dropped.
   void report_dropped_tablet(TabletId tablet_id);
+  FenceFile& get_fence_file() { return fence_file_; }
 
  private:
   void schedule_heartbeat(Duration delay);

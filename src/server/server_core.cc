@@ -42,9 +42,17 @@ ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDire
       rpc_server_(environment),
       witness_(
           environment, rpc_server_, directory_.get_path() + "/witness",
-          {.get_cluster_id = [this] { return get_cluster_id(); },
+          {.get_identity = std::bind_front(&DataDirectory::get_identity, &directory_),
+           .has_data =
+               [this] {
+                 return directory_.has_suspect_data() || !host_->get_replica_statuses().empty();
+               },
            .get_peers = [this] { return host_ ? host_->get_peers() : std::vector<PeerStatus>(); },
-           .count_led_masters = std::bind_front(&ServerCore::count_led_masters, this)}) {}
+           .count_led_masters = std::bind_front(&ServerCore::count_led_masters, this),
+           .on_lineage_refusal =
+               [this] {
+                 if (on_superseded_) on_superseded_();
+               }}) {}
 
 size_t ServerCore::count_led_masters() const {
   const auto status = host_ ? host_->get_replica_status(kCatalogTabletId) : std::nullopt;
@@ -62,16 +70,19 @@ Result<void> ServerCore::open_host() {
     verifier_->record_wal_position(position);
   };
   host_options.on_ceiling_write = [this](Timestamp ceiling) { verifier_->record_ceiling(ceiling); };
+  host_options.get_lineage = [this] { return directory_.get_identity().lineage(); };
+  host_options.admit_lineage = std::bind_front(&Witness::admit_lineage, &witness_);
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
   ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id()));
   host_ = std::move(host);
   host_->set_relay_addresses(relay_addresses_);
   verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));
-  return {};
+  return verifier_->save_refutation();
 }
 
-Result<void> ServerCore::start_replication(Task on_joined) {
+Result<void> ServerCore::start_replication(Task on_joined, std::function<void()> on_superseded) {
+  on_superseded_ = std::move(on_superseded);
   RETURN_IF_ERROR(verifier_->start_verification(rpc_server_));
   host_->start_replication(std::move(on_joined));
   return {};
@@ -92,6 +103,7 @@ pb::CheckClaimRequest ServerCore::make_claim() const {
   claim.set_server_id(identity.server_id());
   claim.set_incarnation(identity.incarnation());
   claim.set_token(identity.token());
+  claim.set_lineage(identity.lineage());
   claim.set_wal_position(host_->get_wal_position().value);
   return request;
 }
@@ -106,6 +118,20 @@ std::vector<Address> ServerCore::list_peer_addresses() const {
   for (const PeerStatus& peer : host_->get_peers()) addresses.insert(peer.address);
   addresses.erase(options_.get_advertised_address());
   return {addresses.begin(), addresses.end()};
+}
+
+std::vector<Address> ServerCore::list_witness_addresses() const {
+  std::vector<Address> addresses = list_peer_addresses();
+  // The copy of a server without peers may belong to a copy of its whole cluster.
+  if (addresses.empty()) return addresses;
+  for (const ReplicaStatus& status : host_->get_replica_statuses()) {
+    const Member* member = status.configuration.find_member(get_server_id());
+    if (member != nullptr && member->address != options_.get_advertised_address() &&
+        !std::ranges::contains(addresses, member->address)) {
+      addresses.push_back(member->address);
+    }
+  }
+  return addresses;
 }
 
 }  // namespace nyala

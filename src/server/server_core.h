@@ -34,10 +34,14 @@ class ServerCore {
   DiskVerifier& get_verifier() { return *verifier_; }
 
   /// Starts the host. Its replicas wait unless the disk is known to be current. Blocks.
-  Result<void> start_replication(Task on_joined);
+  /// `on_superseded` runs if a peer then shows that another copy of the disk has taken its place.
+  Result<void> start_replication(Task on_joined, std::function<void()> on_superseded);
   pb::CheckClaimRequest make_claim() const;
   /// Returns the distinct addresses of the other members of this server's Raft groups.
   std::vector<Address> list_peer_addresses() const;
+  /// Returns those, and the other addresses at which its groups list this server. The server from
+  /// which the disk was copied may be running there.
+  std::vector<Address> list_witness_addresses() const;
   /// Names servers that relay for this one, and to which it relays, although they are no peers.
   void set_relay_addresses(std::vector<Address> addresses);
   /// Continues with a new identity and an empty host. Requires that the host is passive.
@@ -55,6 +59,7 @@ class ServerCore {
   DataDirectory directory_;
   StateMachineFactory& factory_;
   std::vector<Address> relay_addresses_;
+  std::function<void()> on_superseded_;
   RpcServer rpc_server_;
   std::unique_ptr<ReplicaHost> host_;
   Witness witness_;

@@ -6,6 +6,7 @@
 
 #include "io/reserved_metadata_file.h"
 #include "io/resource_errors.h"
+#include "server/lineage.h"
 
 namespace nyala {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr RpcMethod kCheckClaimMethod{251};
+/// A one-way pb::IncarnationClaim with the recipient's ID and its refused lineage.
+constexpr RpcMethod kRefuseLineageMethod{253};
 constexpr uint32_t kWitnessFormatVersion = 1;
 constexpr Duration kSaveInterval = 2s;
 constexpr Duration kGracePeriod = 1s;
@@ -23,12 +26,16 @@ constexpr Duration kRetryDelay = 20ms;
 
 bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim) {
   return claim.wal_position() < known.wal_position() || claim.incarnation() < known.incarnation() ||
-         (claim.incarnation() == known.incarnation() && claim.token() != known.token());
+         (claim.incarnation() == known.incarnation() && claim.token() != known.token()) ||
+         is_lineage_outdated(known.lineage(), claim.lineage());
 }
 
 Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string path,
                  Callbacks callbacks)
-    : environment_(environment), path_(std::move(path)), callbacks_(std::move(callbacks)) {
+    : environment_(environment),
+      path_(std::move(path)),
+      callbacks_(std::move(callbacks)),
+      rpc_client_(environment) {
   const Result<pb::WitnessState> state =
       read_reserved_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
           .and_then(parse_message<pb::WitnessState>);
@@ -36,6 +43,7 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     for (const pb::IncarnationClaim& claim : state->claims()) {
       claims_[ServerId{claim.server_id()}] = claim;
     }
+    record_durable_lineages(*state);
     catalog_version_ = state->catalog_version();
     master_positions_ = state->master_positions();
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
@@ -47,7 +55,48 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
   }
   rpc_server.register_handler(kCheckClaimMethod, PeerRole::kServer,
                               std::bind_front(&Witness::handle_claim, this));
-  environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
+  rpc_server.register_handler(kRefuseLineageMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_lineage_refusal, this));
+  // The first save creates the reserve file, without which a full disk could store no lineage.
+  is_dirty_ = !state;
+  environment_.get_loop().start_timer(state ? kSaveInterval : Duration(),
+                                      [this] { run_periodic_save(); });
+}
+
+LineageVerdict Witness::admit_lineage(ServerId server_id, uint64_t lineage,
+                                      std::string_view address) {
+  pb::IncarnationClaim& known = claims_[server_id];
+  known.set_server_id(server_id.value);
+  if (is_lineage_outdated(known.lineage(), lineage)) {
+    if (!address.empty()) {
+      pb::IncarnationClaim refused = known;
+      refused.set_lineage(lineage);
+      rpc_client_.send_message(Address(address), kRefuseLineageMethod, refused.SerializeAsString());
+    }
+    return LineageVerdict::kOutdated;
+  }
+  if (durable_lineages_[server_id] == lineage) return LineageVerdict::kDurable;
+  if (known.lineage() != lineage) {
+    known.set_lineage(lineage);
+    is_dirty_ = true;
+    start_save();
+  }
+  return LineageVerdict::kNotDurable;
+}
+
+void Witness::handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const {
+  const auto claim = parse_message<pb::IncarnationClaim>(claim_bytes.get_view());
+  const pb::ServerIdentity& identity = callbacks_.get_identity();
+  if (claim && claim->server_id() == identity.server_id() &&
+      claim->lineage() == identity.lineage() && identity.is_incarnation_accepted()) {
+    callbacks_.on_lineage_refusal();
+  }
+}
+
+void Witness::record_durable_lineages(const pb::WitnessState& state) {
+  for (const pb::IncarnationClaim& claim : state.claims()) {
+    durable_lineages_[ServerId{claim.server_id()}] = claim.lineage();
+  }
 }
 
 void Witness::observe_catalog_version(uint64_t catalog_version) {
@@ -81,8 +130,13 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   collect_peer_positions();
   pb::IncarnationClaim& known = claims_[ServerId{request->claim().server_id()}];
   pb::CheckClaimResponse response;
-  response.set_cluster_id(callbacks_.get_cluster_id().value);
-  response.set_is_disk_outdated(is_claim_outdated(known, request->claim()));
+  const pb::ServerIdentity& identity = callbacks_.get_identity();
+  response.set_cluster_id(identity.cluster_id());
+  response.set_has_started(identity.is_incarnation_accepted());
+  response.set_has_data(identity.cluster_id() != 0 || callbacks_.has_data());
+  const bool is_own_copy =
+      response.has_started() && request->claim().server_id() == identity.server_id();
+  response.set_is_disk_outdated(is_own_copy || is_claim_outdated(known, request->claim()));
   if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
   response.set_master_count(callbacks_.count_led_masters());
   known = request->claim();
@@ -121,15 +175,22 @@ void Witness::start_save() {
   state.set_catalog_version(catalog_version_);
   *state.mutable_master_positions() = master_positions_;
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
-  auto finish_save = [this, responses =
-                                std::exchange(pending_responses_, {})](const Result<void>& saved) {
-    is_saving_ = false;
-    is_dirty_ |= !saved;
-    for (const auto& [responder, response] : responses) {
-      saved ? responder.send_response(response) : responder.send_error(saved.error());
-    }
-    if (!pending_responses_.empty()) start_save();
-  };
+  auto finish_save =
+      [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
+        if (saved) record_durable_lineages(state);
+        is_saving_ = false;
+        is_dirty_ |= !saved;
+        for (const auto& [responder, response] : responses) {
+          saved ? responder.send_response(response) : responder.send_error(saved.error());
+        }
+        const auto has_unsaved_lineage = [&](const auto& entry) {
+          return entry.second.lineage() != durable_lineages_[entry.first];
+        };
+        if (!pending_responses_.empty() ||
+            (saved && std::ranges::any_of(claims_, has_unsaved_lineage))) {
+          start_save();
+        }
+      };
   environment_.get_executor().submit_task(
       TaskPriority::kLongScan,
       [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
@@ -189,6 +250,8 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
     is_disk_outdated_ = true;
   } else {
     ++acceptance_count_;
+    has_started_witness_ |= response->has_started();
+    has_witness_with_data_ |= response->has_data();
     master_count_ = std::max<size_t>(master_count_, response->master_count());
     if (cluster_id) cluster_id_ = cluster_id;
   }

@@ -27,10 +27,14 @@ bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationC
 class Witness {
  public:
   struct Callbacks {
-    std::function<ClusterId()> get_cluster_id;
+    std::function<const pb::ServerIdentity&()> get_identity;
+    /// See pb::CheckClaimResponse.
+    std::function<bool()> has_data;
     std::function<std::vector<PeerStatus>()> get_peers;
     /// Returns 0 unless this server leads the masters.
     std::function<size_t()> count_led_masters;
+    /// Runs when a peer refuses the frames of this server, because it knows a later lineage.
+    std::function<void()> on_lineage_refusal;
   };
 
   /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
@@ -38,6 +42,9 @@ class Witness {
 
   /// Returns the highest position of a peer as of the last save, or 0.
   uint64_t get_wal_position(ServerId server_id) const;
+
+  /// Implements ReplicaHostOptions::admit_lineage, and tells an outdated peer at `address`.
+  LineageVerdict admit_lineage(ServerId server_id, uint64_t lineage, std::string_view address);
 
   /// The highest catalog version seen, by which a master detects that its catalog is outdated.
   uint64_t get_catalog_version() const { return catalog_version_; }
@@ -51,6 +58,8 @@ class Witness {
 
  private:
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
+  void handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const;
+  void record_durable_lineages(const pb::WitnessState& state);
   void collect_peer_positions();
   void run_periodic_save();
   void start_save();
@@ -58,7 +67,9 @@ class Witness {
   Environment& environment_;
   const std::string path_;
   const Callbacks callbacks_;
+  RpcClient rpc_client_;
   std::map<ServerId, pb::IncarnationClaim> claims_;
+  std::map<ServerId, uint64_t> durable_lineages_;
   uint64_t catalog_version_ = 0;
   std::vector<Address> master_addresses_;
   ClaimList master_positions_;
@@ -85,6 +96,9 @@ class WitnessPoll {
   size_t get_master_count() const { return master_count_; }
   /// The cluster of an accepting witness, or 0 if none of them has joined one.
   ClusterId get_cluster_id() const { return cluster_id_; }
+  /// These two are true if an accepting witness has set the field of pb::CheckClaimResponse.
+  bool has_started_witness() const { return has_started_witness_; }
+  bool has_witness_with_data() const { return has_witness_with_data_; }
   /// True once every witness has answered or the grace period has ended. A single witness may be
   /// the only one that saw a lost acknowledgement, so a quorum is not a reason to stop earlier.
   bool has_waited_for_all() const;
@@ -104,6 +118,8 @@ class WitnessPoll {
   TimerId grace_timer_;
   TimerId progress_timer_;
   bool is_disk_outdated_ = false;
+  bool has_started_witness_ = false;
+  bool has_witness_with_data_ = false;
   size_t acceptance_count_ = 0;
   size_t foreign_count_ = 0;
   size_t master_count_ = 0;

@@ -58,8 +58,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 
 ServerOptions SimulatedCluster::make_server_options(const std::string& host_name) {
   const auto open_boot_record = [this, host_name](ServerId server_id) {
-    auto& record =
-        boot_records_[{server_id, simulation_->get_machine(host_name).get_reboot_count()}];
+    auto& record = boot_records_[{server_id, host_name,
+                                  simulation_->get_machine(host_name).get_reboot_count()}];
     if (!record) record = std::make_shared<BootRecord>();
     return record;
   };
@@ -90,6 +90,13 @@ size_t SimulatedCluster::trust_disk(Environment& environment, const SimulatedNod
   const auto response = MasterClient(environment, {node.get_address()})
                             .run_call(kTrustDiskMethod, request, std::chrono::seconds(1));
   return response ? response->tablet_ids_size() : 0;
+}
+
+bool SimulatedCluster::awaits_only_down_servers(Environment& environment,
+                                                const SimulatedNode& node) {
+  const auto response = MasterClient(environment, {node.get_address()})
+                            .run_call(kTrustDiskMethod, {}, std::chrono::seconds(1));
+  return response && response->awaits_only_down_servers();
 }
 
 bool SimulatedCluster::wait_until_ready() {

@@ -70,6 +70,8 @@ class SimulatedCluster {
   /// Does what `nyala trust-disk` does for one server, from the machine of `environment`. Returns
   /// the number of replicas that were waiting, or 0 if the server does not respond.
   static size_t trust_disk(Environment& environment, const SimulatedNode& node);
+  /// See pb::TrustDiskResponse. False if the server does not respond.
+  static bool awaits_only_down_servers(Environment& environment, const SimulatedNode& node);
   /// Runs the simulation until every running server is ready, and returns false on a timeout.
   bool wait_until_ready();
 
@@ -78,8 +80,8 @@ class SimulatedCluster {
 
   SimulatedClusterOptions options_;
   std::vector<Address> master_addresses_;
-  /// By server ID and the reboot count of its machine.
-  std::map<std::pair<ServerId, uint64_t>, std::shared_ptr<BootRecord>> boot_records_;
+  /// By server ID, host name and the reboot count of that machine.
+  std::map<std::tuple<ServerId, std::string, uint64_t>, std::shared_ptr<BootRecord>> boot_records_;
   std::deque<SimulatedNode> masters_;
   std::deque<SimulatedNode> tservers_;
   /// Destroyed first, because that kills the processes, which destroys the nodes' servers.

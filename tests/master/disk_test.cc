@@ -602,6 +602,17 @@ TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
   ASSERT_TRUE(insert_rows(newer_table, 0, 5));
   restart_with_disk(get_master(0), image);
   EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
+  EXPECT_FALSE(run_call(kListTablesMethod, {}, 20s));
+
+  // It passes its disk check only after a reboot, if it first hears a server that knows nothing.
+  get_master(0).get_machine().cut_power();
+  set_disconnected(get_master(0), cluster_->get_tservers(), true);
+  restart_with_disk(get_master(0), image);
+  cluster_->add_tserver();
+  ASSERT_TRUE(run_call(kListTablesMethod));
+  cluster_->get_simulation().unblock_links();
+  run_for(10s);
+  EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
   EXPECT_FALSE(get_master(0).get_machine().is_running());
   EXPECT_EQ(count_rows(newer_table), 5);
 }
