@@ -15,6 +15,19 @@ COUNT_CALL = """
 """
 
 
+ROW_FUNCTIONS = {
+    "get_value": "SELECT value INTO result FROM t WHERE id = key",
+    "count_rows": "SELECT count(*) INTO result FROM t WHERE id <> key",
+    "increment_row": "UPDATE t SET value = value + 1 WHERE id = key RETURNING value INTO result",
+    "delete_row": "DELETE FROM t WHERE id = key; result := 5 * found::int",
+    "upsert_row": "INSERT INTO t VALUES (key, 7) ON CONFLICT (id) DO UPDATE SET value = 8",
+    "try_insert": "INSERT INTO t VALUES (key, count_rows(key)) RETURNING value INTO result;"
+    " EXCEPTION WHEN unique_violation THEN result := 3",
+    "undo_delete": "result := delete_row(key) + count_rows(0); RAISE 'undo';"
+    " EXCEPTION WHEN raise_exception THEN NULL",
+}
+
+
 class StatementGenerator:
     def __init__(self, seed):
         self.random = random.Random(seed)
@@ -99,6 +112,56 @@ class StatementGenerator:
         )
 
 
+class FunctionStatementGenerator:
+    """Writes whose functions read and write the same table.
+
+    The order of a scan is unspecified, so UPDATE and DELETE have one row.
+    """
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+
+    def make_key(self):
+        return str(self.random.randrange(10))
+
+    def make_value(self, *columns):
+        argument = self.random.choice([self.make_key(), *columns])
+        return f"{self.random.choice([*ROW_FUNCTIONS, *[''] * 4])}({argument})"
+
+    def make_insert(self):
+        rows = ", ".join(
+            f"({self.make_key()}, {self.make_value()})" for _ in range(self.random.randrange(1, 5))
+        )
+        update = "ON CONFLICT (id) DO UPDATE SET value ="
+        clause = self.random.choice(
+            [
+                "",
+                "ON CONFLICT DO NOTHING",
+                f"{update} excluded.value",
+                f"{update} t.value + 1 WHERE t.value < excluded.value",
+                f"{update} {self.make_value('t.id')}",
+                f"{update} t.value + 1 WHERE {self.make_value('t.id')} > 4",
+            ]
+        )
+        return f"INSERT INTO t VALUES {rows} {clause}"
+
+    def make_statement(self):
+        # A plan may test this condition first, and must then make no call for other rows.
+        key = self.make_key()
+        call = f"CASE WHEN id = {key} + 0 * length(t::text) THEN {self.make_value('id')} END"
+        condition = f"WHERE id = {key}" + self.random.choice(["", f" AND {call} > 2"])
+        write = self.random.choice(
+            [
+                self.make_insert(),
+                self.make_insert(),
+                f"UPDATE t SET value = {self.make_value('id')} {condition}",
+                f"UPDATE t SET id = id {condition}",
+                f"DELETE FROM t {condition}",
+            ]
+        )
+        return write + self.random.choice(["", f" RETURNING *, {self.make_value('id')}"])
+
+
 def create_tables(comparison):
     comparison.create_table("t", COLUMNS)
     comparison.create_table("calls", "id int PRIMARY KEY, total int")
@@ -120,8 +183,7 @@ def compare_transaction(comparison, generator):
     comparison.compare_statement(generator.random.choice(["COMMIT"] * 4 + ["ROLLBACK"]))
 
 
-def compare_random_writes(comparison, seed, transaction_count):
-    generator = StatementGenerator(seed)
+def compare_random_writes(comparison, generator, transaction_count):
     for _ in range(transaction_count):
         for _ in range(3):
             comparison.compare_statement(generator.make_statement())
@@ -132,7 +194,20 @@ def compare_random_writes(comparison, seed, transaction_count):
 @pytest.mark.parametrize("seed", range(4))
 def test_random_writes_match_postgresql(comparison, seed):
     create_tables(comparison)
-    compare_random_writes(comparison, seed, transaction_count=80)
+    compare_random_writes(comparison, StatementGenerator(seed), transaction_count=80)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_writes_with_functions_match_postgresql(comparison, seed):
+    comparison.create_table("t", "id int PRIMARY KEY, value int")
+    comparison.connection.execute(
+        ";".join(
+            f"CREATE FUNCTION {name}(key int, OUT result int) LANGUAGE plpgsql"
+            f" AS $$ BEGIN {body}; END $$"
+            for name, body in ROW_FUNCTIONS.items()
+        )
+    )
+    compare_random_writes(comparison, FunctionStatementGenerator(seed), transaction_count=80)
 
 
 def test_random_writes_survive_a_crash_of_every_process(open_session, create_cluster):
@@ -142,7 +217,7 @@ def test_random_writes_survive_a_crash_of_every_process(open_session, create_clu
         comparison = WriteComparison(crashing_cluster.open_connection(), reference_connection)
         create_tables(comparison)
         for seed in (100, 101):
-            compare_random_writes(comparison, seed, transaction_count=20)
+            compare_random_writes(comparison, StatementGenerator(seed), transaction_count=20)
             crashing_cluster.kill_nodes(*crashing_cluster.list_node_names())
             crashing_cluster.start_cluster()
             comparison.connection.close()

@@ -369,4 +369,5 @@ def test_a_volatile_function_sees_the_earlier_rows_of_its_statement(comparison, 
         "INSERT INTO totals SELECT id, CASE WHEN id > 105 THEN sum_totals() END"
         " FROM generate_series(100, 110) id"
     )
-    assert observe_statement(comparison.connection, late_call) == "0A000"
+    assert comparison.compare_statement(late_call) == ("INSERT 0 11", [])
+    comparison.compare_statement("SELECT total FROM totals")

@@ -38,7 +38,7 @@ class WriteComparison:
     def compare_statement(self, statement, parameters=None, **options):
         expected = observe_statement(self.reference_connection, statement, parameters, **options)
         actual = observe_statement(self.connection, statement, parameters, **options)
-        assert actual == expected, statement
+        assert actual == expected, f"{statement}: expected {expected}, got {actual}"
         return actual
 
     def compare_tables(self):

@@ -116,10 +116,18 @@ void RemoteScan::start_scan(ScanPlan plan) {
       adopt_scan_timestamp(statement, options.snapshot->timestamp);
     }
     pending_scan_ = std::make_unique<PendingScan>(relation_, command_id, plan, options.snapshot);
+    if (table_) report_read(options.snapshot->timestamp);
     return;
   }
+  if (options.snapshot) report_read(options.snapshot->timestamp);
   is_choosing_snapshot_ = !options.snapshot;
   scanner_ = get_backend_client().open_scanner(table_, std::move(plan), std::move(options));
+}
+
+void RemoteScan::report_read(Timestamp timestamp) const {
+  if (!timestamp || has_requested_timestamp()) return;
+  get_transaction().report_read(node_.ss.ps.state->es_snapshot->curcid, timestamp,
+                                pending_scan_ && pending_scan_->reads_only_written_rows());
 }
 
 void RemoteScan::stop_scan() {
@@ -133,6 +141,7 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
   Result<std::optional<ColumnBatch>> batch = get_backend_client().read_batch(*scanner_);
   if (batch && std::exchange(is_choosing_snapshot_, false)) {
     adopt_scan_timestamp(node_.ss.ps.state, scanner_->get_timestamp());
+    report_read(scanner_->get_timestamp());
   }
   if (!batch && batch.error().code == ErrorCode::kSnapshotTooOld) {
     const std::string cause = explain_expired_snapshot(node_.ss.ps.state);

@@ -47,6 +47,8 @@ class RemoteScan {
   ColumnBatch read_all_rows(ScanPlan plan);
 
  private:
+  /// Tells the transaction the timestamp of the current scan, before that returns a row.
+  void report_read(Timestamp timestamp) const;
   /// Ends the previous scan. Throws UnsupportedExpression if the conditions fail on a row.
   bool probe_for_row(std::vector<Expression> conditions);
 

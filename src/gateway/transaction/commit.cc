@@ -27,11 +27,27 @@ std::vector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
   std::vector<const WriteChunk*> chunks;
   for (const std::span<const WriteChunk> list : {buffer.get_checks(), buffer.get_chunks()}) {
     for (const WriteChunk& chunk : list) {
-      if (!chunk.discarded_by) chunks.push_back(&chunk);
+      // The tablets that the commit removes still verify what the transaction was told of them.
+      if (!chunk.discarded_by || chunk.options.has_stored_table) chunks.push_back(&chunk);
     }
   }
-  std::ranges::stable_sort(chunks, {}, &WriteChunk::first_operation);
+  // Version checks come first, because the transaction's own writes change the versions.
+  std::ranges::stable_sort(chunks, {}, [](const WriteChunk* chunk) {
+    return std::tuple(!chunk->spec.unchanged_since, chunk->role != ChunkRole::kLockCheck,
+                      chunk->first_operation);
+  });
   return chunks;
+}
+
+/// Adds the table to `tables` if that lacks it, unless the transaction removes its tablets.
+const TableHandle& get_target_table(const WriteBuffer& buffer, const WriteChunk& chunk,
+                                    std::map<Oid, TableHandle>& tables) {
+  if (chunk.discarded_by) return buffer.get_stored_table(chunk.relation_id);
+  TableHandle& table = tables[chunk.relation_id];
+  if (table == nullptr) {
+    table = open_table_for_scan(OpenRelation(chunk.relation_id, NoLock).get_relation());
+  }
+  return table;
 }
 
 /// Adds to `tables` those that it lacks.
@@ -39,10 +55,7 @@ Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk
                                  std::map<Oid, TableHandle>& tables, CommitOptions options) {
   for (const WriteChunk* chunk : chunks) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
-    TableHandle& table = tables[chunk->relation_id];
-    if (table == nullptr) {
-      table = open_table_for_scan(OpenRelation(chunk->relation_id, NoLock).get_relation());
-    }
+    const TableHandle& table = get_target_table(buffer, *chunk, tables);
     const Result<void> result = get_backend_client().add_writes(
         *cluster_transaction, table, *buffer.load_batch(*chunk), chunk->options.allowed_outcomes);
     if (result) continue;
@@ -89,10 +102,18 @@ CommitResult send_commit(WriteBuffer& buffer, std::span<const WriteChunk* const>
   }
 }
 
-bool is_conflict(const WriteChunk& chunk, RowOutcome outcome) {
+bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
   if (chunk.role != ChunkRole::kOperation) return true;
-  if (outcome == RowOutcome::kDuplicateKey) return !chunk.options.is_plain_insert;
-  return outcome == RowOutcome::kConflict || kSuccessfulOutcomes.has_outcome(outcome);
+  // The error of a row cannot be described without its table.
+  if (chunk.discarded_by && !pg_call([&] { return is_nyala_relation(chunk.relation_id); }))
+    return true;
+  const ChunkOptions& options = chunk.options;
+  // The next attempt raises the error in the statement, where a handler can catch it.
+  if (outcome == RowOutcome::kDuplicateKey)
+    return !options.is_plain_insert || (options.is_predicted && can_retry);
+  // No prediction covers the size of a row.
+  return outcome == RowOutcome::kConflict || kSuccessfulOutcomes.has_outcome(outcome) ||
+         (options.is_predicted && outcome != RowOutcome::kRowTooLarge);
 }
 
 }  // namespace
@@ -107,7 +128,8 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   const std::vector<const WriteChunk*> chunks = order_chunks(buffer);
   const CommitResult result = send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
   const std::optional<RejectedRow>& rejected = result.rejected_row;
-  if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome)) {
+  if (rejected &&
+      !is_conflict(*chunks[rejected->batch_index], rejected->outcome, reserves_rejected_keys)) {
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);
     throw make_row_error(relation.get_relation(), rejected->outcome, rejected->key,
                          rejected->cause);

@@ -38,6 +38,11 @@ void GatewayTransaction::report_table_use(Relation relation, CommandId command_i
   for (RunningWrite* write : running_writes_) write->report_table_use(relation, command_id);
 }
 
+void GatewayTransaction::report_read(CommandId command_id, Timestamp timestamp, bool is_checked) {
+  for (RunningWrite* write : running_writes_) write->report_read(command_id, timestamp);
+  if (!is_checked) row_locks_.protect_read(writes_.count_operations_before(command_id), timestamp);
+}
+
 void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   is_retriable_ = true;
   sole_write_ = sole_write;
@@ -55,6 +60,7 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     CHECK_FOR_INTERRUPTS();
     check_notification_queue();
   });
+  row_locks_.protect_unchecked_reads();
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
     return commit_per_row(writes_);
@@ -81,6 +87,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   const CommitScope commit_scope;
   const std::optional<uint64_t> applied_count = send_changes();
   writes_.clear_writes();
+  row_locks_.clear_locks();
   if (!applied_count) return std::nullopt;
   guard_.guard_statement();
   return operation_count - *applied_count;
@@ -103,11 +110,13 @@ void GatewayTransaction::commit_transaction() {
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {
   ddl_.discard_subtransaction(subtransaction_id);
   writes_.discard_subtransaction(subtransaction_id);
+  row_locks_.discard_subtransaction(subtransaction_id);
 }
 
 void GatewayTransaction::end_transaction(bool is_committed) {
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
+  row_locks_.clear_locks();
   snapshots_ = {};
   is_retriable_ = false;
   if (std::exchange(is_guard_extended_, false) && is_committed) {

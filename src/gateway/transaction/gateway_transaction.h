@@ -10,6 +10,7 @@
 
 #include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
+#include "gateway/transaction/row_locks.h"
 #include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
@@ -27,20 +28,23 @@ struct TransactionSnapshots {
 /// A write statement that is executing, and so may hold rows that are not yet in the buffer.
 class RunningWrite {
  public:
-  /// The command `command_id` reads or writes `relation`. Raises no error.
+  /// The command `command_id` is about to read or write `relation`. Requires C++ mode.
   virtual void report_table_use(Relation relation, CommandId command_id) = 0;
+  /// The command `command_id` scans stored rows at `timestamp`. Raises no error.
+  virtual void report_read(CommandId command_id, Timestamp timestamp) = 0;
 
  protected:
   ~RunningWrite() = default;
 };
 
-/// One per backend. PostgreSQL's transaction and savepoint callbacks reset it. The commit methods
-/// require C++ mode, and the others raise no error.
+/// One per backend. PostgreSQL's transaction and savepoint callbacks reset it. The commit and
+/// report methods require C++ mode, and the others raise no error.
 class GatewayTransaction {
  public:
   explicit GatewayTransaction(PendingDdl& ddl) : ddl_(ddl) {}
 
   WriteBuffer& get_writes() { return writes_; }
+  RowLocks& get_row_locks() { return row_locks_; }
   const PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes(); }
@@ -49,6 +53,9 @@ class GatewayTransaction {
   void remove_running_write(RunningWrite& write) { std::erase(running_writes_, &write); }
   /// Forwards to every running write.
   void report_table_use(Relation relation, CommandId command_id);
+
+  /// The same for a scan's timestamp. `is_checked` means that the commit checks all of its rows.
+  void report_read(CommandId command_id, Timestamp timestamp, bool is_checked);
 
   /// Declares that the transaction is one statement, which runs again after a conflict.
   /// `sole_write` is its plan, if nothing but that plan's own node can write.
@@ -79,6 +86,7 @@ class GatewayTransaction {
 
   PendingDdl& ddl_;
   WriteBuffer writes_;
+  RowLocks row_locks_{writes_};
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   bool is_retriable_ = false;

@@ -143,8 +143,8 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
   return RowOutcome::kUpdated;
 }
 
-/// True if no stored row has a first key column between those of the least and the greatest key.
-bool is_key_interval_empty(const TableHandle& table, const RowRequest& request) {
+/// Returns a stored row whose first key column is between those of the least and the greatest key.
+ScanResult probe_key_interval(const TableHandle& table, const RowRequest& request) {
   const ColumnSchema& column = *table->schema.find_column(table->schema.key_columns.front());
   const auto make_bound = [&](ExpressionKind comparison, std::string_view key) {
     const PhysicalType type = get_physical_type(column.type);
@@ -158,18 +158,17 @@ bool is_key_interval_empty(const TableHandle& table, const RowRequest& request) 
                                {make_bound(ExpressionKind::kGreaterOrEqual, request.keys.front()),
                                 make_bound(ExpressionKind::kLessOrEqual, request.keys.back())}),
       .limit = 1};
-  return get_or_throw(get_backend_client().collect_rows(table, std::move(plan),
-                                                        {.snapshot = request.snapshot}))
-      .batches.empty();
+  return get_or_throw(
+      get_backend_client().collect_rows(table, std::move(plan), {.snapshot = request.snapshot}));
 }
 
-/// Adds the stored rows to `rows`.
-void read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
-                      PendingRows& rows) {
+/// Adds the stored rows to `rows`, and returns their timestamp, or zero if no tablet was read.
+Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest request,
+                           PendingRows& rows) {
   // A load of ascending keys, or into an empty table, then costs one seek per tablet.
-  if (request.expects_absence && request.keys.size() >= kMinKeysPerTablet * table->tablets.size() &&
-      is_key_interval_empty(table, request)) {
-    return;
+  if (request.expects_absence && request.keys.size() >= kMinKeysPerTablet * table->tablets.size()) {
+    const ScanResult probe = probe_key_interval(table, request);
+    if (probe.batches.empty()) return probe.timestamp;
   }
   ScanPlan plan{.keys = std::move(request.keys)};
   for (const ColumnId id : schema.key_columns) {
@@ -200,6 +199,7 @@ void read_stored_rows(const TableHandle& table, const Schema& schema, RowRequest
       }
     }
   }
+  return result.timestamp;
 }
 
 /// The buffered operations on one row that remain to be applied.
@@ -214,9 +214,9 @@ struct RowHistory {
   std::optional<RowImage> new_image;
 };
 
-/// An image lacks the columns that were added after it.
+/// Columns can be added after an image, and a rollback can remove them again.
 bool has_columns(const RowImage& image, const Schema& schema) {
-  return !image.result.row || image.result.row->size() == schema.columns.size();
+  return image.schema.get() == &schema;
 }
 
 /// Lists earlier operations, until one has an image that `is_usable` accepts.
@@ -250,20 +250,30 @@ std::vector<RowHistory> list_histories(Oid relation_id, const Schema& schema, Ro
 void apply_buffered_operation(const Schema& schema, OperationIndex operation, PendingRow& pending) {
   WriteBuffer& buffer = get_transaction().get_writes();
   const WriteChunk& chunk = buffer.find_chunk(operation);
-  const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
-  // If another client has inserted the key since, the commit fails; until then this row is visible.
-  if (is_insert) pending.row.reset();
-  const RowOutcome outcome = apply_operation(schema, *buffer.load_batch(chunk),
-                                             operation - chunk.first_operation, pending.row);
-  if (is_applied(outcome)) pending.last_operation = operation;
+  if (chunk.options.is_lock_only) return;
   // Without nyala.atomic_commit, the commit does not require the predicted outcome.
   const bool is_required = !chunk.options.allowed_outcomes.has_outcome(RowOutcome::kSkipped);
-  pending.is_determined |= is_required && (is_insert || outcome == RowOutcome::kDeleted);
+  const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
+  const bool is_required_delete = is_required && chunk.spec.kind == OperationKind::kDelete;
+  // If another client's write keeps these from applying, the commit fails. Until then they do
+  // apply.
+  if (is_insert || is_required_delete) pending.row.reset();
+  const RowOutcome outcome = is_required_delete
+                                 ? RowOutcome::kDeleted
+                                 : apply_operation(schema, *buffer.load_batch(chunk),
+                                                   operation - chunk.first_operation, pending.row);
+  if (is_applied(outcome)) pending.last_operation = operation;
+  pending.has_conflict |= is_required && !is_applied(outcome);
+  pending.is_determined |= is_required && (is_insert || is_required_delete);
 }
 
-/// Turns the stored rows in `rows` into the rows that the transaction sees.
-void apply_histories(const Schema& schema, std::span<RowHistory> histories, bool accepts_stale_rows,
-                     PendingRows& rows) {
+/// Turns the stored rows in `rows` into the rows that the transaction sees. Returns the least of
+/// `read_timestamp`, which is that of `rows`, and those of the stale images that it used.
+Timestamp apply_histories(const std::shared_ptr<const Schema>& shared_schema,
+                          std::span<RowHistory> histories, bool accepts_stale_rows,
+                          Timestamp read_timestamp, PendingRows& rows) {
+  const Schema& schema = *shared_schema;
+  Timestamp least_timestamp = read_timestamp;
   std::vector<std::pair<OperationIndex, const std::string*>> operations;
   for (RowHistory& history : histories) {
     PendingRow& pending = rows[history.key];
@@ -271,8 +281,12 @@ void apply_histories(const Schema& schema, std::span<RowHistory> histories, bool
       return has_columns(image, schema) &&
              (accepts_stale_rows || is_same_row(image.stored_row, pending.row));
     });
+    const bool is_stale = accepts_stale_rows && history.image != nullptr;
+    const Timestamp row_timestamp = is_stale ? history.image->read_timestamp : read_timestamp;
+    least_timestamp = std::min(least_timestamp, row_timestamp);
     if (history.operations.size() >= kOperationsPerImage) {
-      history.new_image.emplace(history.image != nullptr ? history.image->stored_row : pending.row);
+      history.new_image.emplace(is_stale ? history.image->stored_row : pending.row, row_timestamp,
+                                shared_schema);
     }
     if (history.image != nullptr) pending = history.image->result;
     for (const OperationIndex index : history.operations)
@@ -287,6 +301,7 @@ void apply_histories(const Schema& schema, std::span<RowHistory> histories, bool
     get_transaction().get_writes().get_row_images().add_image(history.operations.front(),
                                                               *std::move(history.new_image));
   }
+  return least_timestamp;
 }
 
 }  // namespace
@@ -307,13 +322,14 @@ RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t
   return RowOutcome::kDeleted;
 }
 
-PendingRows read_pending_rows(Relation relation, RowRequest request) {
+PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* read_timestamp) {
   const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
   const Schema& schema = local->schema;
   std::vector<std::string>& keys = request.keys;
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
 
+  const size_t key_count = keys.size();
   std::vector<RowHistory> histories = list_histories(RelationGetRelid(relation), schema, request);
   if (!histories.empty()) {
     request.columns.clear();
@@ -322,10 +338,19 @@ PendingRows read_pending_rows(Relation relation, RowRequest request) {
 
   PendingRows rows;
   const bool accepts_stale_rows = request.accepts_stale_rows;
+  // The outcomes of a row's earlier operations already show whether it exists.
+  const bool is_informative = request.reveals_values || histories.size() < key_count;
+  const SubTransactionId check_subtransaction_id = request.check_subtransaction_id;
+  Timestamp timestamp;
   if (const TableHandle table = open_table_for_scan(relation); table != nullptr && !keys.empty()) {
-    read_stored_rows(table, schema, std::move(request), rows);
+    timestamp = read_stored_rows(table, schema, std::move(request), rows);
   }
-  apply_histories(schema, histories, accepts_stale_rows, rows);
+  timestamp = apply_histories({local, &schema}, histories, accepts_stale_rows,
+                              timestamp ? timestamp : kMaxTimestamp, rows);
+  if (is_informative && timestamp != kMaxTimestamp) {
+    get_transaction().get_row_locks().record_checked_read(check_subtransaction_id, timestamp);
+  }
+  if (read_timestamp != nullptr) *read_timestamp = timestamp;
   return rows;
 }
 

@@ -32,10 +32,16 @@ struct RowRequest {
   /// A row with many operations may be as an earlier call saw it. Then its operations are not
   /// repeated, even if other transactions keep changing it.
   bool accepts_stale_rows = false;
+  /// The subtransaction whose rollback drops the caller's checks of the result.
+  SubTransactionId check_subtransaction_id = InvalidSubTransactionId;
+  /// False if the client learns only whether the rows exist.
+  bool reveals_values = true;
 };
 
 /// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.
+/// `read_timestamp` receives the timestamp of the stored rows, or kMaxTimestamp if none was read.
 absl::flat_hash_map<std::string, PendingRow> read_pending_rows(Relation relation,
-                                                               RowRequest request);
+                                                               RowRequest request,
+                                                               Timestamp* read_timestamp = nullptr);
 
 }  // namespace nyala

@@ -7,9 +7,14 @@
 #include "exec/plan_validation.h"
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
-#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/pending_rows.h"
+#include "gateway/transaction/snapshot.h"
+#include "gateway/transaction/write_errors.h"
+
+extern "C" {
+#include <tcop/pquery.h>
+}
 
 namespace nyala {
 namespace {
@@ -46,8 +51,7 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
   const TableHandle table = open_table_for_scan(relation);
   if (table == nullptr) return;
   open_stored_scanner(table, plan);
-  // Above READ COMMITTED, each write has a check of the whole row.
-  if (IsolationUsesXactSnapshot() || !is_atomic_commit_enabled()) return;
+  if (!are_row_locks_checked()) return;
   checks_.emplace(local_table_->schema, table, stored_columns_,
                   [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
                     get_transaction().get_writes().append_check(
@@ -80,7 +84,30 @@ std::optional<OperationIndex> PendingScan::find_last_operation(std::string_view 
                                                             operation_limit_);
 }
 
+bool PendingScan::reads_only_written_rows() const {
+  return key_selection_.keys &&
+         std::ranges::all_of(*key_selection_.keys, [&](const std::string& key) {
+           return find_last_operation(key).has_value();
+         });
+}
+
+SubTransactionId PendingScan::get_last_subtransaction_id() const {
+  if (operation_limit_ == 0) return InvalidSubTransactionId;
+  return get_transaction().get_writes().find_chunk(operation_limit_ - 1).subtransaction_id;
+}
+
+// A VOLATILE SQL function that yields rows starts its query at a fetch, under a later snapshot than
+// its cursor's, and continues it at the next fetch.
+bool PendingScan::can_outlive_operations() const {
+  return ActivePortal != nullptr && ActivePortal->activeSubid > ActivePortal->createSubid &&
+         get_last_subtransaction_id() > ActivePortal->createSubid;
+}
+
 void PendingScan::check_row(const std::string& key, const PendingRow& pending) {
+  // The query would not show the transaction's own write. A retriable one fails at its commit.
+  if (pending.has_conflict && !get_transaction().is_retriable() && !has_requested_timestamp()) {
+    throw make_conflict_error();
+  }
   // The outcome of a write already shows that the row exists.
   if (pending.is_determined || (pending.row && !checks_->has_columns())) return;
   const std::string description =
@@ -150,8 +177,11 @@ std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
 Result<bool> PendingScan::consume_written_rows() {
   std::optional<std::vector<std::string>> keys = list_written_keys();
   if (!keys) return false;
-  const auto pending_rows = read_pending_rows(
-      relation_, {.keys = *keys, .operation_limit = operation_limit_, .snapshot = snapshot_});
+  const auto pending_rows =
+      read_pending_rows(relation_, {.keys = *keys,
+                                    .operation_limit = operation_limit_,
+                                    .snapshot = snapshot_,
+                                    .check_subtransaction_id = get_last_subtransaction_id()});
   std::vector<const Row*> rows;
   for (const std::string& key : *keys) {
     const PendingRow& pending = pending_rows.at(key);
@@ -169,6 +199,17 @@ Result<bool> PendingScan::consume_written_rows() {
 }
 
 Result<std::optional<ColumnBatch>> PendingScan::read_batch() {
+  while (!has_ended_ && can_outlive_operations()) {
+    ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, compute_batch());
+    if (batch) computed_batches_.push_back(*std::move(batch));
+  }
+  if (computed_batches_.empty()) return compute_batch();
+  ColumnBatch batch = std::move(computed_batches_.front());
+  computed_batches_.pop_front();
+  return batch;
+}
+
+Result<std::optional<ColumnBatch>> PendingScan::compute_batch() {
   while (!has_ended_) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     ASSIGN_OR_RETURN(bool has_rows, consume_stored_rows());

@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include <deque>
+
 #include "client/scan.h"
 #include "exec/key_selection.h"
 #include "exec/scan_executor.h"
@@ -28,8 +30,15 @@ class PendingScan {
 
   /// As Scanner::read_batch.
   Result<std::optional<ColumnBatch>> read_batch();
+  /// True if the plan lists its keys, and the transaction has written all of them.
+  bool reads_only_written_rows() const;
 
  private:
+  Result<std::optional<ColumnBatch>> compute_batch();
+  /// Returns the subtransaction of the last operation that the scan sees.
+  SubTransactionId get_last_subtransaction_id() const;
+  /// True if the scan can continue after a rollback of operations that it sees.
+  bool can_outlive_operations() const;
   void open_stored_scanner(const TableHandle& table, const ScanPlan& plan);
   /// Each returns false at the end of its rows.
   Result<bool> consume_stored_rows();
@@ -53,6 +62,8 @@ class PendingScan {
   std::optional<RowChecks> checks_;
   OperationIndex next_operation_ = 0;
   bool has_ended_ = false;
+  /// The rest of the result, if it was computed ahead.
+  std::deque<ColumnBatch> computed_batches_;
 };
 
 }  // namespace nyala

@@ -1,5 +1,6 @@
 #include "gateway/transaction/row_checks.h"
 
+#include "common/row_program.h"
 #include "gateway/transaction/column_rows.h"
 
 namespace nyala {
@@ -63,7 +64,9 @@ void RowChecks::check_values(std::string_view key, const std::optional<Row>& row
 }
 
 void RowChecks::check_version(std::string_view key, Timestamp timestamp) {
-  versions_.spec.unchanged_since = timestamp;
+  Timestamp& shared_timestamp = versions_.spec.unchanged_since;
+  shared_timestamp =
+      versions_.rows.row_count == 0 ? timestamp : std::min(shared_timestamp, timestamp);
   append_check(versions_, key, nullptr);
 }
 
@@ -77,6 +80,16 @@ void RowChecks::flush_batch(CheckBatch& batch) {
 
 void RowChecks::flush_checks() {
   for (CheckBatch* batch : {&values_, &absences_, &versions_, &conflicts_}) flush_batch(*batch);
+}
+
+std::vector<WriteBatch> make_row_rewrites(const Schema& schema, const ColumnBatch& keys) {
+  for (const ColumnSchema& column : schema.columns) {
+    if (schema.is_key_column(column.id)) continue;
+    const RowProgram program{
+        .assignments = {{column.id, make_stored_reference(column.id, column.type)}}};
+    return {{{.kind = OperationKind::kUpdate, .program = encode_row_program(program)}, keys}};
+  }
+  return {{{.kind = OperationKind::kDelete}, keys}, {{.kind = OperationKind::kInsert}, keys}};
 }
 
 }  // namespace nyala

@@ -27,7 +27,8 @@ class RowChecks {
 
   /// Requires that the row is absent, or that `columns` have the values of `row`.
   void check_values(std::string_view key, const std::optional<Row>& row);
-  /// Requires that the row exists and was not written after `timestamp`, which all calls share.
+  /// Requires that the stored row, if there is one, was not written after `timestamp`. The calls
+  /// between two flushes share the least of their timestamps.
   void check_version(std::string_view key, Timestamp timestamp);
   /// Makes the commit fail with a conflict on the row.
   void add_conflict(std::string_view key);
@@ -50,8 +51,12 @@ class RowChecks {
   std::vector<size_t> column_indexes_;
   CheckBatch values_{.allowed_outcomes = {RowOutcome::kSkipped}};
   CheckBatch absences_{.allowed_outcomes = {RowOutcome::kNotFound}};
-  CheckBatch versions_{.allowed_outcomes = {RowOutcome::kSkipped}};
+  CheckBatch versions_{.allowed_outcomes = {RowOutcome::kSkipped, RowOutcome::kNotFound}};
   CheckBatch conflicts_;
 };
+
+/// Returns the operations that write the existing rows with `keys` and change no value, so that
+/// the version checks of other transactions fail.
+std::vector<WriteBatch> make_row_rewrites(const Schema& schema, const ColumnBatch& keys);
 
 }  // namespace nyala

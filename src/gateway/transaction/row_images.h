@@ -3,10 +3,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "common/types.h"
+#include "common/schema.h"
 
 namespace nyala {
 
@@ -23,11 +24,16 @@ struct PendingRow {
   std::optional<OperationIndex> last_operation;
   /// The transaction inserted or deleted the row, so no concurrent write can change the result.
   bool is_determined = false;
+  /// An operation that was reported as applied would not apply to the stored row as it is now.
+  bool has_conflict = false;
 };
 
 struct RowImage {
   /// The row that the operations were applied to.
   std::optional<Row> stored_row;
+  Timestamp read_timestamp;
+  /// The columns of both rows.
+  std::shared_ptr<const Schema> schema;
   PendingRow result;
 };
 

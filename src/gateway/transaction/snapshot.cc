@@ -263,6 +263,8 @@ void install_snapshot_hooks() {
   previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
 }
 
+bool has_requested_timestamp() { return static_cast<bool>(requested_timestamp); }
+
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {
   if (IsParallelWorker()) {
     throw_unsupported("a parallel worker cannot read a Nyala table",

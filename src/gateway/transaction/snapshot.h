@@ -21,6 +21,9 @@ namespace nyala {
 /// Defines the snapshot settings and installs the executor hooks.
 void install_snapshot_hooks();
 
+/// True if nyala.snapshot_timestamp is set.
+bool has_requested_timestamp();
+
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized);

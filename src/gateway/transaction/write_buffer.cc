@@ -61,20 +61,25 @@ void WriteBuffer::release_chunk(const WriteChunk& chunk) {
   if (chunk.batch != nullptr) memory_bytes_ -= chunk.size_bytes;
 }
 
-void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options) {
-  const CommandId command_id = pg_call([] { return GetCurrentCommandId(true); });
+void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options,
+                               WriteOrigin origin) {
+  // The statement's functions, which have later IDs, may have written before it.
+  const CommandId command_id =
+      std::max(origin.command_id, chunks_.empty() ? FirstCommandId : chunks_.back().command_id);
   WriteChunk& chunk = chunks_.emplace_back(store_batch(relation_id, std::move(batch)));
   chunk.options = options;
   chunk.command_id = command_id;
+  chunk.subtransaction_id = origin.subtransaction_id;
   relation_chunks_[relation_id].push_back(chunks_.size() - 1);
 }
 
-void WriteBuffer::append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
-                               OutcomeSet allowed_outcomes, OperationIndex operation_count) {
+WriteChunk& WriteBuffer::append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
+                                      OutcomeSet allowed_outcomes, OperationIndex operation_count) {
   WriteChunk& check = checks_.emplace_back(store_batch(relation_id, std::move(batch)));
   check.role = role;
   check.options.allowed_outcomes = allowed_outcomes;
   check.first_operation = operation_count;
+  return check;
 }
 
 bool WriteBuffer::register_read_check(Oid relation_id, std::string_view description) {
@@ -185,6 +190,11 @@ std::optional<OperationIndex> WriteBuffer::find_previous_operation(OperationInde
   return previous == previous_operations_.end() ? std::nullopt : filter_operation(previous->second);
 }
 
+bool WriteBuffer::is_first_operation_of_row(OperationIndex operation) {
+  extend_index(operation + 1);
+  return !previous_operations_.contains(operation);
+}
+
 void WriteBuffer::discard_relation(Oid relation_id) {
   const SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
   last_discarded_by_ = std::max(last_discarded_by_, subtransaction_id);
@@ -216,6 +226,8 @@ void WriteBuffer::discard_subtransaction(SubTransactionId subtransaction_id) {
   const auto release_check = [&](const WriteChunk& check) {
     const bool is_read = check.role == ChunkRole::kReadCheck;
     if (is_read && check.first_operation <= get_operation_count()) return false;
+    if (check.role == ChunkRole::kLockCheck && check.first_operation < get_operation_count())
+      return false;
     release_chunk(check);
     return true;
   };
@@ -241,6 +253,7 @@ void WriteBuffer::clear_writes() {
   chunks_.clear();
   checks_.clear();
   relation_chunks_.clear();
+  stored_tables_.clear();
   last_discarded_by_ = InvalidSubTransactionId;
   row_count_ = size_bytes_ = memory_bytes_ = 0;
   spill_file_.reset();

@@ -20,16 +20,30 @@ namespace nyala {
 struct ChunkOptions {
   /// An existing row is a constraint violation. For other inserts it is a concurrency conflict.
   bool is_plain_insert = false;
+  /// The outcomes were computed from a read, so only a concurrent write can cause another.
+  bool is_predicted = false;
+  /// The operations change nothing, but their rows count as written. See RowLocks.
+  bool is_lock_only = false;
+  /// False if the transaction had created or truncated the relation before.
+  bool has_stored_table = true;
   /// The transaction commits only if every row has one of these outcomes.
   OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
 };
 
-enum class ChunkRole {
+/// The statement that buffers an operation.
+struct WriteOrigin {
+  CommandId command_id = FirstCommandId;
+  SubTransactionId subtransaction_id = InvalidSubTransactionId;
+};
+
+enum class ChunkRole : uint8_t {
   kOperation,
   /// No allowed outcome changes a row. It is undone with its statement.
   kStatementCheck,
   /// The same for a read of written rows. It lasts as long as the operations that the read saw.
   kReadCheck,
+  /// From RowLocks. It precedes all operations, and lasts as long as its first_operation does.
+  kLockCheck,
 };
 
 /// One batch of operations or checks on one relation.
@@ -59,12 +73,22 @@ struct WriteChunk {
 class WriteBuffer {
  public:
   /// Both require a valid batch with at least one row, and throw if the transaction gets too large.
-  void append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options);
-  /// The tablets evaluate the check after the first `operation_count` operations.
-  void append_check(Oid relation_id, ChunkRole role, WriteBatch batch, OutcomeSet allowed_outcomes,
-                    OperationIndex operation_count);
+  void append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options, WriteOrigin origin);
+  /// The tablets evaluate the check after the first `operation_count` operations. The result is
+  /// valid until the next change.
+  WriteChunk& append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
+                           OutcomeSet allowed_outcomes, OperationIndex operation_count);
   /// Returns false if a read check was already registered under `description`.
   bool register_read_check(Oid relation_id, std::string_view description);
+
+  /// The table that held the relation's committed rows when the transaction last wrote to it.
+  void set_stored_table(Oid relation_id, const TableHandle& table) {
+    stored_tables_[relation_id] = table;
+  }
+  /// Requires a chunk of the relation with has_stored_table.
+  const TableHandle& get_stored_table(Oid relation_id) const {
+    return stored_tables_.at(relation_id);
+  }
 
   bool is_empty() const { return chunks_.empty() && checks_.empty(); }
   std::span<const WriteChunk> get_chunks() const { return chunks_; }
@@ -85,6 +109,8 @@ class WriteBuffer {
   std::optional<OperationIndex> find_last_operation(Oid relation_id, std::string_view key,
                                                     OperationIndex operation_limit);
   std::optional<OperationIndex> find_previous_operation(OperationIndex operation) const;
+  /// True if no earlier operation has the same relation and key, not even a discarded one.
+  bool is_first_operation_of_row(OperationIndex operation);
   RowImages& get_row_images() { return row_images_; }
 
   void discard_relation(Oid relation_id);
@@ -106,6 +132,7 @@ class WriteBuffer {
   std::vector<WriteChunk> checks_;
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
   absl::flat_hash_map<Oid, std::vector<size_t>> relation_chunks_;
+  absl::flat_hash_map<Oid, TableHandle> stored_tables_;
   /// At least the greatest discarded_by.
   SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
   uint64_t row_count_ = 0;

@@ -2,13 +2,34 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "gateway/backend_client.h"
 #include "gateway/datum_conversion.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/column_rows.h"
 
+extern "C" {
+#include <utils/acl.h>
+#include <utils/rls.h>
+}
+
 namespace nyala {
 namespace {
+
+/// Applies the rule of PostgreSQL's BuildIndexValueDescription.
+bool can_read_key(Relation relation, Oid user_id) {
+  const Oid relation_id = RelationGetRelid(relation);
+  const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
+  return pg_call([&] {
+    if (check_enable_rls(relation_id, user_id, true) == RLS_ENABLED) return false;
+    return pg_class_aclcheck(relation_id, user_id, ACL_SELECT) == ACLCHECK_OK ||
+           std::ranges::all_of(local->schema.key_columns, [&](ColumnId id) {
+             return pg_attribute_aclcheck(relation_id, get_attribute_number(id), user_id,
+                                          ACL_SELECT) == ACLCHECK_OK;
+           });
+  });
+}
 
 std::string describe_key(Relation relation, std::string_view key) {
   const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
@@ -51,7 +72,10 @@ void throw_submission_error(Oid relation_id, const Table& table, const Error& er
 }
 
 SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,
-                        const std::optional<Error>& cause) {
+                        const std::optional<Error>& cause, Oid user_id) {
+  const auto make_detail = [&](const char* suffix) {
+    return can_read_key(relation, user_id) ? describe_key(relation, key) + suffix : std::string();
+  };
   const char* relation_name = RelationGetRelationName(relation);
   switch (outcome) {
     case RowOutcome::kDuplicateKey: {
@@ -60,7 +84,7 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view 
       return {.sqlstate = ERRCODE_UNIQUE_VIOLATION,
               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
                                      constraint_name),
-              .detail = describe_key(relation, key) + " already exists.",
+              .detail = make_detail(" already exists."),
               .table_name = relation_name,
               .constraint_name = constraint_name};
     }
@@ -76,25 +100,25 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view 
               .message = cause ? cause->message
                                : fmt::format("a new value in relation \"{}\" is out of range",
                                              relation_name),
-              .detail = describe_key(relation, key) + ".",
+              .detail = make_detail("."),
               .table_name = relation_name};
     case RowOutcome::kDivisionByZero:
       return {.sqlstate = ERRCODE_DIVISION_BY_ZERO,
               .message = "division by zero",
-              .detail = describe_key(relation, key) + "."};
+              .detail = make_detail(".")};
     case RowOutcome::kCheckViolation:
       return {.sqlstate = ERRCODE_CHECK_VIOLATION,
               .message = fmt::format("new row for relation \"{}\" violates {}", relation_name,
                                      cause ? fmt::format("check constraint \"{}\"", cause->message)
                                            : "a check constraint"),
-              .detail = describe_key(relation, key) + ".",
+              .detail = make_detail("."),
               .table_name = relation_name,
               .constraint_name = cause ? cause->message : ""};
     case RowOutcome::kRowTooLarge:
       return {.sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
               .message = fmt::format("a row of relation \"{}\" would exceed {} MiB", relation_name,
                                      kMaxRowBytes >> 20),
-              .detail = describe_key(relation, key) + ".",
+              .detail = make_detail("."),
               .table_name = relation_name};
     default:
       return make_conflict_error();

@@ -10,9 +10,10 @@
 namespace nyala {
 
 /// Describes the row with the encoded `key`, whose outcome is an error. `cause` is the error of
-/// its program, if that is known.
+/// its program, if that is known. It omits a key that the role `user_id` cannot read.
 SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,
-                        const std::optional<Error>& cause = std::nullopt);
+                        const std::optional<Error>& cause = std::nullopt,
+                        Oid user_id = GetUserId());
 
 SqlError make_conflict_error();
 SqlError make_missing_range_error(Relation relation);

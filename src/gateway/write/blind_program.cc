@@ -8,6 +8,8 @@
 #include "gateway/read/expression_translator.h"
 #include "gateway/relation_table.h"
 #include "gateway/write/program_inputs.h"
+#include "gateway/write/row_constraints.h"
+#include "gateway/write/speculative_evaluation.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -44,17 +46,19 @@ Node* substitute_assignments(Node* node, List* assignments) {
 bool add_checks(const WritePlan& plan, Relation relation, const Bitmapset* known_attributes,
                 InputExtractor& extractor, ProgramSource& source) {
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  const Bitmapset* assigned_attributes = get_assigned_attributes(plan.assignments);
   for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
     const ConstrCheck& check = constraints->check[index];
-    if (!check.ccenforced) continue;
+    Node* expression = find_affected_check(relation, check, assigned_attributes);
+    if (expression == nullptr) continue;
+    const Bitmapset* attributes = find_used_attributes(expression, kTargetVarno, relation);
+    // The gateway evaluates this one with the new values.
+    if (bms_is_subset(attributes, known_attributes) && bms_overlap(attributes, assigned_attributes))
+      continue;
+    // Tested before a user's function is inlined, because the plan would not depend on it.
+    if (!is_safe_to_speculate(expression)) return false;
     auto* planned =
-        reinterpret_cast<Node*>(expression_planner(static_cast<Expr*>(stringToNode(check.ccbin))));
-    const Bitmapset* attributes = find_used_attributes(planned, kTargetVarno, relation);
-    bool is_affected = false;
-    foreach_node(TargetEntry, entry, plan.assignments) {
-      is_affected |= bms_is_member(entry->resno, attributes);
-    }
-    if (!is_affected || bms_is_subset(attributes, known_attributes)) continue;
+        reinterpret_cast<Node*>(expression_planner(reinterpret_cast<Expr*>(expression)));
     Node* condition = substitute_assignments(planned, plan.assignments);
     // A second evaluation of an assignment must give the same value.
     if (contain_volatile_functions(condition)) return false;

@@ -6,6 +6,7 @@
 #include "gateway/datum_conversion.h"
 #include "gateway/write/blind_program.h"
 #include "gateway/write/expression_forms.h"
+#include "gateway/write/function_calls.h"
 #include "gateway/write/row_constraints.h"
 #include "gateway/write/speculative_evaluation.h"
 
@@ -79,12 +80,9 @@ std::optional<BlindValue> match_guard(Node* condition, Relation relation) {
 
 /// False if BlindWriter would evaluate something observable for a row that does not change.
 bool can_speculate(const WritePlan& plan, Relation relation) {
-  bool has_computed_value = false;
-  foreach_node(TargetEntry, entry, plan.assignments) {
-    has_computed_value |=
-        get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) != entry->resno;
-  }
-  List* checks = has_computed_value ? list_affected_checks(relation, plan.assignments) : NIL;
+  List* checks = list_affected_checks(relation, plan.assignments);
+  // The proposed row has passed them. plan_row_program examines those that need the stored row.
+  if (!has_computed_value(plan.assignments) && !calls_stateful_function(checks)) checks = NIL;
   return std::ranges::all_of(std::array{plan.assignments, plan.conditions, checks}, [](List* list) {
     return is_safe_to_speculate(reinterpret_cast<Node*>(list));
   });
@@ -121,6 +119,15 @@ bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attr
 
 }  // namespace
 
+bool has_computed_value(List* assignments) {
+  foreach_node(TargetEntry, entry, assignments) {
+    if (get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) != entry->resno) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
   if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
     // RETURNING must not be evaluated for a skipped row.
@@ -128,8 +135,7 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
     return;
   }
   if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL ||
-      !can_speculate(plan, relation) ||
-      (plan.command != WriteCommand::kDelete && plan.assignments == NIL)) {
+      !can_speculate(plan, relation) || (plan.has_volatile_source && !is_insertion(plan.command))) {
     return;
   }
   WritePlan blind_plan = plan;

@@ -7,6 +7,7 @@
 #include "common/type_categories.h"
 #include "common/value_validator.h"
 #include "gateway/datum_conversion.h"
+#include "gateway/write/blind_write.h"
 #include "gateway/write/expression_forms.h"
 #include "gateway/write/speculative_evaluation.h"
 
@@ -45,6 +46,8 @@ void renumber_values(Expression& expression, std::span<const size_t> value_index
 
 /// Returns the assignments of `plan` whose values the gateway evaluates. Requires PostgreSQL mode.
 List* list_evaluated_assignments(const WritePlan& plan, const WriteSpec& spec) {
+  // The proposed row's values are checked already, and their constraints may be unsafe to repeat.
+  if (!has_computed_value(plan.assignments)) return NIL;
   List* assignments = NIL;
   foreach_node(TargetEntry, entry, plan.assignments) {
     const auto is_update = [&](const Assignment& assignment) {
@@ -202,6 +205,13 @@ bool BlindWriter::evaluate_values(const SourceRow& source) {
     if (!evaluate_value(index, source, *value++)) return false;
   }
   if (!update_constraints_) return true;
+  // The operation can hold several values per column, and so exceed a limit that the row does not.
+  size_t size_bytes = 0;
+  for (const ValueView& operand : values_) {
+    const auto* bytes = std::get_if<std::string_view>(&operand);
+    size_bytes += sizeof(ValueView) + (bytes != nullptr ? bytes->size() : 0);
+  }
+  if (size_bytes > kMaxRowBytes) return false;
   for (size_t position = 0; update_constraints_->has_checks() && position < key_values.size();
        ++position) {
     const ColumnId id = writes_.get_schema().key_columns[position];

@@ -44,7 +44,8 @@ EvaluatedWriter::EvaluatedWriter(const WritePlan& plan, StatementWrites& writes,
       schema_(writes.get_schema()),
       source_(source),
       returning_(returning),
-      executor_(executor) {
+      executor_(executor),
+      locked_rows_(schema_, {.kind = OperationKind::kUpdate}, {}) {
   pg_call([&] {
     initialize_expressions();
     source_slot_ = ExecInitExtraTupleSlot(executor, source_descriptor, &TTSOpsMinimalTuple);
@@ -148,9 +149,9 @@ void EvaluatedWriter::compute_new_row() {
 }
 
 EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued,
-                                                         const PendingRow& pending) {
-  if (written_keys_.find_key(queued.key) ||
-      (pending.last_operation && *pending.last_operation >= writes_.get_first_operation())) {
+                                                         const PendingRow& pending,
+                                                         bool is_written) {
+  if (is_written) {
     if (plan_.command != WriteCommand::kUpsert) return RowAction::kIgnore;
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
             errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"),
@@ -161,17 +162,12 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
     return RowAction::kSkip;
   }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
-  if (!pending.row) {
-    returning_.add_row(nullptr, source_.get_proposed_row());
-    return RowAction::kWrite;
-  }
+  if (!pending.row) return RowAction::kWrite;
   load_old_row(*pending.row);
   context_->ecxt_scantuple = old_row_;
   if (!ExecQual(condition_, context_)) return RowAction::kSkip;
   if (!has_assumed_values()) return RowAction::kConflict;
-  const bool is_deletion = plan_.command == WriteCommand::kDelete;
-  if (!is_deletion) compute_new_row();
-  returning_.add_row(old_row_, is_deletion ? nullptr : new_row_);
+  if (plan_.command != WriteCommand::kDelete) compute_new_row();
   return RowAction::kWrite;
 }
 
@@ -193,16 +189,13 @@ BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind) {
   return builders_.emplace_back(schema_, std::move(spec), ChunkOptions{});
 }
 
-bool EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow& pending) {
-  written_keys_.insert_key(queued.key, 0);
+void EvaluatedWriter::append_operation(const std::string& key, const PendingRow& pending) {
+  written_keys_.insert_key(key, 0);
   const OperationKind kind = plan_.command == WriteCommand::kDelete ? OperationKind::kDelete
                              : pending.row                          ? OperationKind::kUpdate
                                                                     : OperationKind::kInsert;
   BatchBuilder& builder = get_builder(kind);
-  if (kind == OperationKind::kUpdate && builder.batch.spec.assignments.empty()) {
-    writes_.count_unchanged_row();
-    return false;
-  }
+
   values_.assign(source_.get_key_values().begin(), source_.get_key_values().end());
   const TupleTableSlot* row = pending.row ? new_row_ : source_.get_proposed_row();
   pg_call([&] {
@@ -211,48 +204,117 @@ bool EvaluatedWriter::append_operation(const QueuedRow& queued, const PendingRow
     }
   });
   builder.append_row(values_);
-  if (builder.is_full()) writes_.buffer_evaluated_rows(builder);
-  return true;
+  if (builder.is_full()) buffer_evaluated_rows();
 }
 
-void EvaluatedWriter::write_row(const QueuedRow& queued, const PendingRow& pending,
-                                BatchChecks& checks) {
-  const RowAction action = pg_call([&] { return evaluate_row(queued, pending); });
+bool EvaluatedWriter::refresh_row(const std::string& key, PendingRow& pending) {
+  const bool is_own_key = written_keys_.find_key(key).has_value();
+  if (writes_.has_nested_operations()) {
+    if (is_own_key) buffer_evaluated_rows();
+    WriteBuffer& buffer = get_transaction().get_writes();
+    const Relation relation = writes_.get_relation();
+    const auto operation =
+        buffer.find_last_operation(RelationGetRelid(relation), key, buffer.get_operation_count());
+    if (operation && *operation >= checks_->operation_count) {
+      pending = read_pending_rows(relation, make_row_request({key}))[key];
+    }
+  } else if (is_own_key) {
+    return true;
+  }
+  return pending.row && pending.last_operation &&
+         *pending.last_operation >= writes_.get_first_operation();
+}
+
+void EvaluatedWriter::refuse_nested_write(const std::string& key,
+                                          OperationIndex first_operation) const {
+  if (!writes_.is_written_by_function(key, first_operation)) return;
+  throw SqlError{
+      .sqlstate = ERRCODE_TRIGGERED_DATA_CHANGE_VIOLATION,
+      .message = fmt::format(
+          "tuple to be {} was already modified by an operation triggered by the current command",
+          plan_.command == WriteCommand::kDelete ? "deleted" : "updated")};
+}
+
+void EvaluatedWriter::skip_row(const std::string& key, const PendingRow& pending) {
+  if (pending.is_determined) return;
+  checks_->skipped.check_values(key, pending.row);
+  if (plan_.command == WriteCommand::kUpsert) locked_rows_.append_row(source_.get_key_values());
+}
+
+void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow& pending) {
+  // The outcome of the operation shows whether the row exists.
+  if (pending.is_determined || !pending.row) return;
+  RowChecks& checks = checks_->written;
+  if (checks_->snapshot) {
+    if (!pending.last_operation) checks.check_version(key, checks_->snapshot->timestamp);
+    return;
+  }
+  if (checks.has_columns()) checks.check_values(key, pending.row);
+  if (!writes_.has_nested_read()) return;
+  // After any concurrent write of the row, PostgreSQL would call the functions again.
+  const bool uses_source_snapshot = plan_.has_volatile_source && !is_insertion(plan_.command);
+  checks.check_version(
+      key, std::min(checks_->read_timestamp,
+                    uses_source_snapshot ? writes_.get_source_timestamp() : kMaxTimestamp));
+}
+
+void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
+  if (!is_insertion(plan_.command)) refuse_nested_write(queued.key, writes_.get_first_operation());
+  const bool is_written = refresh_row(queued.key, pending);
+  const OperationIndex next_operation = get_transaction().get_writes().get_operation_count();
+  const RowAction action = pg_call([&] { return evaluate_row(queued, pending, is_written); });
+  if (action == RowAction::kIgnore) return;
   if (action == RowAction::kConflict) {
     if (!get_transaction().is_retriable()) throw make_conflict_error();
-    return checks.written.add_conflict(queued.key);
+    return checks_->written.add_conflict(queued.key);
   }
-  if (action == RowAction::kIgnore) return;
-  const bool has_operation = action == RowAction::kWrite && append_operation(queued, pending);
-  if (pending.is_determined) return;
-  if (action == RowAction::kSkip) return checks.skipped.check_values(queued.key, pending.row);
-  // The outcome of an operation shows whether the row exists.
-  if (!pending.row) return;
-  if (checks.snapshot) {
-    if (!pending.last_operation)
-      checks.written.check_version(queued.key, checks.snapshot->timestamp);
-  } else if (checks.written.has_columns() || !has_operation) {
-    checks.written.check_values(queued.key, pending.row);
+  if (action == RowAction::kSkip) {
+    if (!writes_.is_written_by_function(queued.key, next_operation))
+      return skip_row(queued.key, pending);
+    // A check of values would follow the function's write.
+    return checks_->skipped.check_version(queued.key, checks_->read_timestamp);
   }
+  refuse_nested_write(queued.key, next_operation);
+  check_written_row(queued.key, pending);
+  append_operation(queued.key, pending);
+  pg_call([&] {
+    if (!pending.row) return returning_.add_row(nullptr, source_.get_proposed_row());
+    returning_.add_row(old_row_, plan_.command == WriteCommand::kDelete ? nullptr : new_row_);
+  });
+}
+
+void EvaluatedWriter::buffer_evaluated_rows() {
+  if (!checks_) return;
+  checks_->written.flush_checks();
+  checks_->skipped.flush_checks();
+  writes_.buffer_locked_rows(locked_rows_);
+  for (BatchBuilder& builder : builders_) writes_.buffer_evaluated_rows(builder);
+}
+
+RowRequest EvaluatedWriter::make_row_request(std::vector<std::string> keys) const {
+  return {.keys = std::move(keys),
+          .columns = read_columns_,
+          .operation_limit = get_transaction().get_writes().get_operation_count(),
+          .snapshot = checks_->snapshot,
+          .check_subtransaction_id = GetCurrentSubTransactionId()};
 }
 
 void EvaluatedWriter::flush_rows() {
   if (queue_.empty()) return;
-  BatchChecks checks{.written = writes_.create_checks(read_columns_),
-                     .skipped = writes_.create_checks(condition_columns_),
-                     .snapshot = get_transaction_snapshot()};
-  RowRequest request{.columns = read_columns_,
-                     .operation_limit = get_transaction().get_writes().get_operation_count(),
-                     .snapshot = checks.snapshot};
-  for (const QueuedRow& queued : queue_) request.keys.push_back(queued.key);
-  auto pending_rows = read_pending_rows(writes_.get_relation(), std::move(request));
+  checks_.emplace(writes_.create_checks(read_columns_), writes_.create_checks(condition_columns_),
+                  get_transaction_snapshot());
+  checks_->operation_count = get_transaction().get_writes().get_operation_count();
+  std::vector<std::string> keys;
+  keys.reserve(queue_.size());
+  for (const QueuedRow& queued : queue_) keys.push_back(queued.key);
+  auto pending_rows = read_pending_rows(writes_.get_relation(), make_row_request(std::move(keys)),
+                                        &checks_->read_timestamp);
   for (const QueuedRow& queued : queue_) {
     const RowMemoryScope memory(context_);
-    write_row(queued, pending_rows[queued.key], checks);
+    write_row(queued, pending_rows[queued.key]);
   }
-  checks.written.flush_checks();
-  checks.skipped.flush_checks();
-  for (BatchBuilder& builder : builders_) writes_.buffer_evaluated_rows(builder);
+  buffer_evaluated_rows();
+  checks_.reset();
   queue_.clear();
   queue_bytes_ = 0;
   pg_call([&] {

@@ -24,6 +24,10 @@ class EvaluatedWriter {
   bool is_full() const;
   /// Evaluates and buffers the queued rows. It changes the current source row.
   void flush_rows();
+  /// Buffers the rows that are evaluated already. A function that flush_rows calls may cause this.
+  void buffer_evaluated_rows();
+  /// True if rows are queued and flush_rows is not running.
+  bool has_waiting_rows() const { return !queue_.empty() && !checks_; }
 
  private:
   struct QueuedRow {
@@ -46,6 +50,9 @@ class EvaluatedWriter {
     RowChecks skipped;
     /// Above READ COMMITTED, a written row must not have changed at all since this snapshot.
     std::optional<Snapshot> snapshot;
+    Timestamp read_timestamp;
+    /// The number of buffered operations at the read.
+    OperationIndex operation_count = 0;
   };
 
   /// These require PostgreSQL mode.
@@ -54,12 +61,19 @@ class EvaluatedWriter {
   bool has_assumed_values() const;
   void compute_new_row();
   /// Leaves the old and the new row in their slots.
-  RowAction evaluate_row(const QueuedRow& queued, const PendingRow& pending);
+  RowAction evaluate_row(const QueuedRow& queued, const PendingRow& pending, bool is_written);
 
-  void write_row(const QueuedRow& queued, const PendingRow& pending, BatchChecks& checks);
-  /// Returns false for an update that assigns no stored column, and so needs no operation.
-  bool append_operation(const QueuedRow& queued, const PendingRow& pending);
+  /// Reads the row again if a function may have changed it since its batch was read. Returns true
+  /// if the statement, or for an insertion one of its functions, has written the row.
+  bool refresh_row(const std::string& key, PendingRow& pending);
+  /// Throws if a function wrote the row first, from `first_operation` on.
+  void refuse_nested_write(const std::string& key, OperationIndex first_operation) const;
+  void write_row(const QueuedRow& queued, PendingRow& pending);
+  void skip_row(const std::string& key, const PendingRow& pending);
+  void check_written_row(const std::string& key, const PendingRow& pending);
+  void append_operation(const std::string& key, const PendingRow& pending);
   BatchBuilder& get_builder(OperationKind kind);
+  RowRequest make_row_request(std::vector<std::string> keys) const;
 
   const WritePlan& plan_;
   StatementWrites& writes_;
@@ -83,6 +97,9 @@ class EvaluatedWriter {
   MemoryContext queue_memory_ = nullptr;
   std::vector<QueuedRow> queue_;
   size_t queue_bytes_ = 0;
+  /// Set while flush_rows runs. They are buffered before the operations that they protect.
+  std::optional<BatchChecks> checks_;
+  BatchBuilder locked_rows_;
   std::vector<BatchBuilder> builders_;
   std::vector<ValueView> values_;
 };

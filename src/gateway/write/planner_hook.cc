@@ -7,12 +7,13 @@
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/autocommit.h"
 #include "gateway/write/blind_write.h"
+#include "gateway/write/function_calls.h"
+#include "gateway/write/row_constraints.h"
 #include "gateway/write/source_query.h"
 #include "gateway/write/values_arrays.h"
 #include "gateway/write/write_node.h"
 
 extern "C" {
-#include <catalog/pg_proc.h>
 #include <optimizer/optimizer.h>
 #include <optimizer/planner.h>
 #include <parser/parsetree.h>
@@ -75,18 +76,6 @@ void check_sequence_scans(const PlannedStmt* planned) {
   }
 }
 
-bool has_volatile_user_function(Node* node, void*) {
-  if (node == nullptr) return false;
-  if (IsA(node, Query)) {
-    return query_tree_walker(castNode(Query, node), has_volatile_user_function, nullptr, 0);
-  }
-  const auto is_volatile = [](Oid id, void*) {
-    return id >= FirstNormalObjectId && func_volatile(id) == PROVOLATILE_VOLATILE;
-  };
-  return check_functions_in_node(node, is_volatile, nullptr) ||
-         expression_tree_walker(node, has_volatile_user_function, nullptr);
-}
-
 List* list_key_attributes(Relation relation) {
   return cpp_call([&] {
     List* attributes = NIL;
@@ -116,13 +105,27 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
   return castNode(List, result);
 }
 
-PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters,
-                        bool has_side_effects) {
+/// Records what the functions of the statement require of its execution. `source` is not planned.
+void classify_function_calls(WritePlan& plan, Query* source, Relation relation) {
+  List* source_parts = lappend(is_insertion(plan.command) ? list_checks(relation) : NIL, source);
+  List* row_parts = list_affected_checks(relation, plan.assignments);
+  for (const List* expressions : {plan.assignments, plan.conditions, plan.returning}) {
+    row_parts = list_concat(row_parts, expressions);
+  }
+  plan.has_volatile_source = calls_volatile_query_function(source_parts);
+  plan.can_queue_rows = !plan.has_volatile_source &&
+                        !(calls_stateful_function(row_parts) &&
+                          contain_volatile_functions(reinterpret_cast<Node*>(source_parts)));
+}
+
+PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
   check_write_statement(query);
   convert_values_to_arrays(query, parameters);
   const CmdType command_type = query->commandType;
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  const bool has_side_effects =
+      calls_function_with_side_effects(lappend(list_checks(relation), query));
   if (has_identity_column(relation)) {
     query_tree_mutator(query, replace_identity_defaults, nullptr,
                        QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
@@ -130,7 +133,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   List* key_attributes = list_key_attributes(relation);
 
   WritePlan plan = split_statement(query, relation, key_attributes);
-  plan.has_side_effects = has_side_effects;
+  classify_function_calls(plan, query, relation);
   PlannedStmt* planned = next_planner(query, query_string, 0, parameters);
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
@@ -142,6 +145,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   planned->commandType = command_type;
   planned->hasReturning = plan.returning != NIL;
   planned->planTree = make_write_node(plan, planned->planTree);
+  if (has_side_effects) mark_side_effects(planned);
   return planned;
 }
 
@@ -149,13 +153,13 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
                             ParamListInfo parameters) {
   const bool is_nyala_write = writes_nyala_table(query);
   check_common_table_expressions(query, is_nyala_write);
-  const bool has_side_effects = has_volatile_user_function(reinterpret_cast<Node*>(query), nullptr);
+  const bool can_function_write = !is_nyala_write && calls_volatile_user_function(query);
   PlannedStmt* planned = is_nyala_write
-                             ? plan_write(query, query_string, parameters, has_side_effects)
+                             ? plan_write(query, query_string, parameters)
                              : next_planner(query, query_string, cursor_options, parameters);
   check_row_locks(planned);
   check_sequence_scans(planned);
-  if (has_side_effects) mark_side_effects(planned);
+  if (can_function_write) mark_side_effects(planned);
   return planned;
 }
 

@@ -116,7 +116,9 @@ Node* InputExtractor::extract_from_choice(Node* node, Type text_type) {
 Node* InputExtractor::extract_inputs(Node* node, std::optional<Type> text_type) {
   if (node == nullptr) return nullptr;
   check_stack_depth();
-  const bool is_input = !IsA(node, List) && !IsA(node, CaseWhen) &&
+  // These parts of SQL/JSON expressions have no type.
+  if (IsA(node, JsonFormat) || IsA(node, JsonReturning)) return node;
+  const bool is_input = !IsA(node, List) && !IsA(node, CaseWhen) && !IsA(node, JsonBehavior) &&
                         find_used_attributes(node, kTargetVarno, relation_) == nullptr &&
                         !uses_outer_case_value(node, nullptr);
   if (is_input && text_type) return add_input(node, *text_type);

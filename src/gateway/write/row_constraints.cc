@@ -4,6 +4,10 @@
 
 #include "gateway/write/write_plan.h"
 
+extern "C" {
+#include <optimizer/optimizer.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -13,6 +17,22 @@ std::span<const ConstrCheck> get_checks(Relation relation) {
   return {constraints->check, constraints->num_check};
 }
 
+Bitmapset* get_all_attributes(Relation relation) {
+  return bms_add_range(nullptr, 1, RelationGetNumberOfAttributes(relation));
+}
+
+List* list_checks_of_attributes(Relation relation, const Bitmapset* attributes) {
+  List* expressions = NIL;
+  for (const ConstrCheck& check : get_checks(relation)) {
+    if (Node* expression = find_affected_check(relation, check, attributes)) {
+      expressions = lappend(expressions, expression);
+    }
+  }
+  return expressions;
+}
+
+}  // namespace
+
 Bitmapset* get_assigned_attributes(List* assignments) {
   Bitmapset* attributes = nullptr;
   foreach_node(TargetEntry, entry, assignments) attributes =
@@ -20,27 +40,23 @@ Bitmapset* get_assigned_attributes(List* assignments) {
   return attributes;
 }
 
-/// Returns the expression of `check` if it is enforced and uses one of `attributes` or none at all.
 Node* find_affected_check(Relation relation, const ConstrCheck& check,
                           const Bitmapset* attributes) {
-  if (!check.ccenforced) return nullptr;
+  if (!check.ccenforced || attributes == nullptr) return nullptr;
   auto* expression = static_cast<Node*>(stringToNode(check.ccbin));
   const Bitmapset* used_attributes = find_used_attributes(expression, kTargetVarno, relation);
-  return used_attributes == nullptr || bms_overlap(used_attributes, attributes) ? expression
-                                                                                : nullptr;
+  const bool is_still_satisfied = check.ccvalid && used_attributes != nullptr &&
+                                  !bms_overlap(used_attributes, attributes) &&
+                                  !contain_mutable_functions(expression);
+  return is_still_satisfied ? nullptr : expression;
 }
 
-}  // namespace
+List* list_checks(Relation relation) {
+  return list_checks_of_attributes(relation, get_all_attributes(relation));
+}
 
 List* list_affected_checks(Relation relation, List* assignments) {
-  const Bitmapset* assigned_attributes = get_assigned_attributes(assignments);
-  List* expressions = NIL;
-  for (const ConstrCheck& check : get_checks(relation)) {
-    if (Node* expression = find_affected_check(relation, check, assigned_attributes)) {
-      expressions = lappend(expressions, expression);
-    }
-  }
-  return expressions;
+  return list_checks_of_attributes(relation, get_assigned_attributes(assignments));
 }
 
 Bitmapset* find_checked_attributes(Relation relation, List* assignments) {
@@ -49,7 +65,7 @@ Bitmapset* find_checked_attributes(Relation relation, List* assignments) {
 }
 
 RowConstraints RowConstraints::create_for_insert(Relation relation, EState* executor) {
-  return {relation, executor, bms_add_range(nullptr, 1, RelationGetNumberOfAttributes(relation))};
+  return {relation, executor, get_all_attributes(relation)};
 }
 
 RowConstraints RowConstraints::create_for_update(Relation relation, EState* executor,

@@ -5,6 +5,12 @@
 
 namespace nyala {
 
+/// Returns the expressions of all enforced CHECK constraints.
+List* list_checks(Relation relation);
+/// Returns the attributes of `assignments` (TargetEntry).
+Bitmapset* get_assigned_attributes(List* assignments);
+/// Returns the expression of `check`, or nullptr if a write of `attributes` cannot violate it.
+Node* find_affected_check(Relation relation, const ConstrCheck& check, const Bitmapset* attributes);
 /// Returns the expressions of the CHECK constraints that `assignments` (TargetEntry) can violate.
 List* list_affected_checks(Relation relation, List* assignments);
 /// Returns the attributes that those expressions use.

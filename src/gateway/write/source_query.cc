@@ -1,10 +1,13 @@
 #include "gateway/write/source_query.h"
 
+#include "gateway/relation_table.h"
 #include "gateway/write/expression_forms.h"
+#include "gateway/write/function_calls.h"
 #include "gateway/write/key_conditions.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
+#include <parser/parsetree.h>
 #include <rewrite/rewriteManip.h>
 }
 
@@ -81,6 +84,57 @@ Node* substitute_parameters(Node* node, void* source) {
   return expression_tree_mutator(node, substitute_parameters, source);
 }
 
+/// True if `node` has the OLD or NEW value of a view's column that is not a column of the table.
+bool has_returning_expression(Node* node, void* = nullptr) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), has_returning_expression, nullptr, 0);
+  }
+  return IsA(node, ReturningExpr) ||
+         expression_tree_walker(node, has_returning_expression, nullptr);
+}
+
+/// True if `node` has a range table entry of a Nyala table other than `target_entry`.
+bool has_other_nyala_table(Node* node, void* target_entry) {
+  if (node == nullptr || node == target_entry) return false;
+  if (IsA(node, RangeTblEntry)) {
+    const RangeTblEntry* entry = castNode(RangeTblEntry, node);
+    return entry->rtekind == RTE_RELATION && is_nyala_relation(entry->relid);
+  }
+  if (!IsA(node, Query)) return expression_tree_walker(node, has_other_nyala_table, target_entry);
+  return query_tree_walker(castNode(Query, node), has_other_nyala_table, target_entry,
+                           QTW_EXAMINE_RTES_BEFORE);
+}
+
+/// True if PostgreSQL too would compute all columns of `entry` before it joins them to the target.
+/// `statement` is the write that `entry` belongs to, or null for an entry of a subquery.
+bool is_computed_before_join(const RangeTblEntry* entry, const Query* statement) {
+  if (entry->rtekind == RTE_RELATION || entry->rtekind == RTE_FUNCTION ||
+      entry->rtekind == RTE_TABLEFUNC || entry->rtekind == RTE_VALUES) {
+    return true;
+  }
+  const Query* subquery = entry->subquery;
+  if (entry->rtekind == RTE_CTE && statement != nullptr) {
+    foreach_node(CommonTableExpr, expression, statement->cteList) {
+      if (strcmp(expression->ctename, entry->ctename) == 0) {
+        subquery = castNode(Query, expression->ctequery);
+      }
+    }
+  }
+  if (subquery == nullptr) return false;
+  if (subquery->hasTargetSRFs) return true;
+  check_stack_depth();
+  foreach_node(TargetEntry, column, subquery->targetList) {
+    if (!IsA(column->expr, Var) && !IsA(column->expr, Const) && !IsA(column->expr, Param)) {
+      return false;
+    }
+  }
+  foreach_node(RangeTblEntry, input, subquery->rtable) {
+    if (!is_computed_before_join(input, nullptr)) return false;
+  }
+  return true;
+}
+
 class StatementSplitter {
  public:
   StatementSplitter(Query* query, Relation relation, List* key_attributes)
@@ -99,7 +153,9 @@ class StatementSplitter {
     } else {
       split_update_or_delete();
     }
-    if (find_subquery_attributes(query_->returningList) != nullptr) {
+    List* sublinks = list_sublinks(query_->returningList);
+    if (find_target_attributes(sublinks) != nullptr ||
+        has_returning_expression(reinterpret_cast<Node*>(sublinks))) {
       raise_unsupported_subquery("RETURNING");
     }
     plan_.returning = translate_list(query_->returningList);
@@ -118,11 +174,15 @@ class StatementSplitter {
                      find_used_attributes(static_cast<Node*>(node), excluded_index_, relation_));
   }
 
-  /// Returns the attributes of the target that subqueries use. Only the source query can run those.
-  Bitmapset* find_subquery_attributes(void* node) const {
+  List* list_sublinks(void* node) const {
     List* sublinks = NIL;
     if (query_->hasSubLinks) collect_sublinks(static_cast<Node*>(node), &sublinks);
-    return find_target_attributes(sublinks);
+    return sublinks;
+  }
+
+  /// Returns the attributes of the target that subqueries use. Only the source query can run those.
+  Bitmapset* find_subquery_attributes(void* node) const {
+    return find_target_attributes(list_sublinks(node));
   }
 
   Var* add_source_column(void* expression) {
@@ -175,6 +235,12 @@ class StatementSplitter {
       if (!entry->resjunk && !is_unchanged_key)
         plan_.assignments = lappend(plan_.assignments, entry);
     }
+    if (entries == NIL || plan_.assignments != NIL) return;
+    // The row is written although no value changes.
+    const auto attribute = static_cast<AttrNumber>(linitial_int(key_attributes_));
+    auto* key_column = reinterpret_cast<Expr*>(make_target_variable(attribute));
+    plan_.assignments =
+        translate_list(lappend(NIL, makeTargetEntry(key_column, attribute, nullptr, false)));
   }
 
   void check_conflict_target(const OnConflictExpr* clause) const {
@@ -213,13 +279,34 @@ class StatementSplitter {
     return find_subquery_attributes(conjunct) == nullptr && !contain_volatile_functions(conjunct);
   }
 
+  /// True if the source query gives the same rows and errors without its join to the target.
+  bool is_independent_of_target(const KeyConditions& keys) const {
+    // Whatever is read under the statement's snapshot applies only to the rows of that snapshot.
+    if (calls_query_function(query_) ||
+        has_other_nyala_table(reinterpret_cast<Node*>(query_),
+                              rt_fetch(target_index_, query_->rtable))) {
+      return false;
+    }
+    int input_count = list_length(keys.new_entries) + (keys.has_set_values ? 1 : 0);
+    foreach_ptr(Node, item, query_->jointree->fromlist) {
+      if (!IsA(item, RangeTblRef)) return false;
+      const int index = castNode(RangeTblRef, item)->rtindex;
+      if (index == target_index_) continue;
+      if (!is_computed_before_join(rt_fetch(index, query_->rtable), query_)) return false;
+      ++input_count;
+    }
+    // Inputs that only the target connects would form a Cartesian product.
+    return input_count <= 1;
+  }
+
   /// Removes the target from the source query if the statement lists its keys.
   bool split_by_key(List* conjuncts) {
     const std::optional<KeyConditions> keys =
         match_key_conditions(query_, relation_, key_attributes_, conjuncts);
     // The source query would run a correlated subquery for keys that do not exist, too.
     if (!keys || has_correlated_subquery(reinterpret_cast<Node*>(query_->targetList)) ||
-        has_correlated_subquery(reinterpret_cast<Node*>(query_->returningList))) {
+        has_correlated_subquery(reinterpret_cast<Node*>(query_->returningList)) ||
+        !is_independent_of_target(*keys)) {
       return false;
     }
     List* source_conjuncts = NIL;

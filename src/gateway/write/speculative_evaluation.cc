@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <array>
 
-extern "C" {
-#include <catalog/pg_proc.h>
-#include <utils/fmgroids.h>
-}
+#include "gateway/write/function_calls.h"
 
 namespace nyala {
 namespace {
 
-/// Volatile, but no later call can tell that they ran.
-constexpr std::array<Oid, 5> kStatelessFunctions = {F_CLOCK_TIMESTAMP, F_GEN_RANDOM_UUID, F_UUIDV4,
-                                                    F_UUIDV7_, F_UUIDV7_INTERVAL};
 /// Cancellation, exhausted resources and failures of the system.
 constexpr std::array kInputIndependentErrorClasses = {
     ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES, ERRCODE_OPERATOR_INTERVENTION,
@@ -22,8 +16,7 @@ constexpr std::array kInputIndependentErrorClasses = {
 bool is_unsafe_function(Oid function_id, void*) {
   // The functions that map tables to XML run queries.
   if (function_id >= FirstNormalObjectId || get_func_rettype(function_id) == XMLOID) return true;
-  return func_volatile(function_id) == PROVOLATILE_VOLATILE &&
-         !std::ranges::contains(kStatelessFunctions, function_id);
+  return is_stateful_function(function_id);
 }
 
 bool has_unsafe_node(Node* node, void*) {

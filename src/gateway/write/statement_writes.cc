@@ -36,6 +36,17 @@ OutcomeSet get_skipped_outcomes(OperationKind kind) {
   return {RowOutcome::kSkipped, RowOutcome::kNotFound};
 }
 
+/// True if the outcome for an existing row can depend on its values, other than by an overflow.
+bool has_condition(const WriteSpec& spec) {
+  const auto is_guard = [](const Assignment& assignment) {
+    return assignment.guard != VersionGuard::kNone;
+  };
+  if (std::ranges::any_of(spec.assignments, is_guard)) return true;
+  if (spec.program.empty()) return false;
+  const auto program = get_or_throw(decode_row_program(spec.program));
+  return !program->conditions.empty() || !program->checks.empty();
+}
+
 bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
   std::vector<uint32_t> rows(batch.rows.row_count);
   std::iota(rows.begin(), rows.end(), 0);
@@ -104,7 +115,45 @@ StatementWrites::StatementWrites(Relation relation, bool is_immediate)
       local_table_(get_relation_table(relation)),
       table_(open_table_for_write(relation)),
       is_immediate_(is_immediate),
-      first_operation_(get_transaction().get_writes().get_operation_count()) {}
+      origin_{.command_id = pg_call([] { return GetCurrentCommandId(true); }),
+              .subtransaction_id = GetCurrentSubTransactionId()},
+      user_id_(GetUserId()) {
+  // This makes the statements that call this one buffer their rows.
+  get_transaction().report_table_use(relation, origin_.command_id);
+  first_operation_ = get_transaction().get_writes().get_operation_count();
+  if (table_ != nullptr)
+    get_transaction().get_writes().set_stored_table(RelationGetRelid(relation), table_);
+}
+
+bool StatementWrites::has_nested_operations() const {
+  return get_transaction().get_writes().get_operation_count() !=
+         first_operation_ + own_operation_count_;
+}
+
+bool StatementWrites::is_written_by_function(std::string_view key,
+                                             OperationIndex first_operation) const {
+  if (!has_nested_operations()) return false;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  bool is_nested = false;
+  for (auto operation = buffer.find_last_operation(RelationGetRelid(relation_), key,
+                                                   buffer.get_operation_count());
+       operation && *operation >= first_operation;
+       operation = buffer.find_previous_operation(*operation)) {
+    const WriteChunk& chunk = buffer.find_chunk(*operation);
+    if (!chunk.options.is_lock_only) {
+      is_nested = !std::ranges::binary_search(own_chunks_, chunk.first_operation);
+    }
+  }
+  return is_nested;
+}
+
+void StatementWrites::report_read(CommandId command_id, Timestamp timestamp) {
+  if (command_id > origin_.command_id) {
+    has_nested_read_ = true;
+  } else {
+    source_timestamp_ = std::min(source_timestamp_, timestamp);
+  }
+}
 
 void StatementWrites::check_range_partitions(WriteBatch& batch) {
   // The commit checks ranges that this transaction has added.
@@ -130,12 +179,7 @@ void StatementWrites::validate_rows(WriteBatch& batch) {
 bool StatementWrites::needs_prediction(const WriteBatch& batch) const {
   const WriteSpec& spec = batch.spec;
   if (!is_immediate_ && !spec.program.empty()) return !is_always_applied(get_schema(), batch);
-  const bool is_unconditional =
-      spec.kind == OperationKind::kUpsert &&
-      std::ranges::all_of(spec.assignments, [](const Assignment& assignment) {
-        return assignment.guard == VersionGuard::kNone;
-      });
-  return !is_immediate_ && !is_unconditional;
+  return !is_immediate_ && (spec.kind != OperationKind::kUpsert || has_condition(spec));
 }
 
 void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
@@ -144,7 +188,7 @@ void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
     if (row + kPrefetchDistance < keys.size())
       inserted_keys_.prefetch_key(keys[row + kPrefetchDistance]);
     if (inserted_keys_.insert_key(keys[row], 0)++ != 0) {
-      throw make_row_error(relation_, RowOutcome::kDuplicateKey, keys[row]);
+      throw make_row_error(relation_, RowOutcome::kDuplicateKey, keys[row], std::nullopt, user_id_);
     }
   }
 }
@@ -152,13 +196,16 @@ void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
 std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
-  // The keys that a statement inserts are distinct, so its own operations do not matter.
+  // The keys that a statement inserts are distinct, unless a function deletes one in between.
+  const bool has_distinct_keys = is_insert && !has_nested_operations();
   RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
-                     .operation_limit = is_insert
+                     .operation_limit = has_distinct_keys
                                             ? first_operation_
                                             : get_transaction().get_writes().get_operation_count(),
                      .expects_absence = is_insert,
-                     .accepts_stale_rows = true};
+                     .accepts_stale_rows = true,
+                     .check_subtransaction_id = origin_.subtransaction_id,
+                     .reveals_values = has_condition(batch.spec)};
   for (const Assignment& assignment : batch.spec.assignments) {
     if (assignment.guard != VersionGuard::kNone ||
         assignment.update_action == UpdateAction::kIncrement) {
@@ -169,10 +216,10 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
     request.columns.append_range(
         get_or_throw(decode_row_program(batch.spec.program))->stored_columns);
   }
-  if (builder.options.is_plain_insert) check_distinct_keys(request.keys);
+  if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   auto pending_rows = read_pending_rows(relation_, std::move(request));
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
-  if (is_insert && pending_rows.empty()) return is_row_applied;
+  if (has_distinct_keys && pending_rows.empty()) return is_row_applied;
 
   std::string key;
   for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
@@ -182,7 +229,7 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
     const RowOutcome outcome =
         apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
     if (!builder.options.allowed_outcomes.has_outcome(outcome)) {
-      throw make_row_error(relation_, outcome, key, cause);
+      throw make_row_error(relation_, outcome, key, cause, user_id_);
     }
     is_row_applied[row] = is_applied(outcome);
   }
@@ -199,19 +246,35 @@ void StatementWrites::remove_skipped_rows(WriteBatch& batch,
   }
   if (skipped_rows.empty()) return;
   if (table_ != nullptr && is_atomic_commit_enabled()) {
-    WriteBuffer& buffer = get_transaction().get_writes();
-    buffer.append_check(RelationGetRelid(relation_), ChunkRole::kStatementCheck,
-                        {batch.spec, select_rows(batch.rows, skipped_rows)},
-                        get_skipped_outcomes(batch.spec.kind), buffer.get_operation_count());
+    WriteBatch skipped{batch.spec, select_rows(batch.rows, skipped_rows)};
+    const OutcomeSet outcomes = get_skipped_outcomes(batch.spec.kind);
+    if (batch.spec.kind == OperationKind::kUpsert) {
+      append_operations(std::move(skipped),
+                        {.is_predicted = true, .is_lock_only = true, .allowed_outcomes = outcomes});
+    } else {
+      append_checks(std::move(skipped), outcomes);
+    }
   }
   batch.rows = select_rows(batch.rows, applied_rows);
 }
 
-void StatementWrites::append_to_buffer(BatchBuilder builder) {
-  if (builder.batch.rows.row_count == 0) return;
-  row_count_ += builder.batch.rows.row_count;
-  get_transaction().get_writes().append_chunk(RelationGetRelid(relation_), std::move(builder.batch),
-                                              builder.options);
+void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
+  const size_t row_count = batch.rows.row_count;
+  if (row_count == 0) return;
+  options.has_stored_table = table_ != nullptr;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  own_chunks_.push_back(buffer.get_operation_count());
+  buffer.append_chunk(RelationGetRelid(relation_), std::move(batch), options, origin_);
+  own_operation_count_ += row_count;
+}
+
+void StatementWrites::append_checks(WriteBatch batch, OutcomeSet allowed_outcomes) {
+  if (batch.rows.row_count == 0) return;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  WriteChunk& check =
+      buffer.append_check(RelationGetRelid(relation_), ChunkRole::kStatementCheck, std::move(batch),
+                          allowed_outcomes, buffer.get_operation_count());
+  check.subtransaction_id = origin_.subtransaction_id;
 }
 
 void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
@@ -224,27 +287,43 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
   validate_rows(full.batch);
   if (needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full));
+    full.options.is_predicted = true;
     if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);
   }
-  append_to_buffer(std::move(full));
+  row_count_ += full.batch.rows.row_count;
+  append_operations(std::move(full.batch), full.options);
 }
 
 void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder) {
-  BatchBuilder full = std::exchange(builder, {get_schema(), builder.batch.spec, builder.options});
-  full.options.allowed_outcomes = get_applied_outcomes(full.batch.spec.kind);
-  validate_rows(full.batch);
-  append_to_buffer(std::move(full));
+  if (builder.batch.rows.row_count == 0) return;
+  WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
+  validate_rows(batch);
+  row_count_ += batch.rows.row_count;
+  const auto append_batch = [&](WriteBatch operations) {
+    const OutcomeSet outcomes = get_applied_outcomes(operations.spec.kind);
+    append_operations(std::move(operations), {.is_predicted = true, .allowed_outcomes = outcomes});
+  };
+  if (batch.spec.kind != OperationKind::kUpdate || !batch.spec.assignments.empty()) {
+    return append_batch(std::move(batch));
+  }
+  for (WriteBatch& rewrite : make_row_rewrites(get_schema(), batch.rows))
+    append_batch(std::move(rewrite));
+}
+
+void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {
+  if (builder.batch.rows.row_count == 0) return;
+  WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
+  // No query follows an immediate statement.
+  if (is_immediate_ || table_ == nullptr || !are_row_locks_checked()) return;
+  append_operations(
+      std::move(batch),
+      {.is_predicted = true, .is_lock_only = true, .allowed_outcomes = {RowOutcome::kSkipped}});
 }
 
 RowChecks StatementWrites::create_checks(std::span<const ColumnId> columns) {
-  const OperationIndex operation_count = get_transaction().get_writes().get_operation_count();
-  return {get_schema(), table_, columns,
-          [this, operation_count](WriteBatch batch, OutcomeSet allowed_outcomes) {
+  return {get_schema(), table_, columns, [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
             check_range_partitions(batch);
-            if (batch.rows.row_count == 0) return;
-            get_transaction().get_writes().append_check(
-                RelationGetRelid(relation_), ChunkRole::kStatementCheck, std::move(batch),
-                allowed_outcomes, operation_count);
+            append_checks(std::move(batch), allowed_outcomes);
           }};
 }
 

@@ -36,17 +36,31 @@ class StatementWrites {
   const Schema& get_schema() const { return local_table_->schema; }
   /// Null if this transaction created or truncated the table.
   const TableHandle& get_table() const { return table_; }
-  /// The statement's operations are those from this index on.
+  CommandId get_command_id() const { return origin_.command_id; }
+  /// The operations of the statement and of its functions are those from this index on.
   OperationIndex get_first_operation() const { return first_operation_; }
+  /// True if a function that the statement called has written any table.
+  bool has_nested_operations() const;
+  /// True if, from `first_operation` on, such a function wrote the row before the statement did.
+  bool is_written_by_function(std::string_view key, OperationIndex first_operation) const;
+
+  /// See RunningWrite::report_read.
+  void report_read(CommandId command_id, Timestamp timestamp);
+  /// True if a function has read a table under a snapshot of its own.
+  bool has_nested_read() const { return has_nested_read_; }
+  /// The timestamp of the statement's own snapshot, or kMaxTimestamp if it has read none.
+  Timestamp get_source_timestamp() const { return source_timestamp_; }
 
   /// Moves the rows of `builder` to the transaction's buffer. Throws for an invalid row, and for a
   /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.
   void buffer_blind_rows(BatchBuilder& builder);
   /// The same for rows whose outcome is known because they were read.
   void buffer_evaluated_rows(BatchBuilder& builder);
-  /// Counts a row that the statement updates without changing a column.
-  void count_unchanged_row() { ++row_count_; }
-  /// Returns a builder of checks that the tablets evaluate after the operations buffered so far.
+  /// The same for existing rows that an upsert skips, which PostgreSQL locks nevertheless.
+  /// `builder` holds updates without assignments.
+  void buffer_locked_rows(BatchBuilder& builder);
+  /// Returns a builder of checks that the tablets evaluate after the operations that are buffered
+  /// when the checks are flushed.
   RowChecks create_checks(std::span<const ColumnId> columns);
 
   /// The number of the command tag. For an immediate statement it includes the operations that the
@@ -61,13 +75,22 @@ class StatementWrites {
   /// Returns for each row whether it would be applied now.
   std::vector<bool> predict_outcomes(const BatchBuilder& builder);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
-  void append_to_buffer(BatchBuilder builder);
+  void append_operations(WriteBatch batch, ChunkOptions options);
+  void append_checks(WriteBatch batch, OutcomeSet allowed_outcomes);
 
   Relation relation_;
   std::shared_ptr<const RelationTable> local_table_;
   TableHandle table_;
   const bool is_immediate_;
-  OperationIndex first_operation_;
+  const WriteOrigin origin_;
+  /// A function that causes rows to be buffered may run as another role.
+  const Oid user_id_;
+  OperationIndex first_operation_ = 0;
+  /// The first index of each chunk of the statement's own operations, in ascending order.
+  std::vector<OperationIndex> own_chunks_;
+  uint64_t own_operation_count_ = 0;
+  bool has_nested_read_ = false;
+  Timestamp source_timestamp_ = kMaxTimestamp;
   /// Of a plain insert.
   KeyIndex inserted_keys_;
   uint64_t row_count_ = 0;

@@ -10,8 +10,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     : plan_(plan),
       executor_(executor),
       writes_(relation, is_immediate),
-      source_(plan, relation, writes_.get_schema(), executor),
-      command_id_(pg_call([] { return GetCurrentCommandId(true); })) {
+      source_(plan, relation, writes_.get_schema(), executor) {
   if (IsolationIsSerializable()) {
     throw_unsupported("Nyala tables cannot be written under SERIALIZABLE",
                       "Use READ COMMITTED or REPEATABLE READ.");
@@ -24,17 +23,37 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
   }
-  get_transaction().report_table_use(relation, command_id_);
   get_transaction().add_running_write(*this);
 }
 
 WriteExecutor::~WriteExecutor() { get_transaction().remove_running_write(*this); }
 
-// Buffering the rows here would put them into the function's subtransaction, if it has one.
+// The rows of any table must precede what the function buffers, which a rollback can remove.
 void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
-  if (writes_.get_relation() != relation || command_id <= command_id_) return;
-  is_table_used_by_function_ = true;
-  has_function_missed_rows_ |= flushed_row_count_ < earlier_row_count_;
+  if (command_id <= writes_.get_command_id() || buffering_error_) return;
+  try {
+    // Only a function that is not VOLATILE itself, but calls one that is, can find such rows.
+    if (writes_.get_relation() == relation && evaluated_writer_ &&
+        evaluated_writer_->has_waiting_rows()) {
+      throw_unsupported(
+          fmt::format("a VOLATILE function used table \"{}\" in the middle of a write to it",
+                      RelationGetRelationName(relation)),
+          "Declare the function that calls it VOLATILE too.");
+    }
+    if (blind_writer_) blind_writer_->flush_rows();
+    if (evaluated_writer_) evaluated_writer_->buffer_evaluated_rows();
+  } catch (const SqlError& error) {
+    buffering_error_ = error;
+    throw;
+  } catch (...) {
+    buffering_error_ = {.sqlstate = ERRCODE_QUERY_CANCELED,
+                        .message = "the statement was interrupted while it buffered its rows"};
+    throw;
+  }
+}
+
+void WriteExecutor::report_read(CommandId command_id, Timestamp timestamp) {
+  writes_.report_read(command_id, timestamp);
 }
 
 void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output) {
@@ -46,18 +65,21 @@ void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestore
 
 // The commit or StatementWrites finds the repeated keys of a plain insert, in batches.
 bool WriteExecutor::register_key() {
-  return plan_.command == WriteCommand::kInsert ||
-         source_keys_.insert_key(source_.encode_key(), 0)++ == 0;
+  if (plan_.command == WriteCommand::kInsert) return true;
+  const std::string& key = source_.encode_key();
+  return source_keys_.insert_key(key, 0)++ == 0 &&
+         !writes_.is_written_by_function(key, writes_.get_first_operation());
 }
 
 void WriteExecutor::write_row(TupleTableSlot* source_slot) {
   add_row(source_slot);
-  // The first row shows whether a function uses the table.
-  if (is_table_used_by_function_ || (plan_.has_side_effects && row_count_ == 1) ||
-      (evaluated_writer_ && evaluated_writer_->is_full())) {
+  // The RETURNING clause of a later blind row must not overtake that of a queued row.
+  const bool can_queue_rows = plan_.can_queue_rows && !(blind_writer_ && plan_.returning != NIL);
+  if (evaluated_writer_ && evaluated_writer_->has_waiting_rows() &&
+      (!can_queue_rows || evaluated_writer_->is_full())) {
     flush_rows();
   }
-  earlier_row_count_ = row_count_;
+  if (buffering_error_) throw SqlError(*buffering_error_);
 }
 
 void WriteExecutor::add_row(TupleTableSlot* source_slot) {
@@ -71,13 +93,15 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
   if (!has_valid_key) return;
   if (blind_writer_ && !register_key()) {
     // A statement writes each row once. Whether it has written this one can take a read to tell.
-    if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard()) return;
+    if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard() &&
+        !writes_.has_nested_operations())
+      return;
   } else if (blind_writer_ && pg_call([&] { return blind_writer_->evaluate_row(source_); })) {
+    blind_writer_->append_row();
     if (plan_.returning != NIL) {
       pg_call([&] { returning_.add_row(nullptr, source_.get_proposed_row()); });
     }
-    ++row_count_;
-    return blind_writer_->append_row();
+    return;
   }
   if (!evaluated_writer_) {
     const MemoryContext row_memory = MemoryContextSwitchTo(executor_->es_query_cxt);
@@ -85,19 +109,13 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
                               source_slot->tts_tupleDescriptor);
     MemoryContextSwitchTo(row_memory);
   }
-  ++row_count_;
   evaluated_writer_->add_row(source_slot);
 }
 
 void WriteExecutor::flush_rows() {
   if (blind_writer_) blind_writer_->flush_rows();
   if (evaluated_writer_) evaluated_writer_->flush_rows();
-  flushed_row_count_ = row_count_;
-  if (!has_function_missed_rows_) return;
-  throw_unsupported(
-      fmt::format("a VOLATILE function began to use table \"{}\" in the middle of a write to it",
-                  RelationGetRelationName(writes_.get_relation())),
-      "Declare the function STABLE, or write one row per statement.");
+  if (buffering_error_) throw SqlError(*buffering_error_);
 }
 
 uint64_t WriteExecutor::finish_statement() {

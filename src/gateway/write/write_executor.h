@@ -12,7 +12,8 @@ namespace nyala {
 /// Use it in the executor's per-query memory context.
 ///
 /// Rows reach the transaction's buffer in batches. But a volatile function that the statement calls
-/// must see its earlier rows, so once such a function uses the table, each row is buffered at once.
+/// must see its earlier rows, so they are buffered whenever such a function is about to use a
+/// table.
 class WriteExecutor final : public RunningWrite {
  public:
   /// See StatementWrites for `is_immediate`. The arguments must outlive the executor.
@@ -22,6 +23,7 @@ class WriteExecutor final : public RunningWrite {
   WriteExecutor& operator=(const WriteExecutor&) = delete;
 
   void report_table_use(Relation relation, CommandId command_id) override;
+  void report_read(CommandId command_id, Timestamp timestamp) override;
 
   /// See ReturningRows::initialize_projection.
   void set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output);
@@ -33,7 +35,7 @@ class WriteExecutor final : public RunningWrite {
 
  private:
   void add_row(TupleTableSlot* source_slot);
-  /// Returns false if an earlier source row had the same key.
+  /// Returns false if an earlier source row had the same key, or a function has written that row.
   bool register_key();
   void flush_rows();
 
@@ -43,14 +45,8 @@ class WriteExecutor final : public RunningWrite {
   SourceRow source_;
   ReturningRows returning_;
   KeyIndex source_keys_;
-  const CommandId command_id_;
-  uint64_t row_count_ = 0;
-  /// The rows that precede the one being evaluated.
-  uint64_t earlier_row_count_ = 0;
-  /// At least these rows are in the transaction's buffer.
-  uint64_t flushed_row_count_ = 0;
-  bool is_table_used_by_function_ = false;
-  bool has_function_missed_rows_ = false;
+  /// The error of buffering rows for a function, whose exception handler may have caught it.
+  std::optional<SqlError> buffering_error_;
   std::optional<BlindWriter> blind_writer_;
   /// Created for the first row that needs it.
   std::optional<EvaluatedWriter> evaluated_writer_;

@@ -53,7 +53,8 @@ bool collect_attributes(Node* node, void* argument) {
 List* encode_write_plan(const WritePlan& plan) {
   List* encoded = NIL;
   for (List* element :
-       {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_side_effects),
+       {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
+                          plan.can_queue_rows),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs}) {
     encoded = lappend(encoded, element);
@@ -75,7 +76,8 @@ WritePlan decode_write_plan(const List* encoded) {
           .blind_values = get_list(6),
           .program = get_list(7),
           .program_inputs = get_list(8),
-          .has_side_effects = get_integer(3) != 0};
+          .has_volatile_source = get_integer(3) != 0,
+          .can_queue_rows = get_integer(4) != 0};
 }
 
 void append_blind_value(WritePlan& plan, const BlindValue& value) {

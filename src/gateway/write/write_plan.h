@@ -61,8 +61,10 @@ struct WritePlan {
   List* program = NIL;
   /// For each value that the program refers to: its expression, then a Var with its type.
   List* program_inputs = NIL;
-  /// The statement calls a function that could itself write.
-  bool has_side_effects = false;
+  /// Producing a source row calls a function that can write, or read under a snapshot of its own.
+  bool has_volatile_source = false;
+  /// No function can observe that source rows are produced before the earlier ones are evaluated.
+  bool can_queue_rows = true;
 };
 
 /// These require PostgreSQL mode.

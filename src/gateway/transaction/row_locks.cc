@@ -1,0 +1,182 @@
+#include "gateway/transaction/row_locks.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "exec/expression_builder.h"
+#include "gateway/backend_client.h"
+#include "gateway/error_bridge.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/row_checks.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxGroupBytes = 1 << 20;
+
+/// The encoded keys of rows of one relation that one subtransaction wrote first.
+struct LockGroup {
+  /// Of the group's first operation.
+  const WriteChunk* chunk = nullptr;
+  /// The outcome of their operation requires that these rows exist.
+  std::vector<std::string> existing_keys;
+  std::vector<std::string> upserted_keys;
+  /// The existing rows whose operation changes nothing.
+  std::vector<std::string> unchanged_keys;
+  size_t size_bytes = 0;
+};
+
+ColumnBatch decode_keys(const Schema& schema, std::span<const std::string> keys) {
+  ColumnBatch rows{.row_count = keys.size()};
+  for (const ColumnId id : schema.key_columns)
+    rows.columns.emplace_back(schema.find_column(id)->type);
+  for (const std::string& key : keys) {
+    auto column = rows.columns.begin();
+    for (const Value& value : decode_row_key(schema, key))
+      column++->append_value(view_value(value));
+  }
+  return rows;
+}
+
+absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
+                                                    std::vector<std::string> keys,
+                                                    Timestamp timestamp) {
+  if (keys.empty()) return {};
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  ScanPlan plan{.keys = std::move(keys)};
+  for (const ColumnId id : table->schema.key_columns) {
+    plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
+  }
+  Result<ScanResult> result =
+      get_backend_client().collect_rows(table, plan, {.snapshot = Snapshot{timestamp}});
+  // Any of the rows may have existed. One that is absent at the commit is then a conflict.
+  if (!result && result.error().code == ErrorCode::kSnapshotTooOld) {
+    return {plan.keys->begin(), plan.keys->end()};
+  }
+  absl::flat_hash_set<std::string> existing_keys;
+  const ScanResult rows = get_or_throw(std::move(result));
+  for (const ColumnBatch& batch : rows.batches) {
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      std::string key;
+      append_row_key(key, batch, batch.columns.size(), row);
+      existing_keys.insert(std::move(key));
+    }
+  }
+  return existing_keys;
+}
+
+void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestamp) {
+  if (group.chunk == nullptr) return;
+  const WriteChunk& chunk = *group.chunk;
+  const TableHandle& table = buffer.get_stored_table(chunk.relation_id);
+  // A deleted row has no version, so the deletion of an upserted row shows only by its absence.
+  const auto stored_keys = find_existing_keys(table, group.upserted_keys, timestamp);
+  std::vector<std::string> absent_keys;
+  for (std::string& key : group.upserted_keys) {
+    (stored_keys.contains(key) ? group.existing_keys : absent_keys).push_back(std::move(key));
+  }
+  const auto append_check = [&](WriteBatch batch, OutcomeSet allowed_outcomes) {
+    if (batch.rows.row_count == 0) return;
+    WriteChunk& check =
+        buffer.append_check(chunk.relation_id, ChunkRole::kLockCheck, std::move(batch),
+                            allowed_outcomes, chunk.first_operation);
+    check.discarded_by = chunk.discarded_by;
+  };
+  const WriteSpec version_check{.kind = OperationKind::kUpdate, .unchanged_since = timestamp};
+  append_check({version_check, decode_keys(table->schema, group.existing_keys)},
+               {RowOutcome::kSkipped});
+  append_check({version_check, decode_keys(table->schema, absent_keys)}, {RowOutcome::kNotFound});
+  if (group.unchanged_keys.empty()) return;
+  // Otherwise two transactions that only lock a row would not notice each other.
+  for (WriteBatch& rewrite :
+       make_row_rewrites(table->schema, decode_keys(table->schema, group.unchanged_keys))) {
+    append_check(std::move(rewrite), kSuccessfulOutcomes);
+  }
+}
+
+}  // namespace
+
+bool are_row_locks_checked() { return !IsolationUsesXactSnapshot() && is_atomic_commit_enabled(); }
+
+OperationIndex RowLocks::add_read(std::vector<Read>& reads, Read read) {
+  const auto first_later = std::ranges::upper_bound(reads, read.timestamp, {}, &Read::timestamp);
+  const OperationIndex covered_count =
+      first_later == reads.begin() ? 0 : first_later[-1].operation_count;
+  if (covered_count >= read.operation_count) return covered_count;
+  const auto first_kept = std::ranges::upper_bound(first_later, reads.end(), read.operation_count,
+                                                   {}, &Read::operation_count);
+  reads.insert(reads.erase(first_later, first_kept), read);
+  return covered_count;
+}
+
+void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp) {
+  if (!are_row_locks_checked()) return;
+  OperationIndex operation = add_read(protected_reads_, {operation_count, timestamp});
+  // A handler can catch an error, and the next read must then add the missing checks.
+  absl::Cleanup forget_after_error = [this] { protected_reads_.clear(); };
+  std::map<Oid, LockGroup> groups;
+  while (operation < operation_count) {
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+    const WriteChunk& chunk = buffer_.find_chunk(operation);
+    operation = chunk.first_operation + chunk.row_count;
+    // An insert commits only if the row is absent, or an earlier operation has deleted it.
+    if (!chunk.options.has_stored_table || chunk.spec.kind == OperationKind::kInsert) continue;
+    LockGroup& group = groups[chunk.relation_id];
+    if (group.chunk != nullptr && (group.chunk->subtransaction_id != chunk.subtransaction_id ||
+                                   group.size_bytes >= kMaxGroupBytes)) {
+      append_lock_checks(buffer_, std::exchange(group, {}), timestamp);
+    }
+    if (group.chunk == nullptr) group.chunk = &chunk;
+    const bool may_insert =
+        chunk.spec.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
+    const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
+    for (size_t row = 0; row < chunk.row_count; ++row) {
+      if (!buffer_.is_first_operation_of_row(chunk.first_operation + row)) continue;
+      std::string key;
+      append_row_key(key, batch->rows, chunk.key_column_count, row);
+      group.size_bytes += sizeof(std::string) + key.size();
+      if (chunk.options.is_lock_only) group.unchanged_keys.push_back(key);
+      (may_insert ? group.upserted_keys : group.existing_keys).push_back(std::move(key));
+    }
+  }
+  for (auto& [relation_id, group] : groups)
+    append_lock_checks(buffer_, std::move(group), timestamp);
+  std::move(forget_after_error).Cancel();
+}
+
+void RowLocks::record_checked_read(SubTransactionId subtransaction_id, Timestamp timestamp) {
+  if (subtransaction_id <= TopSubTransactionId || buffer_.get_operation_count() == 0) return;
+  Timestamp& least_timestamp =
+      checked_reads_.try_emplace(subtransaction_id, timestamp).first->second;
+  least_timestamp = std::min(least_timestamp, timestamp);
+}
+
+void RowLocks::protect_unchecked_reads() {
+  for (const Read& read : unchecked_reads_) protect_read(read.operation_count, read.timestamp);
+}
+
+void RowLocks::discard_subtransaction(SubTransactionId subtransaction_id) {
+  const OperationIndex operation_count = buffer_.get_operation_count();
+  for (std::vector<Read>* reads : {&protected_reads_, &unchecked_reads_}) {
+    const auto last = std::ranges::lower_bound(*reads, operation_count, {}, &Read::operation_count);
+    if (last == reads->end()) continue;
+    last->operation_count = operation_count;
+    reads->erase(last + 1, reads->end());
+  }
+  for (auto read = checked_reads_.lower_bound(subtransaction_id); read != checked_reads_.end();
+       read = checked_reads_.erase(read)) {
+    add_read(unchecked_reads_, {operation_count, read->second});
+  }
+}
+
+void RowLocks::clear_locks() {
+  protected_reads_.clear();
+  unchecked_reads_.clear();
+  checked_reads_.clear();
+}
+
+}  // namespace nyala

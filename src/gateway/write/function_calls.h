@@ -1,0 +1,22 @@
+// Classifies the functions that an expression or a query calls. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// True for a volatile function, unless no later call can tell that it ran.
+bool is_stateful_function(Oid function_id);
+
+/// Each of these searches an expression, a list or a Query, with its subqueries.
+bool calls_stateful_function(void* node);
+/// True if a function can run queries, under any snapshot.
+bool calls_query_function(void* node);
+/// True if a function can run statements under snapshots of their own, writes included.
+bool calls_volatile_query_function(void* node);
+/// True if a function that is not built in can change a table or the catalog.
+bool calls_volatile_user_function(void* node);
+/// True if a function can have an effect that a repeated statement must first undo.
+bool calls_function_with_side_effects(void* node);
+
+}  // namespace nyala
