@@ -9,6 +9,8 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/client_protocol.h"
+#include "gateway/write/function_calls.h"
+#include "gateway/write/session_locks.h"
 #include "gateway/write/write_node.h"
 
 extern "C" {
@@ -53,6 +55,8 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
       linitial(ActivePortal->stmts) != planned) {
     return false;
   }
+  // The portal of a holdable cursor runs during the commit of its DECLARE, whose text it has.
+  if ((ActivePortal->cursorOptions & CURSOR_OPT_HOLD) != 0) return false;
   // The portal of a simple query has the message's own text, and that of Execute a copy.
   if (ActivePortal->sourceText == debug_query_string) return true;
   return debug_query_string != nullptr &&
@@ -62,11 +66,13 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
 /// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
 void retry_conflicts(const PlannedStmt* sole_write, absl::FunctionRef<bool()> run_attempt) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  start_tracking_session_locks();
   PG_TRY();
   {
     for (int retry_count = 0;; ++retry_count) {
       get_transaction().begin_attempt(sole_write);
       if (run_attempt()) break;
+      restore_session_locks();
       if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
         ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
                 errmsg("concurrent writes changed the statement's rows during %d attempts",
@@ -81,6 +87,7 @@ void retry_conflicts(const PlannedStmt* sole_write, absl::FunctionRef<bool()> ru
   PG_FINALLY();
   {
     get_transaction().end_attempts();
+    stop_tracking_session_locks();
   }
   PG_END_TRY();
 }
@@ -123,6 +130,22 @@ void run_sole_write(QueryDesc* query) {
   });
 }
 
+/// Closes the cursors that the transaction has left open, as its commit does.
+void close_open_cursors() {
+  if (ThereAreNoReadyPortals()) return;
+  SPI_connect();
+  SPI_execute("SELECT name FROM pg_catalog.pg_cursor()", true, 0);
+  const SPITupleTable* names = SPI_tuptable;
+  for (uint64 row = 0; row < names->numvals; ++row) {
+    const Portal portal = GetPortalByName(SPI_getvalue(names->vals[row], names->tupdesc, 1));
+    if (portal != nullptr && portal->status == PORTAL_READY &&
+        portal->createSubid != InvalidSubTransactionId) {
+      PortalDrop(portal, false);
+    }
+  }
+  SPI_finish();
+}
+
 /// Returns false after a conflict. It may leave the changes to PostgreSQL's commit.
 bool commit_function_writes(Tuplestorestate* results) {
   const GatewayTransaction& transaction = get_transaction();
@@ -130,6 +153,7 @@ bool commit_function_writes(Tuplestorestate* results) {
   // These steps of PostgreSQL's commit can fail, and so must precede the cluster's.
   AfterTriggerSetState(makeNode(ConstraintsSetStmt));
   if (has_declared_holdable_cursor || transaction.get_ddl().has_changes()) return true;
+  close_open_cursors();
   PreCommit_on_commit_actions();
   return commit_attempt(results).has_value();
 }
@@ -189,6 +213,7 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
 }
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  intercept_replies();
   const PlannedStmt* planned = query->plannedstmt;
   // ExecutorFinish would run the writes in WITH a second time.
   if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
@@ -231,6 +256,18 @@ bool is_ddl(Node* statement) {
   return IsA(statement, TruncateStmt) || GetCommandLogLevel(statement) == LOGSTMT_DDL;
 }
 
+/// True for COPY of a query that can write, unless a program would receive each attempt's rows.
+bool is_copy_of_write(const PlannedStmt* planned, const char* query_string) {
+  if (!IsA(planned->utilityStmt, CopyStmt)) return false;
+  const CopyStmt* statement = castNode(CopyStmt, planned->utilityStmt);
+  if (statement->query == nullptr || statement->is_program) return false;
+  if (!IsA(statement->query, SelectStmt)) return true;
+  RawStmt* query = makeNode(RawStmt);
+  query->stmt = static_cast<Node*>(copyObjectImpl(statement->query));
+  return calls_volatile_user_function(
+      pg_analyze_and_rewrite_fixedparams(query, query_string, nullptr, 0, nullptr));
+}
+
 void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* destination,
@@ -239,16 +276,32 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
     next_utility_hook(planned, query_string, is_read_only, context, parameters, environment,
                       destination, completion);
   };
+  intercept_replies();
   Node* statement = planned->utilityStmt;
   has_declared_holdable_cursor |=
       IsA(statement, DeclareCursorStmt) &&
       (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
+  if (context == PROCESS_UTILITY_TOPLEVEL && is_copy_of_write(planned, query_string) &&
+      is_autocommit_statement(planned)) {
+    const auto run_copy = [&] {
+      has_declared_holdable_cursor = false;
+      run_statement(true);
+      return commit_function_writes(nullptr);
+    };
+    return retry_conflicts(
+        nullptr, [&] { return hold_copy_output([&] { return run_in_subtransaction(run_copy); }); });
+  }
   if (context != PROCESS_UTILITY_TOPLEVEL || !(can_run_plans(statement) || is_ddl(statement)) ||
       !is_autocommit_statement(planned)) {
     return run_statement(is_read_only_tree);
   }
   // A rollback releases the portal's cached plan.
   planned = copyObject(planned);
+  // The results outlive the snapshot under which values that are stored out of line can be read.
+  if (destination->mydest == DestTuplestore) {
+    SetTuplestoreDestReceiverParams(destination, ActivePortal->holdStore, ActivePortal->holdContext,
+                                    true, nullptr, nullptr);
+  }
   retry_conflicts(nullptr, [&] {
     EnsurePortalSnapshotExists();
     run_statement(true);
@@ -264,6 +317,8 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
 }  // namespace
 
 void install_autocommit_hooks() {
+  install_reply_callbacks();
+  install_session_lock_hook();
   next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);

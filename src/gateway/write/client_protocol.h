@@ -1,6 +1,8 @@
 // The messages between a write and its client. Requires PostgreSQL mode.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -9,9 +11,19 @@ extern "C" {
 
 namespace nyala {
 
-/// True if the next message other than Flush is Sync, which ends the transaction. Call it during
-/// Execute. It waits for that message, because the client gets no reply before it sends one.
+/// Makes an error of the commit at a Sync message replace the completion of the last statement, if
+/// that has not been sent. Drivers expect an error to belong to a statement.
+void install_reply_callbacks();
+/// Call it before a statement runs. Does nothing after the first call, or without a client.
+void intercept_replies();
+
+/// True if the next message other than Flush and Close is Sync, which ends the transaction. Call it
+/// during Execute. It waits for that message, because the client gets no reply before it sends one.
 bool is_sync_next();
+
+/// Keeps back the output of the COPY that `run_attempt` runs, and sends it only if that returns
+/// true. Returns the same.
+bool hold_copy_output(absl::FunctionRef<bool()> run_attempt);
 
 /// Sends all of `results`, which can be read again afterwards.
 void send_results(Tuplestorestate* results, TupleDesc descriptor, DestReceiver* destination);

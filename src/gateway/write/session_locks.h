@@ -1,0 +1,15 @@
+// Undoes the changes that an aborted attempt of a statement made to session-level advisory locks,
+// which no rollback undoes. Requires PostgreSQL mode.
+#pragma once
+
+namespace nyala {
+
+void install_session_lock_hook();
+
+/// Call them before the first attempt and after the last. They raise no error.
+void start_tracking_session_locks();
+void stop_tracking_session_locks();
+/// Makes the session hold each lock as often as before the first attempt. It can wait for a lock.
+void restore_session_locks();
+
+}  // namespace nyala
