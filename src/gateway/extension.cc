@@ -6,6 +6,7 @@
 #include "gateway/ddl/replay_conflict.h"
 #include "gateway/ddl/replay_watchdog.h"
 #include "gateway/ddl/utility_hook.h"
+#include "gateway/function_privileges.h"
 #include "gateway/local_features.h"
 #include "gateway/read/hooks.h"
 #include "gateway/shared_state.h"
@@ -32,6 +33,7 @@ void _PG_init() {
   nyala::install_sql_function_hooks();
   nyala::install_read_hooks();
   nyala::install_planner_hook();
+  nyala::install_function_privilege_checks();
   nyala::install_utility_hooks();
   nyala::install_transaction_callbacks(nyala::get_pending_ddl());
   nyala::register_catalog_worker();

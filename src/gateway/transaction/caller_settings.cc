@@ -3,7 +3,6 @@
 extern "C" {
 #include <utils/acl.h>
 #include <utils/guc_tables.h>
-#include <utils/rls.h>
 }
 
 namespace nyala {
@@ -19,14 +18,11 @@ bool is_set_by_less_privileged_role(const char* name, Oid role_id) {
       setting->source < PGC_S_INTERACTIVE ? GetSessionUserId() : setting->srole, role_id);
 }
 
-bool has_guarded_write(const char* name, const PlannedStmt* statement) {
+bool writes_through_foreign_view(const char* name, const PlannedStmt* statement) {
   foreach_node(RTEPermissionInfo, permission, statement->permInfos) {
     if ((permission->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) == 0) continue;
     if (OidIsValid(permission->checkAsUser) &&
         is_set_by_less_privileged_role(name, permission->checkAsUser)) {
-      return true;
-    }
-    if (check_enable_rls(permission->relid, permission->checkAsUser, true) == RLS_ENABLED) {
       return true;
     }
   }
@@ -45,11 +41,10 @@ bool is_set_by_function(const char* name) {
 }
 
 void check_snapshot_setting(const char* name, const PlannedStmt* statement) {
-  if (!is_imposed_on_definer(name) && !has_guarded_write(name, statement)) return;
+  if (!is_imposed_on_definer(name) && !writes_through_foreign_view(name, statement)) return;
   ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
           errmsg("%s cannot apply to the checks of another role", name),
-          errdetail("The statement is in a SECURITY DEFINER function, or writes through a view or "
-                    "under row security."),
+          errdetail("The statement is in a SECURITY DEFINER function, or writes through a view."),
           errhint("Use RESET %s.", name));
 }
 

@@ -14,8 +14,7 @@ bool is_imposed_on_definer(const char* name);
 bool is_set_by_function(const char* name);
 
 /// Raises SQLSTATE 42501 if the setting `name`, which selects an earlier snapshot, would defeat a
-/// check of another role in `statement`: in a SECURITY DEFINER function, or in a view or policy
-/// that guards a write.
+/// check of another role in `statement`: in a SECURITY DEFINER function, or in a written view.
 void check_snapshot_setting(const char* name, const PlannedStmt* statement);
 
 }  // namespace nyala

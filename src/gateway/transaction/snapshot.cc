@@ -9,6 +9,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/caller_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -66,6 +67,7 @@ std::vector<StatementState*> statements;
 /// The outermost is first.
 std::vector<SnapshotScope> scopes;
 
+constexpr char kTimestampSetting[] = "nyala.snapshot_timestamp";
 char* requested_timestamp_setting = nullptr;
 Timestamp requested_timestamp;
 char* last_timestamp_setting = nullptr;
@@ -107,6 +109,7 @@ StatementState& get_statement(EState* executor_state) {
   const auto scope =
       std::ranges::find(scopes, executor_state->es_snapshot, &SnapshotScope::postgres_snapshot);
   if (requested_timestamp) {
+    pg_call([&] { check_snapshot_setting(kTimestampSetting, executor_state->es_plannedstmt); });
     statement.shared = std::make_shared<SharedSnapshot>(Snapshot{requested_timestamp});
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
@@ -249,7 +252,7 @@ const char* show_last_timestamp() { return psprintf(UINT64_FORMAT, last_timestam
 }  // namespace
 
 void install_snapshot_hooks() {
-  DefineCustomStringVariable("nyala.snapshot_timestamp",
+  DefineCustomStringVariable(kTimestampSetting,
                              "The timestamp at which queries read, or 0 for the latest.", nullptr,
                              &requested_timestamp_setting, "0", PGC_USERSET, GUC_EXPLAIN,
                              check_requested_timestamp, assign_requested_timestamp, nullptr);

@@ -1,0 +1,116 @@
+#include "gateway/function_privileges.h"
+
+#include <utility>
+
+#include "gateway/relation_table.h"
+
+extern "C" {
+#include <catalog/objectaccess.h>
+#include <catalog/pg_language_d.h>
+#include <catalog/pg_namespace_d.h>
+#include <catalog/pg_proc.h>
+#include <optimizer/planner.h>
+#include <utils/acl.h>
+#include <utils/inval.h>
+#include <utils/plancache.h>
+}
+
+namespace nyala {
+namespace {
+
+planner_hook_type next_planner = nullptr;
+object_access_hook_type previous_object_access_hook = nullptr;
+
+void require_execute_privilege(Oid function_id) {
+  const AclResult result =
+      object_aclcheck(ProcedureRelationId, function_id, GetUserId(), ACL_EXECUTE);
+  if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(function_id));
+}
+
+/// Returns the built-in function that `function_id` replaces, or InvalidOid.
+Oid find_replaced_function(Oid function_id) {
+  if (function_id < FirstNormalObjectId) return InvalidOid;
+  const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
+  if (tuple == nullptr) return InvalidOid;
+  const auto* function = static_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  // Users cannot create functions in C.
+  const Oid original_id =
+      function->prolang != ClanguageId
+          ? InvalidOid
+          : GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, NameGetDatum(&function->proname),
+                            PointerGetDatum(&function->proargtypes),
+                            ObjectIdGetDatum(PG_CATALOG_NAMESPACE));
+  ReleaseSysCache(tuple);
+  return original_id;
+}
+
+void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                         void* argument) {
+  if (previous_object_access_hook != nullptr) {
+    previous_object_access_hook(access, class_id, object_id, column_number, argument);
+  }
+  if (access != OAT_FUNCTION_EXECUTE) return;
+  const Oid original_id = find_replaced_function(object_id);
+  if (OidIsValid(original_id)) require_execute_privilege(original_id);
+}
+
+struct QueryFunctions {
+  bool uses_nyala_table = false;
+  /// The built-in functions that are not volatile, and whose privileges are not the default.
+  List* restricted_ids = NIL;
+};
+
+bool add_restricted_function(Oid function_id, void* argument) {
+  if (function_id >= FirstNormalObjectId) return false;
+  const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
+  if (!heap_attisnull(tuple, Anum_pg_proc_proacl, nullptr) &&
+      static_cast<Form_pg_proc>(GETSTRUCT(tuple))->provolatile != PROVOLATILE_VOLATILE) {
+    List*& ids = static_cast<QueryFunctions*>(argument)->restricted_ids;
+    ids = list_append_unique_oid(ids, function_id);
+  }
+  ReleaseSysCache(tuple);
+  return false;
+}
+
+bool collect_functions(Node* node, void* argument) {
+  if (node == nullptr) return false;
+  if (IsA(node, RangeTblEntry)) {
+    static_cast<QueryFunctions*>(argument)->uses_nyala_table |=
+        is_nyala_relation(castNode(RangeTblEntry, node)->relid);
+    return false;
+  }
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), collect_functions, argument,
+                             QTW_EXAMINE_RTES_BEFORE);
+  }
+  // PostgreSQL checks no privilege for these.
+  if (!IsA(node, CoerceViaIO) && !IsA(node, RowCompareExpr)) {
+    check_functions_in_node(node, add_restricted_function, argument);
+  }
+  return expression_tree_walker(node, collect_functions, argument);
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
+                            ParamListInfo parameters) {
+  QueryFunctions functions;
+  collect_functions(reinterpret_cast<Node*>(query), &functions);
+  if (!functions.uses_nyala_table) functions.restricted_ids = NIL;
+  foreach_oid(function_id, functions.restricted_ids) require_execute_privilege(function_id);
+  PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
+  planned->dependsOnRole |= functions.restricted_ids != NIL;
+  return planned;
+}
+
+}  // namespace
+
+void install_function_privilege_checks() {
+  next_planner = std::exchange(planner_hook, plan_statement);
+  if (next_planner == nullptr) next_planner = standard_planner;
+  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
+  // A cached plan records no dependency on a built-in function or on a role's privileges.
+  for (const int cache_id : {PROCOID, AUTHOID, AUTHMEMROLEMEM}) {
+    CacheRegisterSyscacheCallback(cache_id, [](Datum, int, uint32) { ResetPlanCache(); }, 0);
+  }
+}
+
+}  // namespace nyala

@@ -1,0 +1,37 @@
+"""REVOKE EXECUTE applies to the built-in functions that Nyala replaces or pushes down."""
+
+from sql.statements import try_statement
+
+STATEMENTS = [
+    "SELECT setval('numbers', 5)",
+    "SELECT pg_total_relation_size('orders') >= 0",
+    "SELECT sum(id) FROM orders",
+    "SELECT count(*) FROM orders WHERE abs(id) = 1",
+    "SELECT id FROM orders WHERE amount * 2 = 4",
+    "UPDATE orders SET amount = abs(amount) WHERE id = 1",
+]
+FUNCTIONS = "setval(regclass, bigint), pg_total_relation_size, sum(int), abs(int), int4mul"
+
+
+def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    session.execute("""
+        CREATE ROLE analyst; CREATE SEQUENCE numbers;
+        CREATE TABLE orders (id int PRIMARY KEY, amount int); INSERT INTO orders VALUES (1, 2);
+        GRANT ALL ON orders, numbers TO analyst
+    """)
+    for index, statement in enumerate(STATEMENTS):
+        session.execute(f"PREPARE statement_{index} AS {statement}")
+
+    def run_statements(role):
+        session.execute(f"SET ROLE {role}")
+        return [
+            try_statement(session, f"EXECUTE statement_{index}") for index in range(len(STATEMENTS))
+        ]
+
+    expected_outcomes = [[(5,)], [(True,)], [(1,)], [(1,)], [(1,)], "UPDATE 1"]
+    assert run_statements("analyst") == expected_outcomes
+    session.execute(f"RESET ROLE; REVOKE EXECUTE ON FUNCTION {FUNCTIONS} FROM PUBLIC")
+    assert run_statements("analyst") == ["42501"] * len(STATEMENTS)
+    assert run_statements("postgres") == expected_outcomes
+    assert run_statements("analyst") == ["42501"] * len(STATEMENTS)
