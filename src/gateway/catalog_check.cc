@@ -2,10 +2,14 @@
 
 #include "gateway/catalog_check.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "gateway/backend_client.h"
+#include "gateway/error_filter.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
@@ -14,6 +18,7 @@
 #include "protocol/ddl_entry.h"
 
 extern "C" {
+#include <catalog/namespace.h>
 #include <catalog/objectaccess.h>
 #include <libpq/auth.h>
 #include <postmaster/postmaster.h>
@@ -49,6 +54,8 @@ struct StatementCheck {
 std::optional<StatementCheck> current_check;
 /// The Registration::start_time under which this backend last began a statement.
 TimestampTz known_start_time = 0;
+/// The start time of the last statement whose errors need no probe, even without current_check.
+TimestampTz confirmed_start_time = 0;
 /// Selects the table and the tablet of the next probe.
 size_t probe_index = 0;
 
@@ -76,9 +83,10 @@ bool is_confirmed() {
          get_statistics().last_confirmed_call > current_check->call_count;
 }
 
-void begin_statement() {
+/// Returns false if the statement has begun already.
+bool begin_check() {
   const TimestampTz start_time = GetCurrentStatementStartTimestamp();
-  if (current_check && current_check->start_time == start_time) return;
+  if (current_check && current_check->start_time == start_time) return false;
   const Registration& registration = get_registration();
   StatementCheck check{.call_count = get_statistics().call_count, .start_time = start_time};
   check.generation = registration.generation;
@@ -95,8 +103,12 @@ void begin_statement() {
     check.registration_position = current_check->registration_position;
   }
   current_check = check;
+  return true;
+}
+
+void begin_statement() {
   // Within a transaction block, PostgreSQL does this only when it takes a new lock.
-  pg_call([] { AcceptInvalidationMessages(); });
+  if (begin_check()) pg_call([] { AcceptInvalidationMessages(); });
 }
 
 /// Returns nullptr if the gateway knows no tablet.
@@ -183,6 +195,38 @@ class GenerationProbe {
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
   std::vector<OperationId> operations_;
 };
+
+/// Any other error may stem from a name, privilege, constraint or function that DDL has changed.
+bool is_independent_error(int sqlstate) {
+  constexpr std::array kCategories = {ERRCODE_CONNECTION_EXCEPTION,
+                                      ERRCODE_INVALID_TRANSACTION_STATE,
+                                      ERRCODE_INVALID_SQL_STATEMENT_NAME,
+                                      ERRCODE_INVALID_CURSOR_NAME,
+                                      ERRCODE_SAVEPOINT_EXCEPTION,
+                                      ERRCODE_TRANSACTION_ROLLBACK,
+                                      ERRCODE_INSUFFICIENT_RESOURCES,
+                                      ERRCODE_OPERATOR_INTERVENTION,
+                                      ERRCODE_SYSTEM_ERROR,
+                                      ERRCODE_INTERNAL_ERROR};
+  return std::ranges::contains(kCategories, ERRCODE_TO_CATEGORY(sqlstate));
+}
+
+/// Implements ErrorFilter.
+std::optional<SqlError> confirm_error(int sqlstate) {
+  if (is_independent_error(sqlstate) ||
+      confirmed_start_time == GetCurrentStatementStartTimestamp()) {
+    return std::nullopt;
+  }
+  // No transaction may follow that would end the check.
+  const absl::Cleanup restore_check = [check = current_check] { current_check = check; };
+  try {
+    begin_check();
+    if (!is_confirmed()) GenerationProbe().run_probe();
+  } catch (const SqlError& refusal) {
+    return refusal;
+  }
+  return std::nullopt;
+}
 
 // All of the following require PostgreSQL mode.
 
@@ -339,12 +383,25 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
                     destination, completion);
 }
 
+/// Only the planner replaces the built-in functions that would use the state of one gateway.
+void refuse_replaced_function(Oid function_id) {
+  const Oid support_id = get_func_support(function_id);
+  if (OidIsValid(support_id) &&
+      get_func_namespace(support_id) == get_namespace_oid("nyala", true)) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("function %s cannot be called with a FunctionCall message",
+                   get_func_name(function_id)),
+            errhint("Call it in a SELECT statement."));
+  }
+}
+
 /// The protocol's FunctionCall message reaches no other hook.
 void check_function_call(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
                          void* argument) {
-  if (access == OAT_FUNCTION_EXECUTE && debug_query_string == nullptr && !current_check &&
-      serves_client() && IsNormalProcessingMode()) {
-    begin_confirmed_statement();
+  if (access == OAT_FUNCTION_EXECUTE && debug_query_string == nullptr && serves_client() &&
+      IsNormalProcessingMode()) {
+    refuse_replaced_function(object_id);
+    if (!current_check) begin_confirmed_statement();
   }
   if (previous_object_access_hook != nullptr) {
     previous_object_access_hook(access, class_id, object_id, column_number, argument);
@@ -353,11 +410,15 @@ void check_function_call(ObjectAccessType access, Oid class_id, Oid object_id, i
 
 void check_login(Port* port, int status) {
   if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
-  if (status == STATUS_OK) begin_confirmed_statement();
+  // A refusal may stem from an outdated password.
+  if (status != STATUS_EOF) begin_confirmed_statement();
+  install_error_filter(confirm_error);
 }
 
 void handle_transaction_event(XactEvent event, void*) {
-  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) current_check.reset();
+  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
+  if (current_check && is_confirmed()) confirmed_start_time = current_check->start_time;
+  current_check.reset();
 }
 
 }  // namespace
@@ -372,7 +433,10 @@ void install_catalog_check_hooks() {
   if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
   previous_object_access_hook = std::exchange(object_access_hook, check_function_call);
   RegisterXactCallback(handle_transaction_event, nullptr);
+  install_visible_ddl_hooks();
 }
+
+void mark_statement_confirmed() { confirmed_start_time = GetCurrentStatementStartTimestamp(); }
 
 // A generation that was granted later under the same registration serves as well: the masters have
 // waited for this gateway all along.

@@ -8,6 +8,7 @@
 
 #include "client/server_avoidance.h"
 #include "common/ids.h"
+#include "gateway/applied_commits.h"
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -35,8 +36,7 @@ struct Registration {
   std::atomic<uint64_t> generation;
   /// The latest definitions that were committed locally. A crash can lose them.
   std::atomic<uint64_t> definition_position;
-  /// The commit timestamp of the last applied entry that has one.
-  std::atomic<uint64_t> applied_commit_time;
+  AppliedCommits applied_commits;
   /// Some tables with tablets, or 0, through which a statement can confirm the generation.
   std::array<std::atomic<uint64_t>, 17> probe_table_ids;
 };

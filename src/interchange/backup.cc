@@ -6,12 +6,13 @@
 #include "interchange/file_converter.h"
 #include "interchange/table_export.h"
 #include "interchange/table_names.h"
+#include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
 
-constexpr int kMaxSnapshotAttemptCount = 20;
+constexpr int kMaxSnapshotAttemptCount = 200;
 /// A restore sends the DDL log and the definitions of the tables in one request of at most 128 MiB.
 constexpr size_t kMaxDefinitionBytes = 100 << 20;
 
@@ -25,6 +26,8 @@ struct TableSelection {
 /// Tables whose definitions were current at one leased snapshot.
 struct BackupSource {
   TableSelection selection;
+  /// With the DDL log: the entries through this position have the definitions of the snapshot.
+  uint64_t ddl_position = 0;
   std::vector<TableHandle> tables;
   Snapshot snapshot;
   std::unique_ptr<SnapshotLease> lease;
@@ -52,7 +55,56 @@ Result<TableSelection> select_tables(BlockingClient& client,
   return selection;
 }
 
-Result<BackupSource> try_open_source(BlockingClient& client, std::span<const std::string> names) {
+Result<pb::ReadDdlLogResponse> fetch_ddl_entries(BlockingClient& client, uint64_t after_position) {
+  pb::ReadDdlLogRequest request;
+  request.set_after_position(after_position);
+  auto response = call_master(client, kReadDdlLogMethod, request, kCatalogTimeout);
+  if (response || response.error().code != ErrorCode::kPermissionDenied) return response;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "a backup of {} needs admin credentials; --tables-only leaves them out",
+                    kSqlDefinitions);
+}
+
+/// A transaction that is undecided when the snapshot is chosen can still commit at or below it. A
+/// tablet answers a scan only after the masters have decided that.
+Result<void> wait_for_decisions(BlockingClient& client, const BackupSource& source) {
+  for (const TableHandle& table : source.tables) {
+    RETURN_IF_ERROR(client.collect_rows(table, {.limit = 1}, {.snapshot = source.snapshot}));
+  }
+  return {};
+}
+
+/// Succeeds if all definitions after the source's ddl_position are later than its snapshot. An
+/// entry without a commit timestamp is known to be so only if it follows `snapshot_position`, which
+/// was read after the snapshot. The tables were first listed at `listed_position`.
+Result<void> check_later_definitions(BlockingClient& client, const BackupSource& source,
+                                     uint64_t listed_position, uint64_t snapshot_position) {
+  for (uint64_t position = listed_position; position < source.selection.catalog_version;) {
+    ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, fetch_ddl_entries(client, position));
+    const auto is_conflicting = [&](const pb::DdlEntry& entry) {
+      if (!changes_definitions(entry)) return false;
+      // Both listings miss a table that exists only between them.
+      if (entry.position() <= source.ddl_position) return !entry.changes().empty();
+      return (entry.has_transaction_id()
+                  ? entry.commit_timestamp() <= source.snapshot.timestamp.value
+                  : entry.position() <= snapshot_position);
+    };
+    if (response.entries().empty() || std::ranges::any_of(response.entries(), is_conflicting)) {
+      return make_error(ErrorCode::kConflict,
+                        "definitions kept changing; pause DDL, or pass --tables-only");
+    }
+    position = response.entries().rbegin()->position();
+  }
+  return {};
+}
+
+Result<BackupSource> try_open_source(BlockingClient& client, const BackupOptions& options) {
+  const std::span<const std::string> names = options.table_names;
+  const auto fetch_ddl_position = [&]() -> Result<uint64_t> {
+    if (!options.includes_ddl_log()) return 0;
+    return fetch_ddl_entries(client, kEndOfDdlLog)
+        .transform(&pb::ReadDdlLogResponse::last_position);
+  };
   ASSIGN_OR_RETURN(const TableSelection initial_selection, select_tables(client, names));
   BackupSource source;
   std::vector<SnapshotTarget> targets;
@@ -61,9 +113,13 @@ Result<BackupSource> try_open_source(BlockingClient& client, std::span<const std
     source.tables.push_back(table);
     targets.push_back({table});
   }
+  ASSIGN_OR_RETURN(source.ddl_position, fetch_ddl_position());
+  uint64_t snapshot_position = source.ddl_position;
   if (!targets.empty()) {
     ASSIGN_OR_RETURN(source.snapshot, client.get_latest_snapshot(targets));
+    ASSIGN_OR_RETURN(snapshot_position, fetch_ddl_position());
     ASSIGN_OR_RETURN(source.lease, client.acquire_lease(source.tables, source.snapshot.timestamp));
+    RETURN_IF_ERROR(wait_for_decisions(client, source));
   }
   ASSIGN_OR_RETURN(source.selection, select_tables(client, names));
   const auto encode_definition = [](const TableEntry& entry) {
@@ -74,14 +130,19 @@ Result<BackupSource> try_open_source(BlockingClient& client, std::span<const std
     return make_error(ErrorCode::kConflict,
                       "table definitions kept changing; pause DDL, or name the tables to back up");
   }
+  if (options.includes_ddl_log()) {
+    RETURN_IF_ERROR(check_later_definitions(client, source, initial_selection.catalog_version,
+                                            snapshot_position));
+  }
   return source;
 }
 
-Result<BackupSource> open_source(BlockingClient& client, std::span<const std::string> names) {
+Result<BackupSource> open_source(BlockingClient& client, const BackupOptions& options) {
   constexpr std::array kTransientCodes = {ErrorCode::kConflict, ErrorCode::kNotFound,
-                                          ErrorCode::kSchemaMismatch, ErrorCode::kSnapshotTooOld};
+                                          ErrorCode::kSchemaMismatch, ErrorCode::kSnapshotTooOld,
+                                          ErrorCode::kSnapshotNotConfirmed};
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<BackupSource> source = try_open_source(client, names);
+    Result<BackupSource> source = try_open_source(client, options);
     if (source || attempt_count == kMaxSnapshotAttemptCount ||
         !std::ranges::contains(kTransientCodes, source.error().code)) {
       return source;
@@ -91,14 +152,8 @@ Result<BackupSource> open_source(BlockingClient& client, std::span<const std::st
 
 Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
                          pb::BackupManifest& manifest) {
-  const auto entries = read_ddl_log(client, catalog_version);
-  if (!entries && entries.error().code == ErrorCode::kPermissionDenied) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "a backup of {} needs admin credentials; --tables-only leaves them out",
-                      kSqlDefinitions);
-  }
-  RETURN_IF_ERROR(entries);
-  manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
+  ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client, catalog_version));
+  manifest.mutable_ddl_log()->Assign(entries.begin(), entries.end());
   if (manifest.ByteSizeLong() <= kMaxDefinitionBytes) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the DDL log has {} bytes, and a restore accepts {}; pass --tables-only, and "
@@ -131,12 +186,12 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
                                      const BackupOptions& options,
                                      const ProgressObserver& observer) {
   RETURN_IF_ERROR(prepare_directory(file_system, options.directory));
-  ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options.table_names));
+  ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options));
   pb::BackupManifest manifest;
   manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
   manifest.set_includes_sql_rules(true);
   if (options.includes_ddl_log()) {
-    RETURN_IF_ERROR(add_ddl_log(client, source.selection.catalog_version, manifest));
+    RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
   } else {
     observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }

@@ -191,6 +191,7 @@ class Restoration {
     ASSIGN_OR_RETURN(const auto response,
                      call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
     ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
+    loaded_tables_.push_back({table});
     ASSIGN_OR_RETURN(const FileConverter converter,
                      FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
     ASSIGN_OR_RETURN(const uint64_t row_count,
@@ -265,6 +266,11 @@ class Restoration {
   Result<void> publish_tables() {
     ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
     pb::ChangeCatalogRequest request = make_publication();
+    // An earlier snapshot would have only a part of the rows.
+    if (!loaded_tables_.empty()) {
+      ASSIGN_OR_RETURN(const Snapshot snapshot, client_.get_latest_snapshot(loaded_tables_));
+      request.set_min_timestamp(snapshot.timestamp.value);
+    }
     if (restores_ddl_log_) {
       RETURN_IF_ERROR(restore_sequences());
       request.set_expected_position(catalog_version);
@@ -277,6 +283,7 @@ class Restoration {
   const pb::BackupManifest manifest_;
   const ProgressObserver& observer_;
   std::vector<RestoredTable> tables_;
+  std::vector<SnapshotTarget> loaded_tables_;
   const bool restores_ddl_log_;
 };
 

@@ -62,6 +62,17 @@ class GatewayFenceTest : public MasterTest {
     return serving_count;
   }
 
+  Result<pb::SetProbeServersResponse> set_probe_server(const Gateway& gateway,
+                                                       const SimulatedNode& node,
+                                                       uint64_t sequence) {
+    pb::SetProbeServersRequest request;
+    request.set_reader_id(gateway.request.reader_id());
+    request.set_gateway_generation(gateway.request.gateway_generation());
+    request.set_sequence(sequence);
+    request.add_server_ids(get_server_status(node).server_id());
+    return run_call(kSetProbeServersMethod, request);
+  }
+
   std::deque<Gateway> gateways_;
   std::deque<Client> clients_;
 };
@@ -78,6 +89,29 @@ TEST_F(GatewayFenceTest, a_silent_gateway_is_served_until_it_misses_ddl) {
   EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 10);
   EXPECT_TRUE(run_ddl(1s));
+}
+
+TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_asks) {
+  start_cluster(1, 3);
+  Gateway& silent = start_gateway();
+  ASSERT_TRUE(set_probe_server(silent, get_tserver(0), 2));
+  EXPECT_FALSE(set_probe_server(silent, get_tserver(1), 1));
+  silent.is_polling = false;
+  set_disconnected(get_tserver(0), cluster_->get_masters(), true);
+  EXPECT_EQ(run_ddl().error_or(Error{}).code, ErrorCode::kTimedOut);
+  set_disconnected(get_tserver(0), cluster_->get_masters(), false);
+  EXPECT_TRUE(run_ddl());
+}
+
+TEST_F(GatewayFenceTest, ddl_does_not_wait_for_dead_servers_without_replicas) {
+  start_cluster(1, 6);
+  for (size_t index = 0; index < 3; ++index) get_tserver(index).get_machine().kill_process();
+  run_for(2 * options_.master.repair_grace_period);
+  const TableHandle table = create_table("events", 4);
+  Gateway& silent = start_gateway();
+  silent.is_polling = false;
+  ASSERT_TRUE(run_ddl(10s));
+  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
 }
 
 TEST_F(GatewayFenceTest, a_gateway_that_polls_without_applying_is_refused) {

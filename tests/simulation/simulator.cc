@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "client/cluster_check.h"
+#include "simulation/ddl_enforcement.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/schema_changer.h"
@@ -124,7 +125,8 @@ class Simulator {
     if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     RETURN_IF_ERROR(check_history(workload_.history));
-    return convergence.and_then([&] { return verify_ledger(); });
+    RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
+    return check_ddl_enforcement(cluster_, *process_);
   }
 
   Result<void> verify_ledger() {

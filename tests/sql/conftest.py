@@ -1,9 +1,12 @@
 """Fixtures of the SQL tests."""
 
 import uuid
+from contextlib import closing
 
 import psycopg
 import pytest
+from cluster_control import Cluster
+from sql.gateway_pair import GatewayPair
 from sql.reference_tables import ReferenceTables
 from sql.write_comparison import WriteComparison
 
@@ -53,6 +56,22 @@ def open_session(schema_dsn):
 @pytest.fixture
 def session(open_session):
     return open_session()
+
+
+@pytest.fixture(scope="session")
+def two_gateway_cluster(tmp_path_factory):
+    shared_cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        shared_cluster.start_cluster(masters=1, gateways=2, memory_limit="512MiB")
+        yield shared_cluster
+    finally:
+        shared_cluster.destroy_cluster()
+
+
+@pytest.fixture
+def gateway_pair(two_gateway_cluster):
+    with closing(GatewayPair(two_gateway_cluster)) as pair:
+        yield pair
 
 
 @pytest.fixture

@@ -196,11 +196,16 @@ void add_referencing_tables(TruncateStmt* statement) {
 
 }  // namespace
 
+std::string make_table_name(std::string_view schema_name, std::string_view relation_name) {
+  return schema_name == "public" ? std::string(relation_name)
+                                 : fmt::format("{}.{}", schema_name, relation_name);
+}
+
 std::string get_table_name(Oid relation_id) {
   const std::string name = pg_call([&] { return get_rel_name(relation_id); });
   const std::string schema_name =
       pg_call([&] { return get_namespace_name(get_rel_namespace(relation_id)); });
-  return schema_name == "public" ? name : schema_name + '.' + name;
+  return make_table_name(schema_name, name);
 }
 
 void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {

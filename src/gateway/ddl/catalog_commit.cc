@@ -8,9 +8,11 @@
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_objects.h"
+#include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -63,6 +65,24 @@ bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
          });
 }
 
+/// Returns the tables that the transaction has locked and used, and whose tablets it keeps.
+std::vector<Oid> list_locked_relations() {
+  std::set<Oid> used_ids(std::from_range, list_locked_reads());
+  for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
+    used_ids.insert(chunk.relation_id);
+  }
+  const auto is_locked = [](Oid id) {
+    return is_locked_against_writes(id) && get_table_id(id) &&
+           !get_pending_definition(id).is_truncated;
+  };
+  return {std::from_range, used_ids | std::views::filter(is_locked)};
+}
+
+/// A later change of the tablets makes the commit fail, by its expected_position.
+TableHandle fetch_participant(TableId id) {
+  return get_or_throw(fetch_table(id, kMasterTimeout, kTabletCreationTimeout));
+}
+
 }  // namespace
 
 CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
@@ -91,20 +111,43 @@ CatalogCommit::~CatalogCommit() {
 }
 
 DdlCommit CatalogCommit::prepare_commit() {
-  const bool has_writes = !get_transaction().get_writes().is_empty();
-  const bool has_definitions = !changes_only_tablets(state_->request);
-  // Gateways apply definitions before the masters have closed the removed tablets. So only a single
-  // removal is atomic by itself. A drop alone must work without the tablets.
-  const auto removal_count = std::ranges::count_if(state_->request.changes(), removes_tablets);
-  if (!has_writes && removal_count <= (has_definitions ? 0 : 1)) {
-    // Without definitions the local catalog stays as it is, and need not be the latest.
-    state_->request.set_ignores_unrelated_entries(!has_definitions);
+  const std::vector<Oid> locked_relation_ids = list_locked_relations();
+  if (locked_relation_ids.empty() && !needs_votes()) {
+    // These leave the local catalog as it is, so it need not be the latest.
+    state_->request.set_ignores_unrelated_entries(changes_only_tablets(state_->request));
     state_->entry = append_entry(state_->request);
     return {};
   }
-  return {.write_targets = stage_tables(),
-          .participants = list_removed_tablets(has_writes),
-          .decide_in_catalog = make_decider()};
+  DdlCommit commit{.write_targets = stage_tables(), .decide_in_catalog = make_decider()};
+  for (const TableHandle& staged_table : commit.write_targets | std::views::values) {
+    commit.locked_tables.emplace_back(staged_table, kMaxTimestamp);
+  }
+  for (const Oid relation_id : locked_relation_ids) {
+    commit.locked_tables.emplace_back(fetch_participant(get_table_id(relation_id)),
+                                      get_table_read_times(relation_id).locked_time);
+  }
+  add_removed_tablets(commit);
+  return commit;
+}
+
+bool CatalogCommit::needs_votes() const {
+  const pb::ChangeCatalogRequest& request = state_->request;
+  // Gateways apply definitions before the masters have closed the removed tablets. So only a single
+  // removal is atomic by itself. A drop alone must work without the tablets.
+  const int max_removal_count = changes_only_tablets(request) ? 1 : 0;
+  return !get_transaction().get_writes().is_empty() ||
+         std::ranges::count_if(request.changes(), removes_tablets) > max_removal_count ||
+         std::ranges::any_of(std::views::iota(0, request.changes_size()), [this](int index) {
+           return get_removal_read_time(index) != kMaxTimestamp;
+         });
+}
+
+Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
+  const pb::TableChange& change = state_->request.changes(change_index);
+  if (!removes_tablets(change) && !change.has_drop_table()) return kMaxTimestamp;
+  // A copy counts even before the lock, because LOCK TABLE cannot precede it.
+  const TableReadTimes times = get_table_read_times(relation_ids_[change_index]);
+  return std::min(times.locked_time, times.copy_time);
 }
 
 std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
@@ -137,27 +180,29 @@ std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   return targets;
 }
 
-std::vector<TableHandle> CatalogCommit::list_removed_tablets(bool includes_dropped_tables) const {
-  std::map<TableId, std::vector<const pb::TableChange*>> removals;
-  for (const pb::TableChange& change : state_->request.changes()) {
+void CatalogCommit::add_removed_tablets(DdlCommit& commit) const {
+  const bool has_writes = !get_transaction().get_writes().is_empty();
+  const auto& changes = state_->request.changes();
+  std::map<TableId, std::vector<int>> removal_indexes;
+  for (int index = 0; index < changes.size(); ++index) {
+    const pb::TableChange& change = changes[index];
     if (change.table_id() != 0 &&
-        (removes_tablets(change) || (includes_dropped_tables && change.has_drop_table()))) {
-      removals[{change.table_id()}].push_back(&change);
+        (removes_tablets(change) || (has_writes && change.has_drop_table()) ||
+         get_removal_read_time(index) != kMaxTimestamp)) {
+      removal_indexes[{change.table_id()}].push_back(index);
     }
   }
-  std::vector<TableHandle> tables;
-  for (const auto& [id, changes] : removals) {
-    // A later change of the tablets makes the commit fail, by its expected_position.
-    Table table = *get_or_throw(fetch_table(id, kMasterTimeout, kTabletCreationTimeout));
-    std::erase_if(table.tablets, [&](const TabletRoute& tablet) {
-      return std::ranges::all_of(changes, [&](const pb::TableChange* change) {
-        return change->has_drop_range() &&
-               convert_from_message(change->drop_range()) != tablet.partition.range;
+  for (const auto& [id, indexes] : removal_indexes) {
+    const auto table = std::make_shared<Table>(*fetch_participant(id));
+    std::erase_if(table->tablets, [&](const TabletRoute& tablet) {
+      return std::ranges::all_of(indexes, [&](int index) {
+        return changes[index].has_drop_range() &&
+               convert_from_message(changes[index].drop_range()) != tablet.partition.range;
       });
     });
-    tables.push_back(std::make_shared<const Table>(std::move(table)));
+    commit.participants.emplace_back(table);
+    commit.locked_tables.emplace_back(table, get_removal_read_time(indexes.front()));
   }
-  return tables;
 }
 
 CatalogDecider CatalogCommit::make_decider() const {

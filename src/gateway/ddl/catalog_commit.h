@@ -45,7 +45,12 @@ class CatalogCommit {
   };
 
   std::map<Oid, TableHandle> stage_tables();
-  std::vector<TableHandle> list_removed_tablets(bool includes_dropped_tables) const;
+  /// True if the masters alone cannot make the change atomic and isolated.
+  bool needs_votes() const;
+  /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read
+  /// them.
+  Timestamp get_removal_read_time(int change_index) const;
+  void add_removed_tablets(DdlCommit& commit) const;
   CatalogDecider make_decider() const;
 
   /// The relation of each change of the request.

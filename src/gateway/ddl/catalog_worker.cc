@@ -131,6 +131,8 @@ class TableCacheRefresher {
     for (const auto& [id, dropped_table] : old_tables) remove_table(id);
     if (std::ranges::all_of(get_registration().probe_table_ids, std::logical_not())) {
       RETURN_IF_ERROR(fetch_server_addresses(kMasterTimeout));
+    } else {
+      RETURN_IF_ERROR(release_server_addresses(kMasterTimeout));
     }
     next_refresh_time_ = Clock::now() + kPollInterval / 2;
     return {};

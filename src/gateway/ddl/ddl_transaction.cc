@@ -10,6 +10,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
+#include "gateway/visible_ddl.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -97,6 +98,7 @@ class RecordedDdl final : public PendingDdl {
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry);
     }
+    record_own_catalog_commit({entry.commit_timestamp()});
     running_commit->wait_until_in_force();
   }
   void discard_subtransaction(SubTransactionId id) override {
@@ -221,6 +223,15 @@ uint64_t read_applied_position() {
   // The worker passes entries that change no definition without a transaction.
   return std::max<uint64_t>(label == nullptr ? 0 : std::strtoull(label, nullptr, 10),
                             get_shared_state().applied_position);
+}
+
+Result<void> wait_for_applied_ddl(std::span<const std::string> table_names) {
+  pb::WaitForDdlRequest request;
+  request.set_position(read_applied_position());
+  request.set_reader_id(get_shared_state().reader_id);
+  request.mutable_table_names()->Assign(table_names.begin(), table_names.end());
+  return call_master(get_backend_client(), kWaitForDdlMethod, request, kMasterTimeout)
+      .transform([](const auto&) {});
 }
 
 }  // namespace nyala

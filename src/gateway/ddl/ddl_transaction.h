@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "gateway/ddl/logged_statement.h"
@@ -47,5 +48,8 @@ void discard_ddl(SubTransactionId subtransaction_id);
 
 /// Returns the position of the last entry that the local catalog includes.
 uint64_t read_applied_position();
+/// Returns once the local catalog is in force on every gateway, and on the tablets of the tables
+/// that have or had one of `table_names`. The DDL may be unacknowledged, or its client gone.
+Result<void> wait_for_applied_ddl(std::span<const std::string> table_names = {});
 
 }  // namespace nyala

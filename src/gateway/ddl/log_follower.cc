@@ -85,9 +85,8 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
             (applied.change().has_drop_table() || applied.change().has_drop_column());
       }
     }
+    get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();
-    if (entry.commit_timestamp() != 0)
-      get_registration().applied_commit_time = entry.commit_timestamp();
   }
   if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 
@@ -373,6 +375,29 @@ void wait_for_table_users(Node* statement) {
     SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
     pg_call([&] { WaitForLockers(tag, AccessExclusiveLock, false); });
   }
+}
+
+void wait_for_earlier_ddl(Node* statement) {
+  std::vector<std::string> table_names;
+  for (const RangeVar* relation : list_target_relations(statement)) {
+    if (relation == nullptr) continue;
+    if (relation->schemaname != nullptr) {
+      table_names.push_back(make_table_name(relation->schemaname, relation->relname));
+      continue;
+    }
+    foreach_oid(schema_id, pg_call([] { return fetch_search_path(false); })) {
+      const char* schema_name = pg_call([&] { return get_namespace_name(schema_id); });
+      if (schema_name != nullptr)
+        table_names.push_back(make_table_name(schema_name, relation->relname));
+    }
+  }
+  const Result<void> result = wait_for_applied_ddl(table_names);
+  if (result) return;
+  if (result.error().code == ErrorCode::kCancelled) throw_error(result.error());
+  throw SqlError{
+      .sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+      .message = "the statement changes nothing, but earlier DDL is not yet in force everywhere",
+      .detail = format_as(result.error())};
 }
 
 StatementScope classify_statement(Node* statement) {

@@ -20,4 +20,8 @@ StatementScope classify_statement(Node* statement);
 /// Unlike the lock request itself, this does not make new queries wait behind a long scan.
 void wait_for_table_users(Node* statement);
 
+/// Call it after a statement that has changed nothing, as with IF EXISTS. Waits until the earlier
+/// DDL that it relied on is in force, or throws SQLSTATE 40003.
+void wait_for_earlier_ddl(Node* statement);
+
 }  // namespace nyala

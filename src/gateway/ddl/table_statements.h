@@ -21,6 +21,7 @@ void rename_objects(Node* statement, const RunStatement& run_statement);
 void record_dropped_table(Oid relation_id);
 
 /// Returns the name in the cluster: the plain name in schema public, and schema.name elsewhere.
+std::string make_table_name(std::string_view schema_name, std::string_view relation_name);
 std::string get_table_name(Oid relation_id);
 
 /// Returns the relation that CREATE would give `name` to, or InvalidOid if it does not exist yet.

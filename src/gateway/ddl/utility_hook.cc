@@ -182,6 +182,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   }
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
   release_idle_ddl_lock();
+  if (!has_pending_ddl()) wait_for_earlier_ddl(statement);
 }
 
 void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,

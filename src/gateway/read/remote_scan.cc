@@ -8,6 +8,8 @@
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
+#include "gateway/transaction/table_reads.h"
+#include "gateway/visible_ddl.h"
 
 extern "C" {
 #include <commands/explain_format.h>
@@ -101,6 +103,7 @@ bool RemoteScan::probe_for_row(std::vector<Expression> conditions) {
 void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
   ++request_count_;
+  timestamp_ = {};
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
@@ -124,8 +127,10 @@ void RemoteScan::start_scan(ScanPlan plan) {
   scanner_ = get_backend_client().open_scanner(table_, std::move(plan), std::move(options));
 }
 
-void RemoteScan::report_read(Timestamp timestamp) const {
+void RemoteScan::report_read(Timestamp timestamp) {
+  timestamp_ = timestamp;
   if (!timestamp || has_requested_timestamp()) return;
+  record_table_read(RelationGetRelid(relation_), table_, timestamp);
   get_transaction().report_read(node_.ss.ps.state->es_snapshot->curcid, timestamp,
                                 pending_scan_ && pending_scan_->reads_only_written_rows());
 }
@@ -136,8 +141,16 @@ void RemoteScan::stop_scan() {
 }
 
 Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
+  if (!pending_scan_ && !scanner_) return std::nullopt;
+  Result<std::optional<ColumnBatch>> batch = receive_batch();
+  if (!table_) return batch;
+  check_read_catalog(timestamp_);
+  return std::move(batch).transform_error(
+      [this](Error error) { return explain_replaced_table(table_, timestamp_, std::move(error)); });
+}
+
+Result<std::optional<ColumnBatch>> RemoteScan::receive_batch() {
   if (pending_scan_) return pending_scan_->read_batch();
-  if (!scanner_) return std::nullopt;
   Result<std::optional<ColumnBatch>> batch = get_backend_client().read_batch(*scanner_);
   if (batch && std::exchange(is_choosing_snapshot_, false)) {
     adopt_scan_timestamp(node_.ss.ps.state, scanner_->get_timestamp());

@@ -48,7 +48,9 @@ class RemoteScan {
 
  private:
   /// Tells the transaction the timestamp of the current scan, before that returns a row.
-  void report_read(Timestamp timestamp) const;
+  void report_read(Timestamp timestamp);
+  /// read_batch without its checks for concurrent DDL. Requires a scan.
+  Result<std::optional<ColumnBatch>> receive_batch();
   /// Ends the previous scan. Throws UnsupportedExpression if the conditions fail on a row.
   bool probe_for_row(std::vector<Expression> conditions);
 
@@ -66,6 +68,8 @@ class RemoteScan {
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;
   bool is_choosing_snapshot_ = false;
+  /// Of the current scan, once it is known.
+  Timestamp timestamp_;
   bool is_incremental_ = false;
   uint64_t request_count_ = 0;
   uint64_t received_row_count_ = 0;

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "gateway/backend_client.h"
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
@@ -157,6 +158,11 @@ ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& paramete
   const SequenceLabel label = read_label(sequence);
   pb::UpdateSequenceRequest request;
   pb::SequenceValue& reserved = *request.mutable_expected() = fetch_reserved_value(sequence, label);
+  // After a restart, other gateways take values from the previous counter until they have applied
+  // it.
+  if (!reserved.has_value() || reserved.value() == label.first_value) {
+    get_or_throw(wait_for_applied_ddl());
+  }
   while (true) {
     const std::optional<ValueBlock> block = choose_block(
         parameters, reserved.has_value() ? Int128{reserved.value()} + parameters.seqincrement

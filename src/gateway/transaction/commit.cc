@@ -7,6 +7,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
 
@@ -15,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Each attempt follows a truncation or another change that replaced the tablets of a table.
+/// Each attempt follows a change that replaced the tablets of a table, or a commit with DDL.
 constexpr int kMaxRouteAttemptCount = 8;
 constexpr auto kTabletReadyTimeout = 5s;
 
@@ -51,8 +52,8 @@ const TableHandle& get_target_table(const WriteBuffer& buffer, const WriteChunk&
 }
 
 /// Adds to `tables` those that it lacks.
-Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
-                                 std::map<Oid, TableHandle>& tables, CommitOptions options) {
+Result<void> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
+                        std::map<Oid, TableHandle>& tables) {
   for (const WriteChunk* chunk : chunks) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const TableHandle& table = get_target_table(buffer, *chunk, tables);
@@ -62,7 +63,7 @@ Result<CommitResult> send_chunks(WriteBuffer& buffer, std::span<const WriteChunk
     if (result.error().code == ErrorCode::kSchemaMismatch) return std::unexpected(result.error());
     throw_submission_error(chunk->relation_id, *table, result.error());
   }
-  return get_backend_client().commit_writes(*cluster_transaction, std::move(options));
+  return {};
 }
 
 bool is_outdated_route(const Result<CommitResult>& result) {
@@ -82,17 +83,32 @@ CommitResult get_commit_result(Result<CommitResult> result) {
 }
 
 /// Follows the tables to new tablets, where the checks apply just as well. DDL is sent only once.
-CommitResult send_commit(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
-                         DdlCommit ddl, bool reserves_rejected_keys) {
-  const int max_attempt_count = ddl.decide_in_catalog ? 1 : kMaxRouteAttemptCount;
+/// Returns nothing if the writes may stem from truncated rows.
+std::optional<CommitResult> send_commit(WriteBuffer& buffer,
+                                        std::span<const WriteChunk* const> chunks, DdlCommit ddl,
+                                        bool reserves_rejected_keys) {
+  const bool has_ddl = ddl.decide_in_catalog != nullptr;
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
+  for (const auto& [table, unchanged_since] : ddl.locked_tables) {
+    cluster_transaction->lock_tablets(table, unchanged_since);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<CommitResult> result =
-        send_chunks(buffer, chunks, ddl.write_targets,
-                    {.timeout = get_commit_timeout(),
-                     .reserves_rejected_keys = reserves_rejected_keys,
-                     .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr)});
-    if (!is_outdated_route(result) || attempt_count == max_attempt_count) {
+    const Result<void> added = add_chunks(buffer, chunks, ddl.write_targets);
+    if (added && has_read_truncated_rows(ddl.write_targets)) return std::nullopt;
+    // The masters refuse DDL that lacks an earlier entry.
+    const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
+    Result<CommitResult> result = added.and_then([&] {
+      return get_backend_client().commit_writes(
+          *cluster_transaction, {.timeout = get_commit_timeout(),
+                                 .reserves_rejected_keys = reserves_rejected_keys,
+                                 .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
+                                 .applied_catalog_time = catalog_time});
+    });
+    const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
+                                     catalog_time && has_later_catalog_commit(*catalog_time);
+    if (is_outdated_catalog && std::chrono::steady_clock::now() < deadline) continue;
+    if (has_ddl || !is_outdated_route(result) || attempt_count >= kMaxRouteAttemptCount) {
       return get_commit_result(std::move(result));
     }
     cluster_transaction->clear_writes();
@@ -120,14 +136,15 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
                                           bool reserves_rejected_keys) {
-  wait_for_visible_ddl();
   if (cluster_transaction == nullptr) {
     cluster_transaction = get_backend_client().create_transaction().release();
   }
   absl::Cleanup clear_after_error = [] { cluster_transaction->clear_writes(); };
   const std::vector<const WriteChunk*> chunks = order_chunks(buffer);
-  const CommitResult result = send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
-  const std::optional<RejectedRow>& rejected = result.rejected_row;
+  const std::optional<CommitResult> result =
+      send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
+  if (!result) return std::nullopt;
+  const std::optional<RejectedRow>& rejected = result->rejected_row;
   if (rejected &&
       !is_conflict(*chunks[rejected->batch_index], rejected->outcome, reserves_rejected_keys)) {
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);
@@ -139,8 +156,8 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
     record_conflict();
     return std::nullopt;
   }
-  record_commit_timestamp(result.commit_timestamp);
-  return result.outcome_counts.get_applied_count();
+  record_commit_timestamp(result->commit_timestamp);
+  return result->outcome_counts.get_applied_count();
 }
 
 void release_reserved_keys() {

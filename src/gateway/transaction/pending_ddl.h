@@ -31,6 +31,8 @@ struct DdlCommit {
   std::map<Oid, TableHandle> write_targets;
   /// See Transaction::remove_tablets.
   std::vector<TableHandle> participants;
+  /// The arguments of Transaction::lock_tablets.
+  std::vector<std::pair<TableHandle, Timestamp>> locked_tables;
   CatalogDecider decide_in_catalog;
 };
 

@@ -11,6 +11,8 @@
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/table_reads.h"
+#include "gateway/visible_ddl.h"
 
 namespace nyala {
 namespace {
@@ -143,6 +145,16 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
   return RowOutcome::kUpdated;
 }
 
+ScanResult collect_stored_rows(const TableHandle& table, ScanPlan plan,
+                               const std::optional<Snapshot>& snapshot) {
+  Result<ScanResult> result =
+      get_backend_client().collect_rows(table, std::move(plan), {.snapshot = snapshot});
+  if (!result && snapshot)
+    throw_error(explain_replaced_table(table, snapshot->timestamp, result.error()));
+  if (result) check_read_catalog(result->timestamp);
+  return get_or_throw(std::move(result));
+}
+
 /// Returns a stored row whose first key column is between those of the least and the greatest key.
 ScanResult probe_key_interval(const TableHandle& table, const RowRequest& request) {
   const ColumnSchema& column = *table->schema.find_column(table->schema.key_columns.front());
@@ -158,8 +170,7 @@ ScanResult probe_key_interval(const TableHandle& table, const RowRequest& reques
                                {make_bound(ExpressionKind::kGreaterOrEqual, request.keys.front()),
                                 make_bound(ExpressionKind::kLessOrEqual, request.keys.back())}),
       .limit = 1};
-  return get_or_throw(
-      get_backend_client().collect_rows(table, std::move(plan), {.snapshot = request.snapshot}));
+  return collect_stored_rows(table, std::move(plan), request.snapshot);
 }
 
 /// Adds the stored rows to `rows`, and returns their timestamp, or zero if no tablet was read.
@@ -184,8 +195,7 @@ Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRe
   for (const Expression& projection : plan.projections) {
     column_indexes.push_back(get_column_index(schema, projection.column));
   }
-  const ScanResult result = get_or_throw(get_backend_client().collect_rows(
-      table, std::move(plan), {.snapshot = std::move(request.snapshot)}));
+  const ScanResult result = collect_stored_rows(table, std::move(plan), request.snapshot);
   const Row default_row = make_default_row(schema);
   for (const ColumnBatch& batch : result.batches) {
     for (size_t batch_row = 0; batch_row < batch.row_count; ++batch_row) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog_check.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/visible_ddl.h"
 
 namespace nyala {
 namespace {
@@ -118,6 +120,7 @@ class RowSender {
   SqlError add_row_counts(SqlError error) const {
     if (applied_count_ + unknown_count_ == 0) return error;
     // The SQLSTATE must not invite a retry.
+    mark_statement_confirmed();
     const int category = ERRCODE_TO_CATEGORY(error.sqlstate);
     if (unknown_count_ > 0 || (category != ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION &&
                                category != ERRCODE_DATA_EXCEPTION)) {
@@ -150,6 +153,9 @@ bool can_commit_per_row(const WriteBuffer& buffer) {
          });
 }
 
-uint64_t commit_per_row(WriteBuffer& buffer) { return RowSender(buffer).send_rows(); }
+uint64_t commit_per_row(WriteBuffer& buffer) {
+  check_write_catalog();
+  return RowSender(buffer).send_rows();
+}
 
 }  // namespace nyala

@@ -1,0 +1,141 @@
+#include "gateway/catalog_use.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "gateway/error_bridge.h"
+#include "gateway/shared_state.h"
+
+extern "C" {
+#include <catalog/pg_namespace_d.h>
+#include <utils/acl.h>
+#include <utils/inval.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The hash value with which PostgreSQL invalidates a whole cache.
+constexpr uint32_t kAllEntries = 0;
+
+CatalogVersion current_version;
+/// By cache ID and hash value, the invalidation_count after the last invalidation.
+absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> invalidation_counts;
+
+void record_invalidation(Datum, int cache_id, uint32 hash_value) {
+  // A role can inherit any membership.
+  if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
+  cpp_call(
+      [&] { invalidation_counts[{cache_id, hash_value}] = ++current_version.invalidation_count; });
+}
+
+bool is_invalidated(const CatalogVersion& version, int cache_id, uint32_t hash_value) {
+  return std::ranges::any_of(std::array{hash_value, kAllEntries}, [&](uint32_t candidate) {
+    const auto entry = invalidation_counts.find({cache_id, candidate});
+    return entry != invalidation_counts.end() && entry->second > version.invalidation_count;
+  });
+}
+
+bool is_object_invalidated(const CatalogVersion& version, int cache_id, Oid object_id) {
+  return is_invalidated(version, cache_id, pg_call([&] {
+                          return GetSysCacheHashValue1(cache_id, ObjectIdGetDatum(object_id));
+                        }));
+}
+
+bool is_role_invalidated(const CatalogVersion& version, Oid role_id) {
+  return is_object_invalidated(version, AUTHOID, role_id) ||
+         (is_invalidated(version, AUTHMEMMEMROLE, kAllEntries) &&
+          !pg_call([&] { return superuser_arg(role_id); }));
+}
+
+/// Requires PostgreSQL mode.
+bool has_row_security(Oid relation_id) {
+  const HeapTuple tuple = SearchSysCache1(RELOID, ObjectIdGetDatum(relation_id));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const bool is_enabled = static_cast<Form_pg_class>(GETSTRUCT(tuple))->relrowsecurity;
+  ReleaseSysCache(tuple);
+  return is_enabled;
+}
+
+}  // namespace
+
+void register_invalidation_callbacks() {
+  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
+    CacheRegisterSyscacheCallback(cache_id, record_invalidation, 0);
+  }
+}
+
+CatalogVersion get_catalog_version() { return current_version; }
+
+CatalogVersion refresh_catalog_version() {
+  const Timestamp commit_time = get_registration().applied_commits.get_last_time();
+  pg_call([] { AcceptInvalidationMessages(); });
+  current_version.commit_time = commit_time;
+  return current_version;
+}
+
+void clear_invalidations() { invalidation_counts.clear(); }
+
+CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions)
+    : version_(version), permissions_(permissions) {
+  if (planned == nullptr) return;
+  foreach_node(PlanInvalItem, item, planned->invalItems) {
+    if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
+  }
+}
+
+bool CatalogUse::revalidate_objects() {
+  const CatalogVersion version = refresh_catalog_version();
+  if (version.invalidation_count != version_.invalidation_count) {
+    const auto has_changed = [&](const auto& object) {
+      return is_invalidated(version_, object.first, object.second);
+    };
+    // The role may have lost the privilege for one of the objects.
+    if (std::ranges::any_of(objects_, has_changed) ||
+        (!objects_.empty() && is_role_invalidated(version_, user_id_))) {
+      return false;
+    }
+  }
+  if (!has_permissions()) return false;
+  version_ = version;
+  return true;
+}
+
+bool CatalogUse::has_permissions() const {
+  foreach_node(RTEPermissionInfo, original, permissions_) {
+    RTEPermissionInfo permission = *original;
+    const Oid schema_id = pg_call([&] { return get_rel_namespace(permission.relid); });
+    // This transaction has dropped the relation.
+    if (!OidIsValid(schema_id)) continue;
+    if (!OidIsValid(permission.checkAsUser)) permission.checkAsUser = user_id_;
+    if (!pg_call([&] { return ExecCheckOneRelPerms(&permission); })) return false;
+    const bool has_role_changed = is_role_invalidated(version_, permission.checkAsUser);
+    if (has_role_changed && pg_call([&] { return has_row_security(permission.relid); }))
+      return false;
+    // A view needs no privilege for the schemas of its tables.
+    if (!OidIsValid(original->checkAsUser) &&
+        (has_role_changed || is_object_invalidated(version_, NAMESPACEOID, schema_id)) &&
+        pg_call([&] {
+          return object_aclcheck(NamespaceRelationId, schema_id, user_id_, ACL_USAGE);
+        }) != ACLCHECK_OK) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool CatalogUse::has_same_objects(const CatalogUse& other) const {
+  return user_id_ == other.user_id_ && objects_ == other.objects_ &&
+         pg_call([&] { return equal(permissions_, other.permissions_); });
+}
+
+void CatalogUse::copy_permissions(MemoryContext context) {
+  pg_call([&] {
+    const MemoryContext caller_context = MemoryContextSwitchTo(context);
+    permissions_ = copyObject(permissions_);
+    MemoryContextSwitchTo(caller_context);
+  });
+}
+
+}  // namespace nyala

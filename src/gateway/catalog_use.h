@@ -1,0 +1,55 @@
+// What a statement has taken from the local catalog that no lock protects from DDL: privileges,
+// functions, types and the attributes of roles. Requires C++ mode.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "common/ids.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// A state of the backend's view of the catalog. It is valid until the transaction ends.
+struct CatalogVersion {
+  /// The view includes at least the commits with DDL through this timestamp.
+  Timestamp commit_time;
+  /// The invalidations that the backend had processed.
+  uint64_t invalidation_count = 0;
+};
+
+/// Requires PostgreSQL mode.
+void register_invalidation_callbacks();
+/// Raises no error.
+CatalogVersion get_catalog_version();
+/// Brings the view up to date with the local catalog first.
+CatalogVersion refresh_catalog_version();
+/// Call it when a transaction ends. Raises no error.
+void clear_invalidations();
+
+class CatalogUse {
+ public:
+  /// `planned` may be null. `permissions` lists RTEPermissionInfo nodes, and must outlive the
+  /// object.
+  CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions);
+
+  Timestamp get_commit_time() const { return version_.commit_time; }
+  /// Adopts the current catalog and returns true, unless the statement would differ under it.
+  bool revalidate_objects();
+  /// True if both are equal apart from their versions.
+  bool has_same_objects(const CatalogUse& other) const;
+  /// Makes the object valid for as long as `context`.
+  void copy_permissions(MemoryContext context);
+
+ private:
+  bool has_permissions() const;
+
+  CatalogVersion version_;
+  Oid user_id_ = GetUserId();
+  List* permissions_;
+  /// The cache ID and hash value of each function and type.
+  std::vector<std::pair<int, uint32_t>> objects_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,88 @@
+#include "gateway/transaction/table_reads.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/backend_client.h"
+#include "gateway/table_cache.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/snapshot.h"
+#include "gateway/visible_ddl.h"
+
+extern "C" {
+#include <storage/lmgr.h>
+#include <storage/proc.h>
+}
+
+namespace nyala {
+namespace {
+
+struct TableRead {
+  TableId table_id;
+  TableReadTimes times;
+};
+
+/// By relation.
+std::map<Oid, TableRead>& get_table_reads() {
+  static std::map<Oid, TableRead> reads;
+  static LocalTransactionId transaction_id = InvalidLocalTransactionId;
+  if (std::exchange(transaction_id, MyProc->vxid.lxid) != MyProc->vxid.lxid) reads.clear();
+  return reads;
+}
+
+/// True if the client knows that tablets of `table` were removed or created after `snapshot`.
+bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
+  return snapshot <
+         get_backend_client().get_async_client().get_newest_table(table)->earliest_snapshot;
+}
+
+}  // namespace
+
+void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
+  TableReadTimes& times = get_table_reads().try_emplace(relation_id, table->id).first->second.times;
+  times.any_time = std::min(times.any_time, snapshot);
+  if (is_write_running()) times.copy_time = std::min(times.copy_time, snapshot);
+  if (get_transaction().get_ddl().has_changes() && is_locked_against_writes(relation_id)) {
+    times.locked_time = std::min(times.locked_time, snapshot);
+  }
+}
+
+TableReadTimes get_table_read_times(Oid relation_id) {
+  const auto read = get_table_reads().find(relation_id);
+  return read == get_table_reads().end() ? TableReadTimes() : read->second.times;
+}
+
+std::vector<Oid> list_locked_reads() {
+  std::vector<Oid> relation_ids;
+  for (const auto& [relation_id, read] : get_table_reads()) {
+    if (read.times.locked_time != kMaxTimestamp) relation_ids.push_back(relation_id);
+  }
+  return relation_ids;
+}
+
+bool is_locked_against_writes(Oid relation_id) {
+  return pg_call([&] { return CheckRelationOidLockedByMe(relation_id, ShareLock, true); });
+}
+
+Error explain_replaced_table(const TableHandle& table, Timestamp snapshot, Error error) {
+  if (error.code != ErrorCode::kSnapshotTooOld || has_requested_timestamp() ||
+      !is_table_replaced(table, snapshot)) {
+    return error;
+  }
+  return {ErrorCode::kConflict,
+          "could not serialize access because of concurrent DDL: " + error.message};
+}
+
+bool has_read_truncated_rows(const std::map<Oid, TableHandle>& written_tables) {
+  return std::ranges::any_of(get_table_reads() | std::views::values, [&](const TableRead& read) {
+    const auto is_replaced = [&](const TableHandle& table) {
+      return is_table_replaced(table, read.times.any_time);
+    };
+    // Otherwise the commit has the same effect as before the truncation.
+    return std::ranges::any_of(written_tables | std::views::values, is_replaced) &&
+           is_replaced(get_or_throw(fetch_table(read.table_id, get_commit_timeout())));
+  });
+}
+
+}  // namespace nyala

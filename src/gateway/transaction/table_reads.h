@@ -1,0 +1,36 @@
+// When the current transaction first read each table. Locks exclude only the sessions of one
+// gateway, so the commit compares these timestamps with what others have done. Requires C++ mode.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/table.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// The earliest snapshots of a table's scans. Each is kMaxTimestamp if there was no such scan.
+struct TableReadTimes {
+  Timestamp any_time = kMaxTimestamp;
+  /// While DDL of the transaction held a lock that excludes writers.
+  Timestamp locked_time = kMaxTimestamp;
+  /// By a statement that writes, and so may have copied the rows.
+  Timestamp copy_time = kMaxTimestamp;
+};
+
+void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
+/// Raises no error.
+TableReadTimes get_table_read_times(Oid relation_id);
+/// Returns the relations that have a locked_time.
+std::vector<Oid> list_locked_reads();
+
+/// True if the transaction holds a lock that would make PostgreSQL's writers wait.
+bool is_locked_against_writes(Oid relation_id);
+/// Returns the `error` of a read at `snapshot`, or kConflict if concurrent DDL has caused it.
+Error explain_replaced_table(const TableHandle& table, Timestamp snapshot, Error error);
+/// True if the writes to `written_tables` could bring back rows that the transaction has read, and
+/// that a truncation has removed since. The client must have the routes that the commit will use.
+bool has_read_truncated_rows(const std::map<Oid, TableHandle>& written_tables);
+
+}  // namespace nyala

@@ -1,0 +1,125 @@
+"""A transaction with DDL loses no concurrent write, and brings back no removed row."""
+
+import pytest
+from cluster_control import wait_until
+from sql.statements import execute_statements, try_statement
+
+REBUILDS = {
+    "rename first": """
+        ALTER TABLE t RENAME TO previous; CREATE TABLE t (id bigint PRIMARY KEY, value bigint);
+        INSERT INTO t SELECT * FROM previous; DROP TABLE previous
+    """,
+    "keep the original": """
+        ALTER TABLE t RENAME TO previous; CREATE TABLE t (id bigint PRIMARY KEY, value bigint);
+        INSERT INTO t SELECT * FROM previous
+    """,
+    "copy first": """
+        CREATE TABLE next (id bigint PRIMARY KEY, value bigint); INSERT INTO next SELECT * FROM t;
+        DROP TABLE t; ALTER TABLE next RENAME TO t
+    """,
+    "truncate": "INSERT INTO archive SELECT * FROM t; TRUNCATE t",
+    "drop a range": "INSERT INTO archive SELECT * FROM t WHERE id < 100; SELECT nyala.drop_range_partition('t', 0, 100)",
+    "export and drop": "ALTER TABLE t RENAME TO previous; SELECT * FROM previous; DROP TABLE previous",
+    "check": "ALTER TABLE t ADD CHECK (value < 20) NOT VALID; DELETE FROM t WHERE value >= 20",
+}
+
+
+@pytest.fixture
+def owner(gateway_pair):
+    execute_statements(
+        gateway_pair.owner,
+        """
+        CREATE TABLE t (id int PRIMARY KEY, value int) PARTITION BY RANGE (id);
+        SELECT nyala.add_range_partition('t', 0, 100); SELECT nyala.add_range_partition('t', 100, 200);
+        CREATE TABLE archive (id int PRIMARY KEY, value int)
+        """,
+        "INSERT INTO t VALUES (1, 10)",
+    )
+    return gateway_pair.owner
+
+
+@pytest.mark.parametrize("rebuild", REBUILDS)
+def test_rebuild_fails_after_a_concurrent_write(gateway_pair, owner, rebuild):
+    table, writer = gateway_pair.open_table("t"), gateway_pair.open_session(1)
+    for write_row in [
+        lambda: writer.execute("INSERT INTO t VALUES (2, 20)"),
+        lambda: table.upsert({"id": [1], "value": [30]}),
+    ]:
+        owner.execute(f"BEGIN; {REBUILDS[rebuild]}")
+        write_row()
+        assert try_statement(owner, "COMMIT") == "40001"
+    assert try_statement(owner, "TABLE t ORDER BY id") == [(1, 30), (2, 20)]
+
+    owner.execute(f"BEGIN; {REBUILDS[rebuild]}")
+    writer.execute("INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "SELECT * FROM t; ALTER TABLE t ADD note text",
+        "SELECT * FROM t; TRUNCATE t; INSERT INTO t VALUES (5, 5)",
+        "GRANT SELECT ON t TO PUBLIC; INSERT INTO archive SELECT * FROM t",
+        REBUILDS["drop a range"],
+    ],
+)
+def test_ddl_ignores_writes_that_it_has_not_excluded(gateway_pair, owner, statements):
+    owner.execute(f"BEGIN; {statements}")
+    gateway_pair.open_session(1).execute("INSERT INTO t VALUES (150, 0)")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize(
+    "removal", ["TRUNCATE t", "SELECT nyala.drop_range_partition('t', 0, 100)"]
+)
+def test_removal_does_not_follow_a_swapped_table(gateway_pair, owner, removal):
+    other = gateway_pair.open_session(1)
+    owner.execute(f"BEGIN; {removal}")
+    swap = gateway_pair.start_call(
+        other.execute,
+        """
+        ALTER TABLE archive RENAME TO previous; ALTER TABLE t RENAME TO archive; ALTER TABLE previous RENAME TO t
+    """,
+    )
+    wait_until(lambda: gateway_pair.read_column("archive", 0))
+    assert try_statement(owner, "COMMIT") == "40001"
+    swap.result()
+    assert try_statement(other, "TABLE archive") == [(1, 10)]
+
+
+def test_truncations_of_different_tables_do_not_conflict(gateway_pair, owner):
+    owner.execute("BEGIN; TRUNCATE t")
+    gateway_pair.open_session(1).execute("TRUNCATE archive")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize("target", ["t", "archive"])
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
+def test_copy_of_truncated_rows_does_not_commit(gateway_pair, owner, isolation, target):
+    session = gateway_pair.open_session(1)
+    session.execute(f"BEGIN ISOLATION LEVEL {isolation}")
+    session.execute(f"INSERT INTO {target} SELECT id + 100, value FROM t")
+    owner.execute("TRUNCATE t" if target == "t" else "TRUNCATE t, archive")
+    assert try_statement(session, "COMMIT") == "40001"
+    assert try_statement(owner, f"TABLE {target}") == []
+
+
+def test_restarted_identity_meets_no_earlier_value(gateway_pair):
+    owner, session = gateway_pair.owner, gateway_pair.open_session(1)
+    execute_statements(owner, "CREATE TABLE t (id serial PRIMARY KEY)", "INSERT INTO t VALUES (0)")
+    session.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
+    truncation = gateway_pair.start_call(owner.execute, "TRUNCATE t RESTART IDENTITY")
+    wait_until(lambda: not gateway_pair.read_column("t", 0))
+    assert try_statement(session, "COMMIT") == "40001"
+    truncation.result()
+    assert try_statement(owner, "INSERT INTO t DEFAULT VALUES RETURNING id") == [(1,)]
+
+
+def test_query_that_a_truncation_overtakes_can_be_retried(gateway_pair, owner):
+    session = gateway_pair.open_session(1)
+    session.execute(
+        "BEGIN; DECLARE rows CURSOR FOR SELECT id FROM archive UNION ALL SELECT id FROM t"
+    )
+    owner.execute("TRUNCATE t; INSERT INTO t VALUES (2, 20)")
+    assert try_statement(session, "FETCH ALL rows") == "40001"
