@@ -132,9 +132,13 @@ def test_statement_before_close_and_another_statement_does_not_commit(writer):
 
 
 def test_commit_error_of_a_batch_belongs_to_its_last_statement(writer):
-    upsert = "INSERT INTO t VALUES (%s, %s) ON CONFLICT (id) DO UPDATE SET value = t.value + excluded.value"
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        writer.cursor().executemany(upsert, [(2, 1), (1, 32767)])
+    upsert = b"INSERT INTO t VALUES ($1, 1) ON CONFLICT (id) DO UPDATE SET value = t.value + 32767"
+    writer.execute("ALTER TABLE t DROP CONSTRAINT t_value_check")
+    connection = writer.pgconn
+    connection.enter_pipeline_mode()
+    for key in (b"2", b"1"):
+        connection.send_query_params(upsert, [key])
+    assert read_pipeline_statuses(connection) == ["COMMAND_OK", "FATAL_ERROR"]
     assert fetch_rows(writer, "TABLE t") == [(1, 1)]
 
 

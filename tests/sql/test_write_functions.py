@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import try_statement
 from sql.write_comparison import fetch_rows, fetch_value
 
@@ -144,6 +145,26 @@ def test_lazy_function_returns_all_rows_after_a_rollback(session):
     session.execute("ROLLBACK TO step")
     rows += fetch_rows(session, "FETCH ALL FROM keys")
     assert len(rows) == len(set(rows)) == 30000
+
+
+@pytest.mark.parametrize("clause", ["DEFAULT count_stock()", "CHECK (count_stock() = 0)"])
+def test_stable_function_of_copy_reads_one_snapshot(session, open_session, clause):
+    session.execute(
+        f"""
+        CREATE TABLE stock (id int PRIMARY KEY);
+        CREATE FUNCTION count_stock() RETURNS int STABLE LANGUAGE sql
+        AS $$ SELECT CASE WHEN count(*) >= 0 AND {PAUSE} THEN count(*) END FROM stock $$;
+        CREATE TABLE t (id int PRIMARY KEY, value int {clause})
+        """
+    )
+    result = run_with_pause(
+        session,
+        lambda: try_statement(session, "COPY t (id) FROM PROGRAM 'seq 3'"),
+        open_session(),
+        "INSERT INTO stock VALUES (1)",
+    )
+    assert result == "COPY 3"
+    assert fetch_value(session, "SELECT count(*) FROM t WHERE value > 0") == 0
 
 
 def test_function_of_a_check_is_not_called_speculatively(session):

@@ -102,6 +102,17 @@ def test_subquery_on_the_old_or_new_row_of_a_view_is_refused(session):
         assert try_statement(session, f"{statement} RETURNING {column}") == [(None,)]
 
 
+def test_upsert_returns_rows_in_the_order_of_its_values(session):
+    session.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, CHECK (a IS NOT NULL OR b IS NOT NULL))"
+    )
+    upsert = (
+        "INSERT INTO t VALUES (1, NULL, 1), (2, 1, NULL), (3, 1, NULL)"
+        " ON CONFLICT (id) DO UPDATE SET a = excluded.a + 1 RETURNING id"
+    )
+    assert fetch_rows(session, upsert) == [(1,), (2,), (3,)]
+
+
 def test_upsert_that_repeats_its_values_counts_them_once(session):
     session.execute("CREATE TABLE t (id int PRIMARY KEY, front bytea, back bytea)")
     for byte in (b"a", b"b"):

@@ -268,6 +268,12 @@ void install_snapshot_hooks() {
 
 bool has_requested_timestamp() { return static_cast<bool>(requested_timestamp); }
 
+UtilitySnapshotScope::UtilitySnapshotScope() {
+  scopes.push_back({.postgres_snapshot = GetActiveSnapshot()});
+}
+
+UtilitySnapshotScope::~UtilitySnapshotScope() { scopes.pop_back(); }
+
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {
   if (IsParallelWorker()) {
     throw_unsupported("a parallel worker cannot read a Nyala table",

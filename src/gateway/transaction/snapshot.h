@@ -24,6 +24,15 @@ void install_snapshot_hooks();
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();
 
+/// Makes the STABLE functions that a utility statement calls share a snapshot while it exists.
+class UtilitySnapshotScope {
+ public:
+  UtilitySnapshotScope();
+  ~UtilitySnapshotScope();
+  UtilitySnapshotScope(const UtilitySnapshotScope&) = delete;
+  UtilitySnapshotScope& operator=(const UtilitySnapshotScope&) = delete;
+};
+
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized);

@@ -1,6 +1,7 @@
 #include "gateway/write/copy_statement.h"
 
 #include "gateway/sequence/sequence_functions.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/write/text_input.h"
 #include "gateway/write/write_executor.h"
 
@@ -139,6 +140,7 @@ class CopyReader {
 
 uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation, EState* executor,
                     bool is_immediate) {
+  const UtilitySnapshotScope snapshot_scope;
   WriteExecutor writer(plan, relation, executor, is_immediate);
   // PostgreSQL's errors name the current line. An exception concerns a batch of rows, and does not.
   const ErrorContextScope line_context(CopyFromErrorCallback, reader.get_state());
