@@ -12,6 +12,7 @@
 #include "gateway/table_access_method.h"
 #include "gateway/visible_ddl.h"
 #include "protocol/ddl_entry.h"
+#include "protocol/master_conversion.h"
 
 extern "C" {
 #include <catalog/pg_am_d.h>
@@ -84,6 +85,25 @@ class RecordedDdl final : public PendingDdl {
   PendingDefinition get_definition(Oid relation_id) const override {
     return get_pending_definition(relation_id);
   }
+  std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const override {
+    std::vector<KeyRange> ranges;
+    if (table != nullptr) {
+      for (const TabletRoute& tablet : table->tablets) {
+        if (tablet.partition.bucket != 0) break;
+        ranges.push_back(tablet.partition.range);
+      }
+    }
+    for (const PendingChange& pending : pending_changes.elements) {
+      if (pending.relation_id != relation_id) continue;
+      if (pending.change.has_drop_range()) {
+        std::erase(ranges, convert_from_message(pending.change.drop_range()));
+      } else if (pending.change.has_add_range()) {
+        const KeyRange range = convert_from_message(pending.change.add_range());
+        ranges.insert(std::ranges::upper_bound(ranges, range.lower, {}, &KeyRange::lower), range);
+      }
+    }
+    return ranges;
+  }
   DdlCommit prepare_commit() override {
     const std::vector<LoggedStatement>& statements = pending_statements.elements;
     running_commit.emplace(pending_changes.elements,
@@ -99,11 +119,14 @@ class RecordedDdl final : public PendingDdl {
       mark_entry_applied(entry);
     }
     record_own_catalog_commit({entry.commit_timestamp()});
+    discard_ddl(TopSubTransactionId);
     running_commit->wait_until_in_force();
+    // The statement may go on to send results, which must not block the replay without limit.
+    running_commit.reset();
   }
   void discard_subtransaction(SubTransactionId id) override {
     discard_ddl(id);
-    if (id == TopSubTransactionId) running_commit.reset();
+    if (!has_pending_ddl()) running_commit.reset();
   }
 };
 

@@ -67,6 +67,21 @@ std::string encode_bound(FunctionCallInfo fcinfo, int argument_index, const Colu
   return bound;
 }
 
+/// Raises the error at the call, where it can be caught. The masters check again at the commit.
+void check_overlap(Relation relation, const KeyRange& added) {
+  const auto overlaps = [&](const KeyRange& range) {
+    return range.contains_key(added.lower) || added.contains_key(range.lower);
+  };
+  // The masters refuse an empty range with another error.
+  if (!added.contains_key(added.lower)) return;
+  for (const bool needs_current_ranges : {false, true}) {
+    const TableHandle table = open_relation_table(relation, needs_current_ranges);
+    const auto ranges = get_pending_ddl().list_ranges(RelationGetRelid(relation), table.get());
+    if (std::ranges::none_of(ranges, overlaps)) return;
+  }
+  throw_error({ErrorCode::kAlreadyExists, "the range overlaps an existing range"});
+}
+
 void change_range(FunctionCallInfo fcinfo, bool is_addition) {
   const Oid relation_id = PG_ARGISNULL(0) ? InvalidOid : PG_GETARG_OID(0);
   pg_call([&] {
@@ -86,6 +101,7 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
   pb::RangeBounds& range = is_addition ? *change.mutable_add_range() : *change.mutable_drop_range();
   range.set_lower(encode_bound(fcinfo, 1, column));
   range.set_upper(encode_bound(fcinfo, 2, column));
+  if (is_addition) check_overlap(table.get_relation(), {range.lower(), range.upper()});
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
 }
 
@@ -94,11 +110,9 @@ void list_ranges(FunctionCallInfo fcinfo) {
   const TableHandle table = open_relation_table(relation.get_relation(), true);
   const Type type = get_range_column(relation.get_relation(), table).type;
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });
-  if (table == nullptr) return;
   const auto* result = castNode(ReturnSetInfo, fcinfo->resultinfo);
-  for (const TabletRoute& tablet : table->tablets) {
-    if (tablet.partition.bucket != 0) break;
-    const std::array bounds = {tablet.partition.range.lower, tablet.partition.range.upper};
+  for (const KeyRange& range : get_pending_ddl().list_ranges(PG_GETARG_OID(0), table.get())) {
+    const std::array bounds = {range.lower, range.upper};
     std::array<Datum, 2> values{};
     std::array<bool, 2> nulls{};
     for (size_t index = 0; index < bounds.size(); ++index) {

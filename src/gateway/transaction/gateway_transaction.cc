@@ -70,6 +70,7 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     if (has_ddl) ddl = ddl_.prepare_commit();
   } catch (const SqlError& error) {
     has_conflict_ = is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE;
+    if (has_conflict_) return std::nullopt;
     throw;
   }
   if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
@@ -81,14 +82,20 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
 }
 
 std::optional<uint64_t> GatewayTransaction::commit_statement() {
-  if (ddl_.has_changes()) throw make_nested_write_error();
-  if (writes_.is_empty()) return 0;
+  const bool has_ddl = ddl_.has_changes();
+  // Only the rollback of a subtransaction can undo DDL after a conflict.
+  if (has_ddl && sole_write_ != nullptr) throw make_nested_write_error();
+  if (!has_changes()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
   const CommitScope commit_scope;
   const std::optional<uint64_t> applied_count = send_changes();
   writes_.clear_writes();
   row_locks_.clear_locks();
   if (!applied_count) return std::nullopt;
+  if (has_ddl) {
+    guard_.guard_local_commit();
+    ddl_.finish_commit();
+  }
   guard_.guard_statement();
   return operation_count - *applied_count;
 }

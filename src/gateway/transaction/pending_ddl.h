@@ -45,6 +45,9 @@ class PendingDdl {
   virtual bool has_changes() const = 0;
   /// Raises no error.
   virtual PendingDefinition get_definition(Oid relation_id) const = 0;
+  /// Returns the range partitions of `table` after this transaction's changes, in ascending order.
+  /// `table` is null if the transaction has created it.
+  virtual std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const = 0;
 
   /// Called once before the writes are sent, if there are changes. An error must mean no effect.
   virtual DdlCommit prepare_commit() = 0;

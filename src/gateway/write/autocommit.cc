@@ -152,7 +152,7 @@ bool commit_function_writes(Tuplestorestate* results) {
   if (!transaction.has_changes()) return true;
   // These steps of PostgreSQL's commit can fail, and so must precede the cluster's.
   AfterTriggerSetState(makeNode(ConstraintsSetStmt));
-  if (has_declared_holdable_cursor || transaction.get_ddl().has_changes()) return true;
+  if (has_declared_holdable_cursor) return true;
   close_open_cursors();
   PreCommit_on_commit_actions();
   return commit_attempt(results).has_value();

@@ -73,8 +73,10 @@ bool calls_volatile_query_function(void* node) {
 }
 
 bool calls_volatile_user_function(void* node) {
-  return calls_function(
-      node, [](Oid id) { return id >= FirstNormalObjectId && is_volatile_function(id); });
+  return calls_function(node, [](Oid id) {
+    return id == F_SETVAL_REGCLASS_INT8 || id == F_SETVAL_REGCLASS_INT8_BOOL ||
+           (id >= FirstNormalObjectId && is_volatile_function(id));
+  });
 }
 
 bool calls_function_with_side_effects(void* node) {

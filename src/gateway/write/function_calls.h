@@ -14,7 +14,7 @@ bool calls_stateful_function(void* node);
 bool calls_query_function(void* node);
 /// True if a function can run statements under snapshots of their own, writes included.
 bool calls_volatile_query_function(void* node);
-/// True if a function that is not built in can change a table or the catalog.
+/// True if a function can change a table or the catalog. Of the built-in ones, only setval can.
 bool calls_volatile_user_function(void* node);
 /// True if a function can have an effect that a repeated statement must first undo.
 bool calls_function_with_side_effects(void* node);

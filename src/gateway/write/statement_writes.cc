@@ -58,22 +58,25 @@ bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
   return get_applied_outcomes(batch.spec.kind).has_all(find_possible_outcomes(schema, reader));
 }
 
-std::vector<uint32_t> find_rows_in_ranges(const Table& table, const ColumnBatch& rows) {
-  const std::span ranges(table.tablets.data(),
-                         table.tablets.size() / table.partition_schema.bucket_count);
-  const Column& column = rows.columns[*table.partition_schema.range_key_index];
+std::vector<uint32_t> find_rows_in_ranges(const auto& ranges, uint32_t key_index,
+                                          const ColumnBatch& rows) {
+  const Column& column = rows.columns[key_index];
   std::vector<uint32_t> found_rows;
   std::string value;
   for (uint32_t row = 0; row < rows.row_count; ++row) {
     value.clear();
     append_key_column(value, column.get_value(row));
-    const auto next = std::ranges::upper_bound(
-        ranges, value, {},
-        [](const TabletRoute& tablet) -> auto& { return tablet.partition.range.lower; });
-    if (next != ranges.begin() && next[-1].partition.range.contains_key(value))
-      found_rows.push_back(row);
+    const auto next = std::ranges::upper_bound(ranges, value, {}, &KeyRange::lower);
+    if (next != ranges.begin() && next[-1].contains_key(value)) found_rows.push_back(row);
   }
   return found_rows;
+}
+
+auto view_ranges(const Table& table) {
+  return std::span(table.tablets.data(),
+                   table.tablets.size() / table.partition_schema.bucket_count) |
+         std::views::transform(
+             [](const TabletRoute& tablet) -> auto& { return tablet.partition.range; });
 }
 
 }  // namespace
@@ -156,15 +159,24 @@ void StatementWrites::report_read(CommandId command_id, Timestamp timestamp) {
 }
 
 void StatementWrites::check_range_partitions(WriteBatch& batch) {
-  // The commit checks ranges that this transaction has added.
-  if (table_ == nullptr || !table_->partition_schema.range_key_index ||
-      get_transaction().get_ddl().get_definition(RelationGetRelid(relation_)).has_added_range) {
-    return;
-  }
+  const Oid relation_id = RelationGetRelid(relation_);
+  const PendingDdl& ddl = get_transaction().get_ddl();
+  const PendingDefinition pending = ddl.get_definition(relation_id);
+  // A truncated table keeps its ranges.
+  TableHandle stored = table_ != nullptr ? table_ : open_stored_table(relation_id);
+  const std::optional<uint32_t> key_index =
+      stored != nullptr ? stored->partition_schema.range_key_index : pending.range_key_index;
+  if (!key_index) return;
   const ColumnBatch& rows = batch.rows;
-  if (find_rows_in_ranges(*table_, rows).size() == rows.row_count) return;
-  table_ = get_or_throw(fetch_table(table_->id, get_commit_timeout()));
-  const std::vector<uint32_t> found_rows = find_rows_in_ranges(*table_, rows);
+  const auto find_rows = [&] {
+    return pending.is_changed
+               ? find_rows_in_ranges(ddl.list_ranges(relation_id, stored.get()), *key_index, rows)
+               : find_rows_in_ranges(view_ranges(*stored), *key_index, rows);
+  };
+  if (find_rows().size() == rows.row_count) return;
+  if (stored != nullptr) stored = get_or_throw(fetch_table(stored->id, get_commit_timeout()));
+  if (table_ != nullptr) table_ = stored;
+  const std::vector<uint32_t> found_rows = find_rows();
   if (found_rows.size() < rows.row_count && batch.spec.kind <= OperationKind::kUpsert) {
     throw make_missing_range_error(relation_);
   }
