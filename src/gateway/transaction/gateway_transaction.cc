@@ -6,6 +6,7 @@
 #include "gateway/local_features.h"
 #include "gateway/transaction/commit.h"
 #include "gateway/transaction/per_row_commit.h"
+#include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 
 extern "C" {
@@ -91,7 +92,10 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   const std::optional<uint64_t> applied_count = send_changes();
   writes_.clear_writes();
   row_locks_.clear_locks();
-  if (!applied_count) return std::nullopt;
+  if (!applied_count) {
+    clear_table_reads();
+    return std::nullopt;
+  }
   if (has_ddl) {
     guard_.guard_local_commit();
     ddl_.finish_commit();

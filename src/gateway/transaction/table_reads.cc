@@ -48,6 +48,8 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
   }
 }
 
+void clear_table_reads() { get_table_reads().clear(); }
+
 TableReadTimes get_table_read_times(Oid relation_id) {
   const auto read = get_table_reads().find(relation_id);
   return read == get_table_reads().end() ? TableReadTimes() : read->second.times;

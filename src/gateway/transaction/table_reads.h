@@ -20,6 +20,8 @@ struct TableReadTimes {
 };
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
+/// Call it before the transaction's only statement is repeated. Raises no error.
+void clear_table_reads();
 /// Raises no error.
 TableReadTimes get_table_read_times(Oid relation_id);
 /// Returns the relations that have a locked_time.
