@@ -125,17 +125,13 @@ NativeScanner open_scanner(SharedClient& client, ScanPart part) {
 }
 
 /// Python keeps only a snapshot's timestamp, so that must be the latest for every range, even one
-/// that `table` lacks. A scan at the snapshot finds such a range.
+/// that `table` lacks.
 Result<Snapshot> get_whole_table_snapshot(BlockingClient& client, const TableHandle& table) {
   const SnapshotTarget target{table};
   while (true) {
     ASSIGN_OR_RETURN(const Snapshot snapshot, client.get_latest_snapshot({&target, 1}));
-    if (!table->partition_schema.range_key_index) return snapshot;
-    ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, table->schema.key_columns));
-    plan.limit = 1;
-    const Result<ScanResult> scan = client.collect_rows(table, std::move(plan), {snapshot});
-    if (scan) return snapshot;
-    if (scan.error().code != ErrorCode::kSnapshotNotConfirmed) return std::unexpected(scan.error());
+    if (!snapshot.has_unconfirmed_table) return snapshot;
+    RETURN_IF_ERROR(client.open_table(table->id));
   }
 }
 

@@ -7,6 +7,7 @@
 // Transient failures are retried until the timeout, which gives kTimedOut with the last cause.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -58,6 +59,9 @@ struct ClientOptions {
   /// If set, the clients of one machine that share this table learn of a slow or failed server from
   /// each other. It must outlive the client.
   AvoidanceTable* avoidance_table = nullptr;
+  /// A client's writes are stamped above its earlier commits and snapshots. If this is set, that
+  /// also holds among the clients of one cluster that share it. It must outlive the client.
+  std::atomic<Timestamp>* shared_min_timestamp = nullptr;
 };
 
 /// Totals since the client was created.

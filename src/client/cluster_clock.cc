@@ -15,6 +15,12 @@ constexpr Duration kMaxAnchorAge = 100ms;
 
 }  // namespace
 
+void ClusterClock::raise_min_timestamp(Timestamp timestamp) {
+  Timestamp current = min_timestamp_.load();
+  while (current < timestamp && !min_timestamp_.compare_exchange_weak(current, timestamp)) {
+  }
+}
+
 void ClusterClock::observe_clock(Timestamp server_clock) {
   const MonotonicTime now = loop_.get_monotonic_time();
   const Duration anchor_age = now - anchor_time_;

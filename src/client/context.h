@@ -76,7 +76,7 @@ struct Context {
       : environment(environment),
         options(std::move(client_options)),
         scheduler(environment.get_loop()),
-        clock(environment.get_loop()),
+        clock(environment.get_loop(), options.shared_min_timestamp),
         master(environment, options.master_addresses),
         servers(environment, scheduler, clock, options.avoidance_table),
         router(scheduler, servers, master),

@@ -39,21 +39,54 @@ Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
 }
 
 SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
-                               Callback<void> on_done)
+                               bool needs_closure, Callback<void> on_done)
     : context_(context),
       tablets_(std::move(tablets)),
       retry_timeout_(retry_timeout),
+      needs_closure_(needs_closure),
       on_done_(std::move(on_done)),
       quorum_(context, tablets_.tablets, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
 
 void SnapshotChoice::handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets) {
   if (!remaining_tablets || remaining_tablets->empty()) {
-    return std::exchange(on_done_, nullptr)(remaining_tablets.transform([](const auto&) {}));
+    return handle_timestamp(remaining_tablets.transform([](const auto&) {}));
   }
   ++context_.statistics.leader_confirmation_count;
   confirmation_.emplace(context_, TabletSet{tablets_.owners, *std::move(remaining_tablets)},
                         retry_timeout_);
-  confirmation_->start_calls(std::move(on_done_));
+  confirmation_->start_calls(std::bind_front(&SnapshotChoice::handle_timestamp, this));
+}
+
+// A new range takes writes only after every older tablet has the table's new version. So one tablet
+// per table can show that the routes were complete at the timestamp.
+void SnapshotChoice::handle_timestamp(const Result<void>& result) {
+  if (!result || !needs_closure_ || tablets_.tablets.empty()) {
+    return std::exchange(on_done_, nullptr)(result);
+  }
+  std::map<TableId, RoutesHandle> unprobed_routes;
+  for (const RoutesHandle& routes : tablets_.owners) {
+    if (routes->table->partition_schema.range_key_index)
+      unprobed_routes.emplace(routes->table->id, routes);
+  }
+  TabletSet other_tablets{tablets_.owners};
+  for (RemoteTablet* tablet : tablets_.tablets) {
+    if (const auto entry = unprobed_routes.extract(tablet->table->routes->table->id)) {
+      closures_.emplace_back(context_, TabletSet{{entry.mapped()}, {tablet}}, get_timestamp(),
+                             retry_timeout_, entry.mapped()->table->schema.version);
+    } else {
+      other_tablets.tablets.push_back(tablet);
+    }
+  }
+  closures_.emplace_back(context_, std::move(other_tablets), get_timestamp(), retry_timeout_);
+  for (auto closure = closures_.begin(); closure != closures_.end(); ++closure) {
+    closure->start_calls([this, closure](const Result<void>& closed) {
+      closures_.erase(closure);
+      if (closed && !closures_.empty()) return;
+      closures_.clear();
+      if (closed) context_.clock.raise_min_timestamp(get_timestamp());
+      std::exchange(on_done_, nullptr)(closed);
+    });
+  }
 }
 
 Timestamp SnapshotChoice::get_timestamp() const {
@@ -65,7 +98,14 @@ Snapshot SnapshotChoice::make_snapshot() const {
   auto ids = std::make_shared<std::vector<TabletId>>();
   for (const RemoteTablet* tablet : tablets_.tablets) ids->push_back(tablet->id);
   std::ranges::sort(*ids);
-  return {get_timestamp(), std::move(ids)};
+  auto last_ids = std::make_shared<std::map<TableId, TabletId>>();
+  for (const RoutesHandle& routes : tablets_.owners) {
+    if (!routes->table->partition_schema.range_key_index) continue;
+    TabletId last_id;
+    for (const TabletRoute& tablet : routes->table->tablets) last_id = std::max(last_id, tablet.id);
+    last_ids->emplace(routes->table->id, last_id);
+  }
+  return {get_timestamp(), std::move(ids), std::move(last_ids)};
 }
 
 LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
@@ -103,9 +143,14 @@ void LatestSnapshotOperation::start_choice() {
           std::exchange(on_result_, nullptr)(std::unexpected(error));
         }));
   }
+  std::vector<TableHandle> empty_tables;
+  for (const RoutesHandle& routes : tablets->owners) {
+    if (routes->tablets.empty()) empty_tables.push_back(routes->table);
+  }
   choice_ = std::make_unique<SnapshotChoice>(
-      context_, *std::move(tablets), context_.options.default_timeout,
-      [this](const Result<void>& result) {
+      context_, *std::move(tablets), context_.options.default_timeout, /*needs_closure=*/true,
+      [this, empty_tables = std::move(empty_tables)](const Result<void>& result) {
+        if (result && !empty_tables.empty()) return verify_empty_tables(empty_tables);
         if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_choice();
         // A dropped table fails its own scans, and must not fail those of the others.
         const auto is_dropped = [this](const Target& target) {
@@ -119,6 +164,28 @@ void LatestSnapshotOperation::start_choice() {
         std::exchange(on_result_,
                       nullptr)(result.transform([this] { return choice_->make_snapshot(); }));
       });
+}
+
+// A table without ranges has no tablet that could reveal that the routes are outdated. The other
+// tables must not depend on the masters, so a failure only leaves these unconfirmed.
+void LatestSnapshotOperation::verify_empty_tables(const std::vector<TableHandle>& tables) {
+  auto on_fetched = [this, tables](const Result<void>& fetched) {
+    if (std::ranges::any_of(tables, [this](const TableHandle& table) {
+          return !context_.router.resolve_table(table)->tablets.empty();
+        })) {
+      return start_choice();
+    }
+    Snapshot snapshot = choice_->make_snapshot();
+    if (!fetched) {
+      auto last_ids = std::make_shared<std::map<TableId, TabletId>>(*snapshot.last_tablet_ids);
+      for (const TableHandle& table : tables) last_ids->erase(table->id);
+      snapshot.last_tablet_ids = std::move(last_ids);
+      snapshot.has_unconfirmed_table = true;
+    }
+    std::exchange(on_result_, nullptr)(std::move(snapshot));
+  };
+  context_.router.fetch_tables(tables, kOptionalFetchTimeout,
+                               lifetime_.guard_callback(std::move(on_fetched)));
 }
 
 }  // namespace nyala::client_internal

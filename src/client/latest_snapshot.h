@@ -1,6 +1,7 @@
 // The first step of a read of the latest snapshot: choosing its timestamp.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -9,6 +10,7 @@
 #include "client/fan_out.h"
 #include "client/scan.h"
 #include "client/snapshot_quorum.h"
+#include "client/timestamp_closure.h"
 
 namespace nyala::client_internal {
 
@@ -30,23 +32,29 @@ class LeaderConfirmation : public FanOut {
 /// A SnapshotQuorum, and then a LeaderConfirmation of the tablets that it leaves.
 class SnapshotChoice {
  public:
-  /// `on_done` never runs inside this call, and may destroy the object.
-  SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
+  /// `on_done` never runs inside this call, and may destroy the object. `needs_closure` is for a
+  /// caller that does not read every tablet at once: the tablets then close the timestamp, so that
+  /// no later write falls into the snapshot, and confirm that their tables have no newer range.
+  SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout, bool needs_closure,
                  Callback<void> on_done);
 
   /// After success, covers every earlier acknowledged write to the tablets.
   Timestamp get_timestamp() const;
+  /// Requires `needs_closure`.
   Snapshot make_snapshot() const;
 
  private:
   void handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets);
+  void handle_timestamp(const Result<void>& result);
 
   Context& context_;
   const TabletSet tablets_;
   const Duration retry_timeout_;
+  const bool needs_closure_;
   Callback<void> on_done_;
   SnapshotQuorum quorum_;
   std::optional<LeaderConfirmation> confirmation_;
+  std::list<TimestampClosure> closures_;
 };
 
 /// Client::get_latest_snapshot. Starts again if a table's tablets are replaced meanwhile.
@@ -63,6 +71,7 @@ class LatestSnapshotOperation {
 
   Result<TabletSet> select_all_tablets();
   void start_choice();
+  void verify_empty_tables(const std::vector<TableHandle>& tables);
 
   Context& context_;
   std::vector<Target> targets_;

@@ -33,22 +33,35 @@ std::optional<Error> make_lease_limit_error(bool is_refused);
 LeaseDescription describe_lease(Context& context, std::vector<TableHandle> tables,
                                 Timestamp timestamp);
 
-/// One request to every tablet of a lease. A zero `duration` releases it.
-class LeaseRequest : public FanOut {
+/// One request to every tablet of a lease, including those of ranges that the client does not know
+/// yet. A zero `duration` releases it.
+class LeaseRequest {
  public:
-  LeaseRequest(Context& context, const LeaseDescription& lease, Duration duration,
-               Duration retry_timeout);
+  /// Unless a caller waits for the result, `is_background` makes the retries back off further.
+  LeaseRequest(Context& context, LeaseDescription lease, Duration duration, Duration retry_timeout,
+               bool is_background);
+  ~LeaseRequest();
 
+  /// `on_done` never runs inside this call, and may destroy the object.
+  void start_calls(Callback<void> on_done);
   /// A tablet that has lost the snapshot or has too many leases does not fail the request, so the
   /// others still get it.
   const std::optional<Error>& get_refusal() const { return refusal_; }
 
  private:
-  std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
-  Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
+  class Round;
 
-  SnapshotLeaseRequest request_;
+  void start_round();
+  void finish_round(const Result<void>& result);
+
+  Context& context_;
+  const LeaseDescription lease_;
+  const Duration duration_;
+  const FanOutOptions options_;
+  std::unique_ptr<Round> round_;
   std::optional<Error> refusal_;
+  Callback<void> on_done_;
+  Lifetime lifetime_;
 };
 
 /// Renews a lease on the context's loop, and releases it when destroyed. Each renewal is a log

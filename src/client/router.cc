@@ -40,6 +40,11 @@ void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
   }
 }
 
+void mark_dropped(RemoteTable& table) {
+  table.is_dropped = true;
+  for (const auto& tablet : table.routes->tablets) tablet->is_deleted = true;
+}
+
 }  // namespace
 
 std::optional<uint32_t> TableRoutes::find_tablet(std::string_view key) const {
@@ -146,6 +151,31 @@ void Router::fetch_table(const pb::GetTableRequest& request, Duration timeout,
                     lifetime_.guard_callback(std::move(on_response)));
 }
 
+void Router::fetch_tables(std::span<const TableHandle> tables, Duration timeout,
+                          Callback<void> on_done) {
+  struct Progress {
+    size_t pending_count;
+    Callback<void> on_done;
+    Result<void> result;
+  };
+  const auto progress = std::make_shared<Progress>(tables.size(), std::move(on_done));
+  for (const TableHandle& table : tables) {
+    resolve_table(table);
+    pb::GetTableRequest request;
+    request.set_table_id(table->id.value);
+    fetch_table(request, timeout,
+                [this, id = table->id, progress](const Result<TableHandle>& result) {
+                  if (!result && result.error().code == ErrorCode::kNotFound) {
+                    mark_dropped(tables_.at(id));
+                  } else if (!result) {
+                    progress->result = std::unexpected(result.error());
+                  }
+                  if (--progress->pending_count == 0)
+                    progress->on_done(std::move(progress->result));
+                });
+  }
+}
+
 void Router::refresh_table(RemoteTable& table, Duration min_interval) {
   if (table.is_refreshing || table.is_dropped) return;
   if (table.last_refresh_time && scheduler_.get_time() - *table.last_refresh_time < min_interval) {
@@ -158,9 +188,7 @@ void Router::refresh_table(RemoteTable& table, Duration min_interval) {
   fetch_table(request, kRefreshTimeout, [this, &table](const Result<TableHandle>& result) {
     table.is_refreshing = false;
     table.last_refresh_time = scheduler_.get_time();
-    if (result || result.error().code != ErrorCode::kNotFound) return;
-    table.is_dropped = true;
-    for (const auto& tablet : table.routes->tablets) tablet->is_deleted = true;
+    if (!result && result.error().code == ErrorCode::kNotFound) mark_dropped(table);
   });
 }
 

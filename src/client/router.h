@@ -20,6 +20,9 @@ namespace nyala::client_internal {
 
 struct RemoteTable;
 
+/// The timeout of a request for routes whose operation also succeeds while the masters are down.
+inline constexpr Duration kOptionalFetchTimeout = std::chrono::seconds(2);
+
 struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   bool is_empty_at(Timestamp snapshot) const {
     return creation_timestamp && snapshot <= creation_timestamp;
@@ -91,6 +94,9 @@ class Router {
   /// Asks the master, and adopts its routes.
   void fetch_table(const pb::GetTableRequest& request, Duration timeout,
                    Callback<TableHandle> on_result);
+  /// Fetches `tables`, which must not be empty, in parallel. The result is one of their errors.
+  /// A dropped table is no error, and is marked is_dropped.
+  void fetch_tables(std::span<const TableHandle> tables, Duration timeout, Callback<void> on_done);
   /// Fetches the table in the background, unless that was done within `min_interval`.
   void refresh_table(RemoteTable& table, Duration min_interval);
   TableHandle get_current_routes(const TableHandle& table);

@@ -104,7 +104,6 @@ void RowStream::finish_read(std::list<ChunkRead>::iterator read, Result<void> re
       if (!chunk.next_key) continue;
       unfinished.emplace_back(std::move(read->get_cursors()[index].tablet),
                               *std::move(chunk.next_key));
-      has_resumed_ = true;
     }
   } else {
     unfinished = std::move(read->get_cursors());

@@ -29,8 +29,8 @@ class RowStream {
   Result<std::optional<ColumnBatch>> take_batch();
 
   Timestamp get_timestamp() const { return settings_.timestamp; }
-  /// True if a tablet has rows that no request in flight can be expected to return.
-  bool needs_more_reads() const { return has_resumed_ || !idle_groups_.empty(); }
+  /// True unless every tablet has returned its last chunk.
+  bool needs_more_reads() const { return !reads_.empty() || !idle_groups_.empty(); }
   bool is_finished() const { return idle_groups_.empty() && reads_.empty() && batches_.empty(); }
 
  private:
@@ -55,7 +55,6 @@ class RowStream {
   /// ClientOptions::max_prefetch_bytes.
   size_t window_bytes_;
   size_t last_batch_bytes_ = 0;
-  bool has_resumed_ = false;
   bool is_paused_ = false;
 };
 

@@ -10,7 +10,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kScanPartFormatVersion = 2;
+constexpr uint64_t kScanPartFormatVersion = 3;
 
 Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPlan& plan,
                                                 const Snapshot& snapshot) {
@@ -18,6 +18,7 @@ Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPl
   std::vector<TabletId> ids;
   for (const TabletRoute& tablet : table.tablets) {
     if (!pruner.can_match_partition(tablet.partition)) continue;
+    if (snapshot.is_later_tablet(table.id, tablet.id)) continue;
     if (snapshot.confirmed_tablets &&
         !std::ranges::binary_search(*snapshot.confirmed_tablets, tablet.id)) {
       return make_error(ErrorCode::kSnapshotNotConfirmed,
@@ -34,6 +35,12 @@ void write_confirmed_tablets(ByteWriter& writer, const Snapshot& snapshot) {
   if (!snapshot.confirmed_tablets) return;
   writer.write_varint(snapshot.confirmed_tablets->size());
   for (const TabletId id : *snapshot.confirmed_tablets) writer.write_varint(id.value);
+  writer.write_varint(snapshot.last_tablet_ids ? snapshot.last_tablet_ids->size() : 0);
+  if (!snapshot.last_tablet_ids) return;
+  for (const auto& [table_id, tablet_id] : *snapshot.last_tablet_ids) {
+    writer.write_varint(table_id.value);
+    writer.write_varint(tablet_id.value);
+  }
 }
 
 void read_confirmed_tablets(ByteReader& reader, Snapshot& snapshot) {
@@ -42,9 +49,21 @@ void read_confirmed_tablets(ByteReader& reader, Snapshot& snapshot) {
   for (TabletId& id : *ids) id = {reader.read_varint()};
   std::ranges::sort(*ids);
   snapshot.confirmed_tablets = std::move(ids);
+  auto last_ids = std::make_shared<std::map<TableId, TabletId>>();
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const TableId table_id{reader.read_varint()};
+    (*last_ids)[table_id] = {reader.read_varint()};
+  }
+  snapshot.last_tablet_ids = std::move(last_ids);
 }
 
 }  // namespace
+
+bool Snapshot::is_later_tablet(TableId table_id, TabletId tablet_id) const {
+  if (!last_tablet_ids) return false;
+  const auto entry = last_tablet_ids->find(table_id);
+  return entry != last_tablet_ids->end() && tablet_id > entry->second;
+}
 
 // The parts' intervals cover every tablet ID, even that of a range which `table` is too old to
 // have.

@@ -1,6 +1,7 @@
 // Snapshots, scanners and leases. See client.h for threads, lifetimes and callbacks.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,10 +17,18 @@
 namespace nyala {
 
 struct Snapshot {
+  /// True if the tablet is known to belong to a range that was added after the snapshot.
+  bool is_later_tablet(TableId table_id, TabletId tablet_id) const;
+
   Timestamp timestamp;
   /// The sorted tablets on which `timestamp` is known to be the latest. A scan that needs another
   /// fails with kSnapshotNotConfirmed. Null for a timestamp that the caller chose.
   std::shared_ptr<const std::vector<TabletId>> confirmed_tablets;
+  /// The greatest tablet ID that each table with a range column had at `timestamp`. May be null.
+  std::shared_ptr<const std::map<TableId, TabletId>> last_tablet_ids;
+  /// A table had no range when the client last saw it, and the masters did not confirm that. So
+  /// `timestamp` alone must not be passed on as the latest.
+  bool has_unconfirmed_table = false;
 };
 
 struct SnapshotTarget {

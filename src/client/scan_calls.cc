@@ -40,6 +40,7 @@ ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Durati
 
 Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
   if (settings_.snapshot_mode == SnapshotMode::kLatest) settings_.timestamp = timestamp;
+  context_.clock.raise_min_timestamp(timestamp);
   if (timestamp == settings_.timestamp) return {};
   return make_error(ErrorCode::kInternal, "the server read another snapshot: expected={} actual={}",
                     settings_.timestamp, timestamp);

@@ -39,7 +39,10 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 }
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
-  if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod) return {};
+  if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod ||
+      method == kCloseTimestampMethod) {
+    return {};
+  }
   return {get_generation_(), method == kLatestSnapshotMethod || method == kVoterStateMethod ||
                                  method == kScanMethod || method == kReadChunkMethod};
 }

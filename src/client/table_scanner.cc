@@ -37,6 +37,10 @@ ColumnBatch copy_leading_rows(const ColumnBatch& batch, size_t row_count) {
   return result;
 }
 
+bool is_scan_part(const ScanOptions& options) {
+  return options.first_tablet || options.end_tablet != ScanOptions().end_tablet;
+}
+
 bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan) {
   return std::ranges::equal(
       batch.columns, plan.projections, [](const Column& column, const Expression& projection) {
@@ -61,19 +65,15 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
   const TableRoutes& routes = *context_.router.resolve_table(table_);
   list_filtered_keys(plan_, routes.table->schema);
   uses_stream_ = needs_stream(plan_);
-  if (routes.tablets.empty()) {
-    verify_empty_table();
-  } else {
-    start_scan();
-  }
+  start_scan();
 }
 
 Duration TableScanner::get_retry_timeout() const {
   return options_.timeout.value_or(context_.options.default_timeout);
 }
 
-// A table without ranges has no tablet that could reveal that the routes are outdated.
-void TableScanner::verify_empty_table() {
+// A scan without tablets asks no server that could reveal that the routes are outdated.
+void TableScanner::verify_routes() {
   is_preparing_ = true;
   pb::GetTableRequest request;
   request.set_table_id(table_->id.value);
@@ -81,6 +81,7 @@ void TableScanner::verify_empty_table() {
                               lifetime_.guard_callback([this](const Result<TableHandle>& table) {
                                 if (error_) return;
                                 if (!table) return fail_scan(table.error());
+                                has_verified_routes_ = true;
                                 start_scan();
                               }));
 }
@@ -99,6 +100,9 @@ Result<void> TableScanner::bind_plan() {
 // A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
 // confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
 void TableScanner::skip_later_tablets(const Snapshot& snapshot) {
+  std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
+    return snapshot.is_later_tablet(table_->id, tablet->id);
+  });
   const auto is_later = [&](const RemoteTablet* tablet) {
     return tablet->is_empty_at(snapshot.timestamp);
   };
@@ -133,6 +137,10 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
 void TableScanner::start_scan() {
   stop_reading();
   Result<void> result = bind_plan();
+  if (result && tablets_.empty() && !has_verified_routes_ &&
+      (table_->partition_schema.range_key_index || is_scan_part(options_))) {
+    return verify_routes();
+  }
   if (result && options_.snapshot) {
     skip_later_tablets(*options_.snapshot);
     result = check_snapshot(*options_.snapshot);
@@ -161,6 +169,7 @@ void TableScanner::start_choice() {
   is_preparing_ = true;
   choice_ = std::make_unique<SnapshotChoice>(
       context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
+      /*needs_closure=*/uses_stream_,
       [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         if (!result) return handle_read_failure(result.error());
@@ -175,7 +184,11 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
                               get_retry_timeout()};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
-  if (is_snapshot_fixed) {
+  // The consumer may not run the loop again for a long time, so a timer would not do for a scan
+  // that cannot start again at a later snapshot.
+  if (is_snapshot_fixed && options_.snapshot) {
+    schedule_lease();
+  } else if (is_snapshot_fixed) {
     lease_timer_.start_timer(describe_lease(context_, {table_}, timestamp).delay,
                              [this] { schedule_lease(); });
   }
@@ -214,7 +227,6 @@ void TableScanner::start_next_round(const ScanPlan& plan) {
 void TableScanner::handle_stream_progress(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = stream_->get_timestamp();
-  // The consumer may not run the loop again for a long time, so a timer here would not do.
   if (stream_->needs_more_reads()) schedule_lease();
   deliver_batch();
 }

@@ -38,7 +38,7 @@ class TableScanner : public Scanner {
   void skip_later_tablets(const Snapshot& snapshot);
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();
-  void verify_empty_table();
+  void verify_routes();
   void choose_snapshot();
   void start_choice();
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
@@ -65,6 +65,8 @@ class TableScanner : public Scanner {
   /// Waiting for the master or for the choice of the snapshot.
   bool is_preparing_ = false;
   bool has_replaced_snapshot_ = false;
+  /// The master has answered a request for the routes that this scan sent.
+  bool has_verified_routes_ = false;
   std::unique_ptr<SnapshotChoice> choice_;
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;

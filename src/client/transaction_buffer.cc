@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/context.h"
 #include "protocol/key_footprint.h"
@@ -92,6 +93,13 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
       tablet.row_indexes.push_back(static_cast<uint32_t>(row_count_) + row);
     }
   }
+  if (!context_.options.ignores_sql_rules) {
+    std::vector<WriteSpec>& specs = checked_specs_[newest.id];
+    // SQL rules do not depend on it, and it may differ in every batch.
+    WriteSpec spec = batch.spec;
+    spec.unchanged_since = {};
+    if (!std::ranges::contains(specs, spec)) specs.push_back(std::move(spec));
+  }
   row_count_ = row_count;
   ++batch_count_;
   return {};
@@ -117,7 +125,48 @@ void TransactionBuffer::lock_tablets(const TableHandle& table, Timestamp unchang
   });
 }
 
+std::vector<TableHandle> TransactionBuffer::list_tables() const {
+  std::map<TableId, TableHandle> tables;
+  for (const RoutesHandle& routes : owners_) tables[routes->table->id] = routes->table;
+  return {std::from_range, tables | std::views::values};
+}
+
+Result<bool> TransactionBuffer::adopt_newest_routes() {
+  bool has_changed = false;
+  for (auto [position, buffered] : std::views::enumerate(tablets_)) {
+    while (buffered.tablet->is_deleted) {
+      RemoteTablet* successor = buffered.tablet->successor.get();
+      // Staged rows exist only on the deleted tablet.
+      if (successor == nullptr || buffered.staged_chunk_count != 0 || buffered.is_removed ||
+          !positions_.try_emplace(successor->id, position).second) {
+        return std::unexpected(make_deletion_error(*buffered.tablet));
+      }
+      buffered.tablet = successor;
+    }
+    const RoutesHandle& routes = buffered.tablet->table->routes;
+    const Table& newest = *routes->table;
+    if (buffered.schema_version == newest.schema.version) continue;
+    RETURN_IF_ERROR(
+        refuse_affected_writes(newest.sql_rules, newest.schema, checked_specs_[newest.id]));
+    // The tablet checks the staged chunks.
+    for (const std::string& chunk : buffered.chunks) {
+      for (ByteReader reader(chunk); !reader.is_at_end();) {
+        const OperationGroup group = read_group(reader);
+        if (const Result<size_t> valid = validate_operations(newest.schema, group.operations);
+            !valid) {
+          return std::unexpected(Error{ErrorCode::kSchemaMismatch, valid.error().message});
+        }
+        RETURN_IF_ERROR(validate_outdated_group(newest.schema, group));
+      }
+    }
+    buffered.schema_version = newest.schema.version;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
 void TransactionBuffer::clear_rows() {
+  checked_specs_.clear();
   tablets_.clear();
   positions_.clear();
   owners_.clear();

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "client/submission.h"
@@ -50,6 +51,11 @@ class TransactionBuffer {
   void lock_tablets(const TableHandle& table, Timestamp unchanged_since);
   void clear_rows();
 
+  std::vector<TableHandle> list_tables() const;
+  /// Checks the rows against the newest known SQL rules of their tables, and moves those of a
+  /// truncated table to its new tablets. Returns false if that changes nothing.
+  Result<bool> adopt_newest_routes();
+
   /// Records that the first chunk of a tablet has been staged.
   void mark_chunk_staged(BufferedTablet& tablet);
   std::vector<BufferedTablet>& get_tablets() { return tablets_; }
@@ -75,6 +81,8 @@ class TransactionBuffer {
   std::vector<RoutesHandle> owners_;
   std::vector<BufferedTablet> tablets_;
   absl::flat_hash_map<TabletId, uint32_t> positions_;
+  /// The distinct specs of each table. Empty with ClientOptions::ignores_sql_rules.
+  std::map<TableId, std::vector<WriteSpec>> checked_specs_;
   uint32_t batch_count_ = 0;
   uint64_t row_count_ = 0;
   uint64_t total_bytes_ = 0;

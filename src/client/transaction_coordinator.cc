@@ -19,6 +19,8 @@ constexpr Duration kRowAllowance = 5us;
 constexpr Duration kPingInterval = kCoordinatorTimeout / 4;
 /// After an interruption or a failure, a call continues this long to reach a definite state.
 constexpr Duration kGraceDuration = 1s;
+/// The least time between two renewals of staged chunks, and the timeout of each.
+constexpr Duration kStagingRenewalInterval = 5s;
 constexpr size_t kMaxStagingRoundBytes = 32 << 20;
 
 Error make_unknown_error(const Error& cause) {
@@ -130,11 +132,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   context_.scheduler.get_loop().defer_task(call_->lifetime.guard_callback([this, error] {
     if (phase_ != Phase::kUndecided) return;
     if (error) return fail_call(std::unexpected(*error));
-    if (buffer_.has_staged_chunks()) {
-      send_step_once(context_, buffer_.make_tablet_set().tablets,
-                     make_header(TransactionStep::kPing));
-    }
-    read_clock([this] { stage_chunks(); });
+    renew_staged_chunks([this] { read_clock([this] { stage_chunks(); }); });
   }));
   return call_->operation_id;
 }
@@ -149,7 +147,7 @@ void TransactionCoordinator::handle_interruption(Error cause) {
   call_->interruption = std::move(cause);
   deadline_timer_.start_timer(kGraceDuration, [this] {
     // The masters' decision is final, so only the outcomes of the slow tablets are missing.
-    if (call_->options.decide_in_catalog && fan_out_ != nullptr) {
+    if (call_->is_decided) {
       return finish_call(make_commit_result());
     }
     finish_call(std::unexpected(make_unknown_error(*call_->interruption)));
@@ -161,6 +159,7 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
   context_.operations.remove_operation(call->operation_id);
   phase_ = Phase::kIdle;
   fan_out_.reset();
+  closure_.reset();
   deadline_timer_.cancel_timer();
   vote_timer_.cancel_timer();
   ping_timer_.cancel_timer();
@@ -193,10 +192,24 @@ TransactionHeader TransactionCoordinator::make_header(TransactionStep step) cons
 
 void TransactionCoordinator::send_step(TabletSet tablets, StepOptions options,
                                        Callback<void> on_done) {
-  options.retry_timeout = ServerPool::kMaxCallDuration;  // deadline_timer_ ends the retries.
+  // By default, deadline_timer_ ends the retries.
+  if (options.retry_timeout == 0s) options.retry_timeout = ServerPool::kMaxCallDuration;
+  closure_.reset();
   is_attempt_open_ |= options.header.step != TransactionStep::kPing;
   fan_out_ = std::make_unique<StepFanOut>(context_, std::move(tablets), std::move(options));
   fan_out_->start_calls(std::move(on_done));
+}
+
+void TransactionCoordinator::renew_staged_chunks(Task on_done) {
+  const MonotonicTime now = context_.scheduler.get_loop().get_monotonic_time();
+  if (!buffer_.has_staged_chunks()) renewal_time_ = now;
+  if (now - renewal_time_ < kStagingRenewalInterval) return on_done();
+  renewal_time_ = now;
+  // A tablet that is unavailable starts its timeout again under its next leader.
+  send_step(
+      buffer_.make_tablet_set(),
+      {.header = make_header(TransactionStep::kPing), .retry_timeout = kStagingRenewalInterval},
+      [on_done = std::move(on_done)](const Result<void>&) mutable { on_done(); });
 }
 
 void TransactionCoordinator::read_clock(Task on_done) {
@@ -250,7 +263,7 @@ void TransactionCoordinator::stage_chunks() {
             buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
           }
         } else if (!refusal_ || refusal_->second.state != kUnknown || refusal_->second.error) {
-          return fail_call(std::unexpected(result.error()));
+          return handle_step_error(result.error());
         }
         // After kUnknown, attempt_time_ was too old, and the same chunks are sent again.
         read_clock([this] { stage_chunks(); });
@@ -350,12 +363,25 @@ void TransactionCoordinator::collect_votes() {
                    return accept_reply(position, reply, kPrepared);
                  }},
             [this](const Result<void>& result) {
-              vote_timer_.cancel_timer();
               if (!result) return handle_refusal(result.error());
-              phase_ = Phase::kCommitting;
-              if (call_->options.decide_in_catalog) return decide_in_catalog();
-              send_commit();
+              close_commit_time([this](const Result<void>& closed) {
+                if (!closed) return handle_refusal(closed.error());
+                vote_timer_.cancel_timer();
+                phase_ = Phase::kCommitting;
+                if (call_->options.decide_in_catalog) return decide_in_catalog();
+                send_commit();
+              });
             });
+}
+
+void TransactionCoordinator::close_commit_time(Callback<void> on_done) {
+  std::vector<uint32_t> positions;
+  for (uint32_t position = 0; position < call_->replies.size(); ++position) {
+    if (call_->replies[position].timestamp < call_->commit_time) positions.push_back(position);
+  }
+  closure_ = std::make_unique<TimestampClosure>(context_, buffer_.make_tablet_set(positions),
+                                                call_->commit_time, ServerPool::kMaxCallDuration);
+  closure_->start_calls(std::move(on_done));
 }
 
 void TransactionCoordinator::send_pings() {
@@ -365,6 +391,7 @@ void TransactionCoordinator::send_pings() {
 
 void TransactionCoordinator::handle_refusal(const Error& error) {
   phase_ = Phase::kUndecided;
+  vote_timer_.cancel_timer();
   if (refusal_ && refusal_->second.rejection) {
     auto& [position, reply] = *refusal_;
     const TableId table_id = buffer_.get_tablets()[position].tablet->table->routes->table->id;
@@ -374,19 +401,40 @@ void TransactionCoordinator::handle_refusal(const Error& error) {
                          reply.rejection->outcome, std::move(reply.error)}});
   }
   const bool is_conflict = refusal_ && error.code == ErrorCode::kConflict;
-  if (!is_conflict && error.code != ErrorCode::kTransactionFenced) {
-    return fail_call(std::unexpected(error));
-  }
+  if (!is_conflict && error.code != ErrorCode::kTransactionFenced) return handle_step_error(error);
   if (call_->interruption) return fail_call(std::unexpected(*call_->interruption));
   retry_attempt(is_conflict);
+}
+
+void TransactionCoordinator::handle_step_error(const Error& error) {
+  // A gateway has evaluated the SQL rules of the old version, and decides itself how to continue.
+  const bool is_table_change = error.code == ErrorCode::kSchemaMismatch;
+  if (!is_table_change || context_.options.get_gateway_generation || call_->interruption) {
+    return fail_call(std::unexpected(error));
+  }
+  auto on_fetched = [this, error](const Result<void>& fetched) {
+    if (phase_ != Phase::kUndecided) return;
+    const Result<bool> has_changed =
+        fetched.and_then([&] { return buffer_.adopt_newest_routes(); });
+    if (!has_changed.value_or(false))
+      return fail_call(std::unexpected(has_changed.error_or(error)));
+    read_clock([this] { stage_chunks(); });
+  };
+  send_abort(false, true, [this, on_fetched](const Result<void>& aborted) {
+    if (!aborted) return fail_call(std::unexpected(aborted.error()));
+    context_.router.fetch_tables(buffer_.list_tables(), context_.options.default_timeout,
+                                 call_->lifetime.guard_callback(on_fetched));
+  });
 }
 
 void TransactionCoordinator::decide_in_catalog() {
   fan_out_.reset();
   auto on_decision = [this](const Result<Timestamp>& commit_time) {
     if (commit_time) {
-      call_->commit_time = *commit_time;
-      return send_commit();
+      call_->is_decided = true;
+      if (std::exchange(call_->commit_time, *commit_time) == *commit_time) return send_commit();
+      // The masters have raised the timestamp. Their decision stands even if a tablet is deleted.
+      return close_commit_time([this](const Result<void>&) { send_commit(); });
     }
     if (commit_time.error().code == ErrorCode::kOutcomeUnknown) {
       return finish_call(std::unexpected(commit_time.error()));
@@ -425,6 +473,7 @@ void TransactionCoordinator::send_commit() {
 }
 
 CommitResult TransactionCoordinator::make_commit_result() {
+  context_.clock.raise_min_timestamp(call_->commit_time);
   CommitResult result{.commit_timestamp = call_->commit_time};
   if (call_->options.reports_row_outcomes) {
     result.outcomes.assign(buffer_.get_row_count(), RowOutcome::kUnknown);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/step_fan_out.h"
+#include "client/timestamp_closure.h"
 #include "client/transaction_buffer.h"
 
 namespace nyala::client_internal {
@@ -50,6 +51,8 @@ class TransactionCoordinator final : public Transaction {
     /// The result if the call ends during kAborting.
     Result<CommitResult> failure;
     Duration vote_timeout{};
+    /// The masters have committed the transaction.
+    bool is_decided = false;
     /// Of the current attempt.
     Timestamp commit_time;
     std::vector<TransactionReply> replies;
@@ -73,7 +76,14 @@ class TransactionCoordinator final : public Transaction {
                             TransactionState expected_state);
   void execute_on_tablet();
   void collect_votes();
+  /// Closes the commit timestamp on the tablets that prepared below it. Otherwise one of them could
+  /// stamp a write below it after another tablet has shown the commit.
+  void close_commit_time(Callback<void> on_done);
   void send_pings();
+  /// Tells the leaders of the tablets with staged chunks to keep them, and then runs `on_done`.
+  void renew_staged_chunks(Task on_done);
+  /// Handles the error of a step with rows. If a table has changed, continues with its new version.
+  void handle_step_error(const Error& error);
   /// Handles the refusal or the error of a step that has had no effect.
   void handle_refusal(const Error& error);
   void decide_in_catalog();
@@ -108,7 +118,11 @@ class TransactionCoordinator final : public Transaction {
   /// The first reply that refused the current attempt.
   std::optional<std::pair<uint32_t, TransactionReply>> refusal_;
 
+  /// When renew_staged_chunks last sent its pings, in the loop's time.
+  MonotonicTime renewal_time_;
+
   std::unique_ptr<StepFanOut> fan_out_;
+  std::unique_ptr<TimestampClosure> closure_;
   Timer deadline_timer_;
   Timer vote_timer_;
   Timer ping_timer_;

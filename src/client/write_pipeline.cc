@@ -331,6 +331,7 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
   const std::vector<PendingWrite*>& writes = list.writes;
   if (writes.empty()) return;
   const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
+  request_.min_timestamp = context_.clock.get_min_timestamp();
   request_.timeout =
       std::clamp(call_latency_ * kTimeoutLatencyFactor,
                  is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
@@ -425,6 +426,7 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
                                      "the number of outcomes differs from the number of rows"});
       }
       record_commit(write, result);
+      context_.clock.raise_min_timestamp(result.commit_timestamp);
       return finish_write(write);
     case WriteStatus::kAlreadyFinished:
       set_outcomes(write, RowOutcome::kSkipped);

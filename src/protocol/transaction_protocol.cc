@@ -5,7 +5,7 @@
 namespace nyala {
 
 void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
-  codec.code_fields(value.timeout, value.header, value.steps);
+  codec.code_fields(value.timeout, value.header, value.steps, value.min_timestamp);
   visit_trailing_fields(codec, value.header);
 }
 void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
@@ -42,6 +42,19 @@ OperationGroup read_group(ByteReader& reader) {
   }
   group.operations = reader.read_string();
   return group;
+}
+
+Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group) {
+  if (group.allowed_outcomes) return {};
+  OperationReader reader;
+  reader.reset_input(group.operations);
+  while (reader.advance_run()) {
+    if (!find_possible_outcomes(schema, reader).has_outcome(RowOutcome::kRowTooLarge)) continue;
+    return make_error(ErrorCode::kSchemaMismatch,
+                      "an unchecked row may exceed the row size limit under schema_version={}",
+                      schema.version);
+  }
+  return {};
 }
 
 NYALA_INSTANTIATE_MESSAGE(TransactionRequest);

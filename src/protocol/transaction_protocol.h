@@ -97,6 +97,8 @@ struct TransactionRequest {
   Duration timeout{};
   TransactionHeader header;
   std::vector<TabletStep> steps;
+  /// For the steps with operations. See WriteRequest::min_timestamp.
+  Timestamp min_timestamp;
 };
 
 /// The values are part of the wire and file formats: append only.
@@ -170,5 +172,8 @@ struct OperationGroup {
 void append_group(std::string& output, const OperationGroup& group);
 /// Reads the next of concatenated groups. Marks `reader` failed if it is malformed.
 OperationGroup read_group(ByteReader& reader);
+/// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
+/// they are unchecked although, with the columns that were added since, a row may be too large.
+Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
 
 }  // namespace nyala

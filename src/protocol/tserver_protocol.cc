@@ -8,7 +8,7 @@ void visit_fields(auto& codec, MessageOf<TabletWrite> auto& value) {
   codec.code_fields(value.tablet_id, value.identity, value.schema_version, value.operations);
 }
 void visit_fields(auto& codec, MessageOf<WriteRequest> auto& value) {
-  codec.code_fields(value.timeout, value.writes, value.max_delay);
+  codec.code_fields(value.timeout, value.writes, value.max_delay, value.min_timestamp);
 }
 void visit_fields(auto& codec, MessageOf<TabletWriteResult> auto& value) {
   codec.code_fields(value.status);
@@ -38,11 +38,17 @@ void visit_fields(auto& codec, MessageOf<TabletVoter> auto& value) {
 void visit_fields(auto& codec, MessageOf<VoterStateResponse> auto& value) {
   codec.code_fields(value.server_clock, value.server_id, value.is_overloaded, value.voters);
 }
+void visit_fields(auto& codec, MessageOf<CloseTimestampRequest> auto& value) {
+  codec.code_fields(value.timeout, value.timestamp, value.schema_version, value.tablets);
+}
+void visit_fields(auto& codec, MessageOf<CloseTimestampResponse> auto& value) {
+  codec.code_fields(value.server_clock, value.covered_tablets, value.errors);
+}
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
   codec.code_fields(value.timeout, value.lease_id, value.timestamp, value.duration, value.tablets);
 }
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.errors);
+  codec.code_fields(value.server_clock, value.errors, value.schema_versions);
 }
 void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
   codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
@@ -131,6 +137,8 @@ NYALA_INSTANTIATE_MESSAGE(LatestSnapshotRequest);
 NYALA_INSTANTIATE_MESSAGE(LatestSnapshotResponse);
 NYALA_INSTANTIATE_MESSAGE(VoterStateRequest);
 NYALA_INSTANTIATE_MESSAGE(VoterStateResponse);
+NYALA_INSTANTIATE_MESSAGE(CloseTimestampRequest);
+NYALA_INSTANTIATE_MESSAGE(CloseTimestampResponse);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseRequest);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseResponse);
 NYALA_INSTANTIATE_MESSAGE(ScanRequest);

@@ -26,6 +26,7 @@ inline constexpr RpcMethod kReadChunkMethod{103};
 inline constexpr RpcMethod kSnapshotLeaseMethod{104};
 inline constexpr RpcMethod kChecksumMethod{105};
 inline constexpr RpcMethod kVoterStateMethod{106};
+inline constexpr RpcMethod kCloseTimestampMethod{107};
 
 /// Why a server did not serve one tablet.
 ///
@@ -99,6 +100,8 @@ struct WriteRequest {
   /// The time until the client abandons the last of the writes. A request that the server cannot
   /// admit by then is refused at once.
   Duration max_delay = std::chrono::minutes(1);
+  /// The writes are stamped above it. It covers the client's earlier commits and snapshots.
+  Timestamp min_timestamp;
 };
 
 /// The values are part of the wire format: append only.
@@ -181,6 +184,22 @@ struct VoterStateResponse {
   std::vector<TabletVoter> voters;
 };
 
+/// Ensures that whatever a tablet receives after the response is stamped above `timestamp`. Any
+/// replica answers.
+struct CloseTimestampRequest {
+  Duration timeout{};
+  Timestamp timestamp;
+  /// If not zero, a tablet that has a newer version by `timestamp` gives kSchemaMismatch.
+  uint32_t schema_version = 0;
+  std::vector<TabletId> tablets;
+};
+
+struct CloseTimestampResponse {
+  Timestamp server_clock;
+  std::vector<TabletId> covered_tablets;
+  std::vector<TabletError> errors;
+};
+
 inline constexpr Duration kMaxLeaseDuration = std::chrono::minutes(10);
 
 /// Takes or renews a lease on each tablet's leader. Idempotent. Until the lease expires, every
@@ -199,6 +218,8 @@ struct SnapshotLeaseRequest {
 struct SnapshotLeaseResponse {
   Timestamp server_clock;
   std::vector<TabletError> errors;
+  /// One per tablet, in request order, so that the client notices ranges that it has not leased.
+  std::vector<uint32_t> schema_versions;
 };
 
 // Scans

@@ -87,7 +87,9 @@ void RaftGroup::start_election() {
   role_ = Candidate{.votes = {server_id_}};
   driver_.schedule_election(ElectionTrigger::kVoteGranted);
   request_votes(kVoteRequest, get_term());
-  count_vote(server_id_);
+  // Other voters are asked only once the term is durable. A sole voter must wait for that too, or
+  // it could lead the term again after a crash, with other entries than its learners have.
+  if (has_majority({server_id_})) send_in_term(server_id_, {.kind = kVoteGrant});
 }
 
 LogIndex RaftGroup::force_sole_voter(std::string address) {

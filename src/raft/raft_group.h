@@ -45,7 +45,7 @@ enum class ElectionTrigger : uint8_t {
 class RaftDriver {
  public:
   /// Unless is_sent_before_sync(message.kind), the message must wait until the hard state is
-  /// durable.
+  /// durable. A sole voter sends its kVoteGrant to itself.
   virtual void send_message(ServerId target, const RaftMessage& message) = 0;
   /// Makes the hard state and the log's base durable, in order with persist_entry.
   virtual void persist_state() = 0;

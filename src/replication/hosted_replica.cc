@@ -122,12 +122,14 @@ Result<void> HostedReplica::check_leadership() const {
                     tablet_id_, get_term());
 }
 
-Result<void> HostedReplica::check_proposal_capacity() const {
+Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class) const {
+  if (proposal_class == ProposalClass::kReserved) return {};
   if (context_.is_disk_full() || needs_full_voters()) {
     return make_error(ErrorCode::kDiskFull,
                       "the disk of server={} or of the followers of tablet_id={} is full",
                       context_.options.address, tablet_id_);
   }
+  if (proposal_class == ProposalClass::kIgnoresBacklog) return {};
   return get_applier()->check_proposal_capacity();
 }
 
@@ -139,7 +141,7 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
     return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
                       size_bytes, kMaxEntryBytes);
   }
-  if (proposal_class == ProposalClass::kNormal) RETURN_IF_ERROR(check_proposal_capacity());
+  RETURN_IF_ERROR(check_proposal_capacity(proposal_class));
   if (const uint64_t step_count = context_.clock->get_step_count();
       std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
     group_.append_no_op();
@@ -435,6 +437,7 @@ void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
   Task send = [this, token = callback_token_, target, message = message,
                configuration = std::string(message.configuration),
                previous_configuration = std::string(message.previous_configuration)]() mutable {
+    if (target == context_.options.server_id) return handle_message(target, message);
     // After kCopyNeeded, this would tell the leader that the replica has data again.
     if (message.kind == MessageKind::kAppendAck && !group_.has_data()) return;
     message.configuration = configuration;

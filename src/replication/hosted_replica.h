@@ -150,7 +150,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True if the followers that are not slow can elect a leader without this one.
   bool has_fast_majority() const;
   Result<void> check_leadership() const;
-  Result<void> check_proposal_capacity() const;
+  Result<void> check_proposal_capacity(ProposalClass proposal_class) const;
   void start_campaign();
   void handle_leader_tick();
   void handle_verification_tick();

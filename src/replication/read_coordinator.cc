@@ -11,8 +11,9 @@ ReadCoordinator::ReadCoordinator(HostContext& context,
 Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
   ServerClock& clock = *context_.clock;
   if (timestamp <= clock.get_last_timestamp()) return {};
+  // A limit that included the lead of earlier requests would let a series of them set the time.
   const Timestamp limit =
-      add_duration(clock.peek_timestamp(), context_.options.max_client_clock_lead);
+      add_duration(clock.get_physical_timestamp(), context_.options.max_client_clock_lead);
   if (timestamp > limit) {
     return make_error(ErrorCode::kInvalidArgument,
                       "timestamp is too far in the future: timestamp={} limit={}", timestamp,
@@ -68,13 +69,14 @@ void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, D
   start_read(std::move(read), timeout, std::move(on_done));
 }
 
-void ReadCoordinator::wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
-                                      Duration timeout, ReadCallback on_done) {
+void ReadCoordinator::close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                                      bool needs_safe_time, Duration timeout,
+                                      ReadCallback on_done) {
   if (const Result<void> observed = observe_client_timestamp(timestamp); !observed) {
     return complete_read(std::unexpected(observed.error()), std::move(on_done));
   }
   PendingRead read = prepare_read(tablet_ids);
-  read.request.needs_safe_time = true;
+  read.request.needs_safe_time = needs_safe_time;
   read.request.grant.timestamp = timestamp;
   start_read(std::move(read), timeout, std::move(on_done));
 }

@@ -15,8 +15,8 @@ class ReadCoordinator {
 
   void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
                           ReadCallback on_done);
-  void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
-                       ReadCallback on_done);
+  void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                       bool needs_safe_time, Duration timeout, ReadCallback on_done);
   void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
                          ReadCallback on_done);
   VoterReport report_voter_states(std::span<const TabletId> tablet_ids);

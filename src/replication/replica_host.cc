@@ -184,7 +184,12 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
                        ReadCallback on_done) override {
-    read_coordinator_.wait_until_safe(tablet_ids, timestamp, timeout, std::move(on_done));
+    read_coordinator_.close_timestamp(tablet_ids, timestamp, true, timeout, std::move(on_done));
+  }
+
+  void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
+                       ReadCallback on_done) override {
+    read_coordinator_.close_timestamp(tablet_ids, timestamp, false, timeout, std::move(on_done));
   }
 
   void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,

@@ -71,6 +71,8 @@ struct ReplicaStatus {
 
 enum class ProposalClass : uint8_t {
   kNormal,
+  /// A small entry that is not refused for lack of memory, so the proposer must bound their number.
+  kIgnoresBacklog,
   /// A small entry that reads or other entries wait for. It is never refused for lack of memory or
   /// disk space, so the proposer must bound the number of these.
   kReserved,
@@ -308,6 +310,9 @@ class ReplicaHost {
   /// committed.
   virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
                                  ReadCallback on_done) = 0;
+  /// Like wait_until_safe, but waits only until every new entry will be stamped above `timestamp`.
+  virtual void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                               Duration timeout, ReadCallback on_done) = 0;
   /// The alternative to confirm_leadership that needs no round. If more than half of `voter_count`
   /// servers report one `configuration_index` for a tablet, the greatest of their timestamps is at
   /// or above every entry that had committed before the first of those calls. Leaders also renew

@@ -66,6 +66,7 @@ class Tablet final : public StateMachine {
   /// Calls `inspect` now or when the running apply has finished, unless the tablet stops first.
   /// Replaces a pending call.
   void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);
+  size_t get_proposal_count() const { return proposals_.size(); }
   /// True on a leader that has applied every entry of its predecessors.
   bool has_applied_earlier_terms() const { return has_applied_earlier_terms_; }
 

@@ -5,7 +5,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 
 bool has_valid_partition(const TabletDescriptor& descriptor) {
   const PartitionSchema& partition_schema = descriptor.partition_schema;
@@ -39,6 +39,7 @@ std::string encode_descriptor(const TabletDescriptor& descriptor) {
   writer.write_string(descriptor.partition.range.upper);
   writer.write_fixed(descriptor.history_window.count());
   writer.write_fixed(descriptor.min_write_version);
+  writer.write_fixed(descriptor.min_logged_version);
   return encoded;
 }
 
@@ -63,6 +64,7 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
   descriptor.partition.range.upper = reader.read_string();
   descriptor.history_window = Duration(reader.read_fixed<Duration::rep>());
   if (version >= 2) descriptor.min_write_version = reader.read_fixed<uint32_t>();
+  if (version >= 3) descriptor.min_logged_version = reader.read_fixed<uint32_t>();
   if (reader.has_failed() || !reader.is_at_end() || !has_valid_partition(descriptor) ||
       descriptor.history_window < Duration::zero()) {
     return make_error(ErrorCode::kCorruption, "decode_descriptor: malformed descriptor: size={}",

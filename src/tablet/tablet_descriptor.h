@@ -19,6 +19,9 @@ struct TabletDescriptor {
   Duration history_window{};
   /// A client with an earlier schema version has not seen the table's SQL rules, and cannot write.
   uint32_t min_write_version = 0;
+  /// The same bound for the version under which a leader validated a logged write. Zero before
+  /// format version 3, so that the entries which follow such a descriptor replay as they first did.
+  uint32_t min_logged_version = 0;
   /// schema.get_key_types(). Not encoded.
   std::vector<Type> key_types;
 

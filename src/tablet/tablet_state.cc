@@ -240,6 +240,10 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
   }
   // A schema change was appended before this write, and applied after its validation.
   if (command.schema_version != descriptor_->schema.version) {
+    if (command.schema_version < descriptor_->min_logged_version) {
+      result = std::unexpected(make_outdated_rules_error(command.schema_version));
+      return true;
+    }
     if (auto valid = validate_operations(descriptor_->schema, command.operations); !valid) {
       result = std::unexpected(std::move(valid).error());
       return true;
@@ -260,8 +264,7 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
 }
 
 void TabletState::apply_alter(AlterCommand command) {
-  const TabletDescriptor& newest = pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
-  if (command.descriptor.schema.version <= newest.schema.version) return;
+  if (command.descriptor.schema.version <= get_newest_descriptor().schema.version) return;
   pending_descriptor_ = std::move(command.descriptor);
 }
 
@@ -280,6 +283,7 @@ StateSummary TabletState::get_summary() const {
   const WorkQueue& queue = transactions_.get_queue();
   return {.applied_index = applied_index_,
           .log_time = log_time_,
+          .newest_schema_version = get_newest_descriptor().schema.version,
           .empty_until = empty_until_,
           .applied_row_count = applied_row_count_,
           .applied_bytes = applied_bytes_,

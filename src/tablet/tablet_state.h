@@ -18,6 +18,8 @@ struct StateSummary {
   LogIndex applied_index;
   /// The timestamp of the last applied entry.
   Timestamp log_time;
+  /// Includes a schema change that waits for prepared transactions.
+  uint32_t newest_schema_version = 0;
   /// Earlier snapshots have no rows and are always servable, so that adding a range to a table does
   /// not invalidate its leased snapshots. Zero unless the table has ranges.
   Timestamp empty_until;
@@ -109,8 +111,17 @@ class TabletState {
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
   void apply_alter(AlterCommand command);
+  const TabletDescriptor& get_newest_descriptor() const {
+    return pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
+  }
   ExecutionContext make_context(ApplyMode mode) {
-    return {*store_, descriptor_->schema, staging_, mode, catalog_commit_time_, last_write_time_};
+    return {*store_,
+            descriptor_->schema,
+            staging_,
+            mode,
+            catalog_commit_time_,
+            last_write_time_,
+            descriptor_->min_logged_version};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();

@@ -43,17 +43,10 @@ TransactionBody::Chunk copy_chunk(const TabletStep& step) {
 
 }  // namespace
 
-Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group) {
-  if (group.allowed_outcomes) return {};
-  OperationReader reader;
-  reader.reset_input(group.operations);
-  while (reader.advance_run()) {
-    if (!find_possible_outcomes(schema, reader).has_outcome(RowOutcome::kRowTooLarge)) continue;
-    return make_error(ErrorCode::kSchemaMismatch,
-                      "an unchecked row may exceed the row size limit under schema_version={}",
-                      schema.version);
-  }
-  return {};
+Error make_outdated_rules_error(uint32_t schema_version) {
+  return {
+      ErrorCode::kSchemaMismatch,
+      fmt::format("the table's SQL rules have changed since schema_version={}", schema_version)};
 }
 
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
@@ -116,6 +109,11 @@ size_t TransactionBody::get_next_chunk_bytes() const {
 Result<bool> TransactionBody::verify_operations(const ExecutionContext& context,
                                                 Timestamp timestamp,
                                                 TransactionReply& reply) const {
+  // The coordinator has checked the staged chunks against the rules of the last one.
+  if (chunks.back().schema_version < context.min_logged_version) {
+    reply.error = make_outdated_rules_error(chunks.back().schema_version);
+    return true;
+  }
   const auto is_outdated = [&](const Chunk& chunk) {
     return chunk.schema_version != context.schema.version;
   };

@@ -20,11 +20,12 @@ struct ExecutionContext {
   Timestamp catalog_commit_time;
   /// No row has changed after it.
   Timestamp& last_write_time;
+  /// See TabletDescriptor.
+  uint32_t min_logged_version = 0;
 };
 
-/// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
-/// they are unchecked although, with the columns that were added since, a row may be too large.
-Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
+/// The error of a logged write whose `schema_version` is below min_logged_version.
+Error make_outdated_rules_error(uint32_t schema_version);
 
 /// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,

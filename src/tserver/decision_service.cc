@@ -6,10 +6,6 @@
 namespace nyala {
 namespace {
 
-/// A commit timestamp is another server's clock, which this one must adopt at once. One that is
-/// further ahead is accepted only from a server, so that a client cannot set the cluster's time.
-constexpr Duration kMaxCommitTimeLead = std::chrono::minutes(1);
-
 bool is_ambiguous(const TabletError& failure) {
   return failure.error.code == ErrorCode::kOutcomeUnknown ||
          failure.error.code == ErrorCode::kTimedOut;
@@ -35,19 +31,16 @@ Result<void> DecisionService::accept_request(RpcMethod method, const Transaction
     if (step.operations.get_size() == 0) continue;
     RETURN_IF_ERROR(KeyFootprint::decode_footprint(step.operations.get_view()));
   }
-  if (header.step == TransactionStep::kCommit) {
-    const Timestamp limit = add_duration(target_.host.read_clock(), kMaxCommitTimeLead);
-    if (header.timestamp > limit) {
-      return make_error(ErrorCode::kReplicaLagging,
-                        "the commit timestamp is ahead of this server: timestamp={} limit={}",
-                        header.timestamp, limit);
-    }
-  } else if (header.step != TransactionStep::kForceCommit) {
-    return {};
-  }
   // The decision's entry must be stamped above the commit timestamp.
-  target_.host.observe_server_timestamp(header.timestamp);
-  return {};
+  if (header.step == TransactionStep::kForceCommit) {
+    target_.host.observe_server_timestamp(header.timestamp);
+  }
+  if (header.step != TransactionStep::kCommit) return {};
+  // If it is another participant's clock, that reaches this server in a frame, a heartbeat or the
+  // transaction's recovery, so the coordinator repeats the step.
+  return target_.host.observe_client_timestamp(header.timestamp).transform_error([](Error error) {
+    return Error{ErrorCode::kReplicaLagging, std::move(error.message)};
+  });
 }
 
 void DecisionService::handle_request(RpcMethod method, const SharedBytes& encoded,
@@ -57,7 +50,20 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
   if (request->header.step == TransactionStep::kPing) {
     on_ping_(request->header.id);
     TransactionResponse response{.server_clock = target_.host.read_clock()};
-    for (const TabletStep& step : request->steps) response.tablets.push_back(step.tablet_id);
+    for (const TabletStep& step : request->steps) {
+      // Only a leader counts pings, so the coordinator has to find it.
+      const Tablet* tablet = target_.registry.find_tablet(step.tablet_id);
+      if (tablet == nullptr) {
+        response.errors.push_back(make_absent_tablet_error(target_.host, step.tablet_id));
+      } else if (!tablet->get_replica().is_leader()) {
+        response.errors.push_back(make_tablet_error(
+            step.tablet_id,
+            {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", step.tablet_id)},
+            tablet->get_replica().get_leader_hint()));
+      } else {
+        response.tablets.push_back(step.tablet_id);
+      }
+    }
     response.replies.resize(response.tablets.size());
     return responder.send_response(encode_message(response));
   }

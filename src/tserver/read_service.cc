@@ -61,6 +61,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
   };
   register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
   register_handler(kVoterStateMethod, &ReadService::handle_voter_state);
+  register_handler(kCloseTimestampMethod, &ReadService::handle_close_timestamp);
   register_handler(kScanMethod, &ReadService::handle_scan);
   register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
   register_handler(kChecksumMethod, &ReadService::handle_checksum);
@@ -104,6 +105,41 @@ void ReadService::handle_voter_state(const SharedBytes& encoded, RpcResponder re
                          response.is_overloaded = admission_.must_wait();
                          responder.send_response(encode_message(response));
                        });
+}
+
+void ReadService::handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<CloseTimestampRequest> request = decode_message<CloseTimestampRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  auto send_response = [this, request = *request,
+                        responder = std::move(responder)](const Result<ReadGrant>& grant) {
+    if (!grant) return responder.send_error(grant.error());
+    CloseTimestampResponse response{.server_clock = host_.read_clock(),
+                                    .errors = convert_refusals(grant->refusals)};
+    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
+    for (const TabletId tablet_id : request.tablets) {
+      if (refused_tablets.contains(tablet_id)) continue;
+      const Tablet* tablet = registry_.find_tablet(tablet_id);
+      if (tablet == nullptr) {
+        response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      } else if (const uint32_t version = tablet->get_summary().newest_schema_version;
+                 request.schema_version != 0 && version > request.schema_version) {
+        response.errors.push_back(make_tablet_error(
+            tablet_id,
+            {ErrorCode::kSchemaMismatch,
+             fmt::format("tablet {} has schema version {} and the routes have version {}",
+                         tablet_id, version, request.schema_version)}));
+      } else {
+        response.covered_tablets.push_back(tablet_id);
+      }
+    }
+    responder.send_response(encode_message(response));
+  };
+  const Duration timeout = std::min(request->timeout, kMaxSnapshotWait);
+  if (request->schema_version != 0) {
+    host_.wait_until_safe(request->tablets, request->timestamp, timeout, std::move(send_response));
+  } else {
+    host_.close_timestamp(request->tablets, request->timestamp, timeout, std::move(send_response));
+  }
 }
 
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {

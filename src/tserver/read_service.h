@@ -52,6 +52,7 @@ class ReadService {
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
   void handle_voter_state(const SharedBytes& encoded, RpcResponder responder);
+  void handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder);
   void handle_scan(const SharedBytes& encoded, RpcResponder responder);
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);

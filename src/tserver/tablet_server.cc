@@ -30,6 +30,7 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
                           .partition = std::move(partition),
                           .history_window = std::chrono::milliseconds(table.history_window_ms()),
                           .min_write_version = table.min_write_version(),
+                          .min_logged_version = table.min_write_version(),
                           .key_types = std::move(key_types)};
 }
 

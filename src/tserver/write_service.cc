@@ -11,6 +11,8 @@ namespace {
 /// The minimum does not apply while the tablets together hold that much.
 constexpr size_t kMinHeldBytes = 2 << 20;
 constexpr size_t kMaxHeldBytes = 32 << 20;
+/// Beyond this many unapplied proposals of a tablet, backpressure applies to leases too.
+constexpr size_t kMaxLeaseBacklogCount = 1 << 16;
 
 Duration get_max_delay(const WriteRequest& request) { return request.max_delay; }
 Duration get_max_delay(const TransactionRequest& request) { return request.timeout; }
@@ -55,6 +57,12 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),
                       .arrival_time = environment_.get_loop().get_monotonic_time()};
+  // A timestamp from another server also reaches this one in a frame or a heartbeat.
+  if (const Result<void> observed =
+          host_.observe_client_timestamp(std::get<Request>(write.request).min_timestamp);
+      !observed) {
+    return reject_write(write, {ErrorCode::kReplicaLagging, observed.error().message});
+  }
   FlowState state = get_flow_state();
   if (environment_.should_inject_fault("tserver.write_pressure")) {
     state.buffer_pressure = 0.8 + environment_.get_random().draw_fraction() / 4;
@@ -161,10 +169,15 @@ void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder respond
                                                   convert_to_seconds(request->duration),
                                                   convert_to_seconds(kMaxLeaseDuration))});
   }
-  auto send_response = [this, responder = std::move(responder)](auto results) {
+  auto send_response = [this, tablet_ids = request->tablets,
+                        responder = std::move(responder)](auto results) {
     SnapshotLeaseResponse response{.server_clock = host_.read_clock()};
     for (TabletWriteResult& result : results) {
       if (result.failure) response.errors.push_back(*std::move(result.failure));
+    }
+    for (const TabletId tablet_id : tablet_ids) {
+      const Tablet* tablet = registry_.find_tablet(tablet_id);
+      response.schema_versions.push_back(tablet ? tablet->get_summary().newest_schema_version : 0);
     }
     responder.send_response(encode_message(response));
   };
@@ -173,7 +186,12 @@ void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder respond
   const Result<SharedBytes> payload =
       encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
   for (const TabletId tablet_id : request->tablets) {
-    batch->propose_command(tablet_id, [&](const Tablet&) { return payload; });
+    // A backlog of writes must not cost a snapshot its lease.
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    const bool ignores_backlog = tablet && tablet->get_proposal_count() < kMaxLeaseBacklogCount;
+    batch->propose_command(
+        tablet_id, [&](const Tablet&) { return payload; },
+        ignores_backlog ? ProposalClass::kIgnoresBacklog : ProposalClass::kNormal);
   }
   batch->wait_for_results(request->timeout);
 }

@@ -24,6 +24,13 @@ WriteBatch make_increments(int64_t first_key, int64_t end_key) {
   return batch;
 }
 
+KeyRange make_range(int64_t lower, int64_t upper) {
+  KeyRange range;
+  append_key_column(range.lower, lower);
+  append_key_column(range.upper, upper);
+  return range;
+}
+
 Counts make_counts(int64_t first_key, int64_t end_key, int64_t count) {
   Counts counts;
   for (int64_t key = first_key; key < end_key; ++key) counts[key] = count;
@@ -72,10 +79,14 @@ SimulatedNode& ClientTest::find_node(const Address& address) {
   return *std::ranges::find(cluster_->get_tservers(), address, &SimulatedNode::get_address);
 }
 
-SimulatedNode& ClientTest::find_leader(size_t tablet_index) {
+Snapshot ClientTest::get_latest_snapshot() {
   const SnapshotTarget target{table_};
-  check_ok(run_operation<Snapshot>(
+  return check_ok(run_operation<Snapshot>(
       [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+}
+
+SimulatedNode& ClientTest::find_leader(size_t tablet_index) {
+  get_latest_snapshot();
   return find_node(client_->get_current_routes(table_)->tablets[tablet_index].replicas[0]);
 }
 

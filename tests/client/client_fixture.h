@@ -26,6 +26,7 @@ using Counts = std::map<int64_t, int64_t>;
 CreateTable make_count_table(uint32_t bucket_count);
 /// Upserts that add 1 to the count of each key in [first_key, end_key).
 WriteBatch make_increments(int64_t first_key, int64_t end_key);
+KeyRange make_range(int64_t lower, int64_t upper);
 Counts make_counts(int64_t first_key, int64_t end_key, int64_t count);
 /// Adds rows of both columns, and fails the test for a key that is already present.
 void add_rows(Counts& counts, const ColumnBatch& batch);
@@ -64,6 +65,7 @@ class ClientTest : public testing::Test {
   WriteResult write_batches(const std::vector<WriteBatch>& batches, WriteOptions options = {});
   /// Fails the test unless every row applies.
   Timestamp increment_rows(int64_t first_key, int64_t end_key);
+  Snapshot get_latest_snapshot();
   ScanPlan make_plan() const;
   Result<ScanResult> collect_rows(ScanPlan plan, ScanOptions options = {});
   Result<Counts> read_counts(ScanOptions options = {});

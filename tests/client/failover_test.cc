@@ -93,15 +93,14 @@ TEST_F(FailoverTest, scans_need_no_third_round_while_leaderships_move) {
   EXPECT_EQ(client_->get_statistics().leader_confirmation_count, confirmation_count);
 }
 
-TEST_F(FailoverTest, the_latest_snapshot_does_not_wait_for_a_paused_leader) {
+TEST_F(FailoverTest, the_choice_of_the_latest_snapshot_does_not_wait_for_a_paused_leader) {
   const Timestamp commit_timestamp = increment_rows(0, kRowCount);
   find_leader(0).get_machine().set_paused(true);
-  const MonotonicTime start_time = get_time();
-  const SnapshotTarget target{table_};
-  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
-      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
-  EXPECT_LE(get_time() - start_time, 2 * cluster_options_.simulation.max_network_delay);
-  EXPECT_GE(snapshot.timestamp, commit_timestamp);
+  const auto scanner = client_->open_scanner(table_, count_plan_);
+  check_ok(read_batch(*scanner));
+  EXPECT_LE(scanner->get_timing().snapshot_choice,
+            2 * cluster_options_.simulation.max_network_delay);
+  EXPECT_GE(scanner->get_timestamp(), commit_timestamp);
 }
 
 TEST_F(FailoverTest, a_server_that_a_route_names_twice_is_no_majority) {

@@ -10,13 +10,6 @@ namespace {
 
 constexpr int64_t kRowCount = 5000;
 
-KeyRange make_range(int64_t lower, int64_t upper) {
-  KeyRange range;
-  append_key_column(range.lower, lower);
-  append_key_column(range.upper, upper);
-  return range;
-}
-
 class ClientScanTest : public ClientTest {
  protected:
   ClientScanTest() {
@@ -409,9 +402,10 @@ TEST_F(ClientScanTest, a_part_refuses_a_range_that_its_snapshot_did_not_confirm)
   add_range(0, kRowCount);
   increment_rows(0, kRowCount);
   restart_client();
-  const SnapshotTarget target{table_};
-  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
-      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+  cluster_->get_masters()[0].get_machine().set_paused(true);
+  const Snapshot snapshot = get_latest_snapshot();
+  EXPECT_TRUE(snapshot.has_unconfirmed_table);
+  cluster_->get_masters()[0].get_machine().set_paused(false);
   const auto parts = check_ok(split_scan(*table_, make_plan(), snapshot, 1));
   const ScanPart part = check_ok(decode_scan_part(parts.at(0)));
   EXPECT_EQ(get_error_code(collect_rows(part.plan, part.options)),

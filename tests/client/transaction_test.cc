@@ -97,7 +97,7 @@ TEST_F(TransactionTest, has_no_effect_if_one_row_is_rejected) {
   }
 }
 
-TEST_F(TransactionTest, takes_one_round_of_calls_for_one_tablet_and_two_for_more) {
+TEST_F(TransactionTest, takes_one_round_of_calls_for_one_tablet_and_three_for_more) {
   start_cluster(make_count_table(2));
   increment_rows(0, 10);
   const size_t leader_count = &find_leader(0) == &find_leader(1) ? 1 : 2;
@@ -105,7 +105,8 @@ TEST_F(TransactionTest, takes_one_round_of_calls_for_one_tablet_and_two_for_more
   check_ok(commit_batches({make_inserts(10, 11)}));
   EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1);
   check_ok(commit_batches({make_inserts(11, 30)}));
-  EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1 + 2 * leader_count);
+  // Only the tablet with the lower prepare has to close the commit timestamp.
+  EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1 + 2 * leader_count + 1);
 }
 
 TEST_F(TransactionTest, never_repeats_unchecked_upserts_of_the_same_keys) {

@@ -1,0 +1,88 @@
+// The order of commits and snapshots on servers whose wall clocks differ.
+#include "client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+WriteBatch make_upsert(int64_t key, int64_t count) {
+  WriteBatch batch{{.assignments = {{kCountColumn}}}, {1, {Column(Type{}), Column(Type{})}}};
+  batch.rows.columns[0].append_int64(key);
+  batch.rows.columns[1].append_int64(count);
+  return batch;
+}
+
+/// The two tablets share no server, so only clients and heartbeats carry time between them.
+class RealTimeOrderTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    CreateTable definition = make_count_table(2);
+    definition.replication_factor = 1;
+    start_cluster(definition);
+    ASSERT_NE(&find_leader(0), &find_leader(1));
+    find_leader(0).get_machine().set_wall_clock_offset(200ms);
+    fast_key_ = find_key(0);
+    slow_key_ = find_key(1);
+    slow_host_name_ = find_leader(1).get_host_name();
+    get_simulation().run_for(10s);
+  }
+
+  /// The keys of the servers with the higher and the lower clock.
+  int64_t fast_key_ = 0;
+  int64_t slow_key_ = 0;
+  std::string slow_host_name_;
+};
+
+TEST_F(RealTimeOrderTest, a_write_follows_a_commit_that_another_tablet_has_shown) {
+  Environment& environment = cluster_->create_client_environment("committer");
+  Client committer(environment, client_options_);
+  const auto transaction = committer.create_transaction();
+  for (const int64_t key : {fast_key_, slow_key_})
+    check_ok(transaction->add_writes(table_, make_upsert(key, 1)));
+  // Each step reaches the slow tablet 20 ms after the other one.
+  get_simulation().set_link_blocked("committer", slow_host_name_, true);
+  std::optional<Result<CommitResult>> commit;
+  transaction->commit_writes({}, [&](Result<CommitResult> result) { commit = std::move(result); });
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), fast_key_);
+  get_simulation().run_for(20ms);
+  do {
+    const uint64_t call_count = committer.get_statistics().call_count;
+    get_simulation().set_link_blocked("committer", slow_host_name_, false);
+    wait_until([&] { return committer.get_statistics().call_count > call_count; });
+    get_simulation().set_link_blocked("committer", slow_host_name_, true);
+  } while (!collect_rows(plan, {.timeout = 20ms}));
+  ASSERT_EQ(check_ok(collect_rows(plan)).batches.size(), 1);
+
+  restart_client();
+  get_simulation().schedule_task(20ms, [this] { get_simulation().unblock_links(); });
+  ASSERT_FALSE(write_batches({make_upsert(slow_key_, 2)}).error);
+  wait_until([&] { return commit.has_value(); });
+  EXPECT_EQ(read_counts(), (Counts{{fast_key_, 1}, {slow_key_, 2}}));
+  environment.stop_tasks();
+}
+
+TEST_F(RealTimeOrderTest, a_snapshot_excludes_the_later_writes_of_other_clients) {
+  const Snapshot snapshot = get_latest_snapshot();
+  restart_client();
+  increment_rows(slow_key_, slow_key_ + 1);
+  EXPECT_EQ(read_counts({snapshot}), Counts{});
+}
+
+TEST_F(RealTimeOrderTest, the_writes_of_a_client_have_ascending_timestamps) {
+  const Timestamp first = increment_rows(fast_key_, fast_key_ + 1);
+  EXPECT_GT(increment_rows(slow_key_, slow_key_ + 1), first);
+}
+
+TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), fast_key_);
+  const Timestamp snapshot = check_ok(collect_rows(plan)).timestamp;
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_upsert(slow_key_, 1)));
+  const auto commit = run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); });
+  EXPECT_GT(check_ok(commit).commit_timestamp, snapshot);
+}
+
+}  // namespace
+}  // namespace nyala
