@@ -30,8 +30,8 @@ each tablet's majority and its leader have saved the fence.
   checked again when the response is sent.
 - A read at a fixed snapshot proves nothing, because one isolated replica can serve it. Such a statement, and one that
   contacts no server, asks one leader for a confirmation first.
-- A gateway that knows no tablet asks all tablet servers that it knows, of which a majority has the fence. That
-  argument fails only if the cluster has more than doubled since it was cut off, and all of those servers are cut off too.
+- A gateway that knows no tablet asks all of the tablet servers that it has registered with the masters, of which one has the fence.
+  A majority of all servers [did not suffice](bug-gateway-without-tablets-admits-dropped-role.md).
 
 ## Wrong guesses
 

@@ -47,3 +47,7 @@ some milliseconds later, so a query there could combine the old names with the t
 
 A query on another gateway can still resolve a name to a table that a swap has dropped. It failed with 42P01, although the name
 always existed, and now fails with 40001. A snapshot of all tables failed whenever any of them was dropped, and now skips that one.
+
+Waiting and locks turned out to cover only the names of tables in reads. The rest is in the entries for
+[privileges and functions](bug-new-rows-read-under-old-catalog.md), [blind writes](bug-blind-write-sees-half-of-ddl-transaction.md) and
+[writes during a rebuild](bug-table-rebuild-loses-concurrent-writes.md).

@@ -1,0 +1,46 @@
+"""Masters that are recovered from one survivor lose only the DDL that it missed."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import psycopg
+from cluster_control import wait_until
+from sql.statements import try_statement
+
+LOST_MASTERS = ["master-0", "master-2"]
+
+
+def test_table_that_a_missed_transaction_wrote_stays_usable(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    # The survivor is in the majority for the table, and not for the migration.
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE migrations (id int PRIMARY KEY) WITH (tablets = 1)")
+    cluster.start_nodes("master-0")
+    command = (
+        Path(f"/proc/{cluster.get_node('master-1')['pid']}/cmdline").read_text().split("\0")[:-1]
+    )
+    cluster.stop_nodes("master-1")
+    session.execute("CREATE VIEW report AS SELECT 1; INSERT INTO migrations VALUES (1)")
+    # This tells the tablet server the catalog version.
+    session.execute("CREATE TABLE lost (id int PRIMARY KEY)")
+    cluster.stop_nodes("gateway-0")
+    for name in LOST_MASTERS:
+        cluster.wipe_node(name)
+
+    command.append("--recover-incarnation")
+    refusal = subprocess.run([*command, "0"], capture_output=True, text=True).stderr
+    with subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]]) as survivor:
+        try:
+            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+            cluster.start_nodes("gateway-0", wait=False)
+            dsn = cluster.get_dsn()
+            wait_until(
+                lambda: psycopg.pq.PGconn.connect(dsn.encode()).status == psycopg.pq.ConnStatus.OK
+            )
+            session = cluster.open_connection()
+            assert try_statement(session, "INSERT INTO migrations VALUES (2)") == "INSERT 0 1"
+            assert try_statement(session, "TABLE migrations ORDER BY id") == [(1,), (2,)]
+        finally:
+            survivor.kill()
