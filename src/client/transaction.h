@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,6 +51,9 @@ struct CommitOptions {
   /// that took part in a later one refuses them with kStaleCatalog, which raises
   /// ClientStatistics::catalog_commit_time.
   std::optional<Timestamp> applied_catalog_time;
+  /// For each table whose SQL rules the DDL changes, its next schema version. From the commit on,
+  /// its participating tablets refuse the writes of earlier versions.
+  std::map<TableId, uint32_t> min_write_versions;
 };
 
 /// A row whose outcome would not have been among the allowed ones.

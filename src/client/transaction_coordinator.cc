@@ -178,16 +178,18 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
 
 TransactionHeader TransactionCoordinator::make_header(TransactionStep step) const {
   const bool has_ddl = call_ != nullptr && call_->options.decide_in_catalog;
-  return {.step = step,
-          .id = id_,
-          .attempt_time = attempt_time_,
-          .timestamp = age_,
-          .first_sequence = first_sequence_,
-          .reports_row_outcomes = call_ != nullptr && call_->options.reports_row_outcomes,
-          .is_decided_in_catalog = has_ddl,
-          .locks_all_keys = has_ddl,
-          .applied_catalog_time =
-              call_ != nullptr ? call_->options.applied_catalog_time : std::nullopt};
+  return {
+      .step = step,
+      .id = id_,
+      .attempt_time = attempt_time_,
+      .timestamp = age_,
+      .first_sequence = first_sequence_,
+      .reports_row_outcomes = call_ != nullptr && call_->options.reports_row_outcomes,
+      .is_decided_in_catalog = has_ddl,
+      .locks_all_keys = has_ddl,
+      .applied_catalog_time = call_ != nullptr ? call_->options.applied_catalog_time : std::nullopt,
+      .min_write_versions =
+          has_ddl ? call_->options.min_write_versions : std::map<TableId, uint32_t>()};
 }
 
 void TransactionCoordinator::send_step(TabletSet tablets, StepOptions options,

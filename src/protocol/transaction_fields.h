@@ -22,7 +22,9 @@ void visit_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
 }
 /// The fields that the log entries of version 0.3.0 lack, and which therefore follow the steps.
 void visit_trailing_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
-  codec.code_fields(value.locks_all_keys, value.applied_catalog_time);
+  codec.code_fields(value.locks_all_keys, value.applied_catalog_time, value.min_write_versions);
+  // Only the method for such a prepare requires the role for DDL.
+  codec.require_condition(value.is_decided_in_catalog || value.min_write_versions.empty());
 }
 void visit_fields(auto& codec, MessageOf<TabletStep> auto& value) {
   codec.code_fields(value.tablet_id, value.schema_version, value.staged_chunk_count,

@@ -2,6 +2,7 @@
 // docs/formats/tablet-protocol.md the bytes.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -68,6 +69,8 @@ struct TransactionHeader {
   bool locks_all_keys = false;
   /// For kPrepare and kExecute: see CommitOptions::applied_catalog_time.
   std::optional<Timestamp> applied_catalog_time;
+  /// For kPrepare with locks_all_keys: see CommitOptions::min_write_versions.
+  std::map<TableId, uint32_t> min_write_versions;
 };
 
 constexpr RpcMethod get_step_method(const TransactionHeader& header) {

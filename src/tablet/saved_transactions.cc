@@ -18,7 +18,8 @@ void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
 void visit_fields(auto& codec, MessageOf<Work> auto& value) {
   codec.code_fields(value.id, value.age, value.write_index, value.write_command,
                     value.reserved_keys, value.body, value.needs_verification);
-  if (codec.has_version(3)) codec.code_fields(value.locks_all_keys, value.applied_catalog_time);
+  if (codec.has_version(3))
+    codec.code_fields(value.locks_all_keys, value.applied_catalog_time, value.min_write_versions);
 }
 void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
   codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,

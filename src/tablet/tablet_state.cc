@@ -177,19 +177,37 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
 
 Result<bool> TabletState::apply_step(const TransactionCommand& command, const LogEntry& entry,
                                      ApplyMode mode, CommandResult& result) {
+  const bool is_catalog_commit =
+      command.header.is_decided_in_catalog && is_commit(command.header.step);
+  const uint32_t min_version = is_catalog_commit ? find_min_write_version(command.header.id) : 0;
   ASSIGN_OR_RETURN(
       const bool is_done,
       transactions_.apply_step(make_context(mode), command, entry.index, entry.timestamp,
                                pending_descriptor_.has_value(), result));
   if (!is_done) return false;
-  if (result && command.header.is_decided_in_catalog && is_commit(command.header.step)) {
+  if (result && is_catalog_commit) {
     catalog_commit_time_ = std::max(catalog_commit_time_, command.header.timestamp);
+  }
+  // The masters send the new descriptor only after the commit has released the waiting writes.
+  if (min_version > descriptor_->min_logged_version &&
+      find_min_write_version(command.header.id) == 0) {
+    TabletDescriptor descriptor = *descriptor_;
+    descriptor.min_logged_version = min_version;
+    descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
   }
   has_staged_files_ |= command.header.step == TransactionStep::kStage;
   if (has_operations(command.header.step)) empty_until_ = std::min(empty_until_, entry.timestamp);
   // Every step counts, so that a flush follows the one that makes a staging file obsolete.
   applied_bytes_ += kWorkOverheadBytes + command.step.operations.get_size();
   return true;
+}
+
+uint32_t TabletState::find_min_write_version(TransactionId id) const {
+  for (const auto& [prepare_time, work] : transactions_.get_queue().get_prepared_work()) {
+    const auto version = work.min_write_versions.find(descriptor_->table_id);
+    if (work.id == id && version != work.min_write_versions.end()) return version->second;
+  }
+  return 0;
 }
 
 Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_bytes,
@@ -238,12 +256,12 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
     result = std::unexpected(make_closed_error());
     return true;
   }
+  if (command.schema_version < descriptor_->min_logged_version) {
+    result = std::unexpected(make_outdated_rules_error(command.schema_version));
+    return true;
+  }
   // A schema change was appended before this write, and applied after its validation.
   if (command.schema_version != descriptor_->schema.version) {
-    if (command.schema_version < descriptor_->min_logged_version) {
-      result = std::unexpected(make_outdated_rules_error(command.schema_version));
-      return true;
-    }
     if (auto valid = validate_operations(descriptor_->schema, command.operations); !valid) {
       result = std::unexpected(std::move(valid).error());
       return true;

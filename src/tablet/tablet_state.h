@@ -110,6 +110,8 @@ class TabletState {
   void finish_entry();
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            CommandResult& result);
+  /// Returns the least version for writes that the commit of `id` would set, or 0.
+  uint32_t find_min_write_version(TransactionId id) const;
   void apply_alter(AlterCommand command);
   const TabletDescriptor& get_newest_descriptor() const {
     return pending_descriptor_ ? *pending_descriptor_ : *descriptor_;

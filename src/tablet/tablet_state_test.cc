@@ -206,6 +206,36 @@ TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) 
   EXPECT_EQ(prepare_increment({kSecondId.coordinator_id, 2}, age, 2).state, kPrepared);
 }
 
+TEST_F(TabletTransactionTest, a_commit_with_ddl_refuses_the_outdated_work_that_waited_for_it) {
+  const Timestamp write_time = check_ok(apply_increment(1)).commit_timestamp;
+  flush_and_reopen_state();
+  TransactionHeader ddl{.step = kPrepare,
+                        .id = kFirstId,
+                        .attempt_time = now_,
+                        .is_decided_in_catalog = true,
+                        .locks_all_keys = true,
+                        .min_write_versions = {{make_descriptor().table_id, 2}}};
+  const TransactionReply vote = *check_ok(apply_command(TransactionCommand{ddl})).transaction;
+  EXPECT_EQ(vote.last_write_time, write_time);
+  EXPECT_TRUE(check_ok(apply_increment(2)).is_deferred);
+  check_ok(apply_command(
+      TransactionCommand{{.step = kExecute,
+                          .id = kSecondId,
+                          .attempt_time = now_,
+                          .applied_catalog_time = Timestamp{}},
+                         {.schema_version = 1, .operations = encode_checked_group(2)}}));
+  flush_and_reopen_state();
+
+  ddl.step = kCommit;
+  ddl.timestamp = vote.timestamp;
+  ddl.min_write_versions.clear();
+  check_ok(apply_command(TransactionCommand{ddl}));
+  EXPECT_EQ(execute_held_work().back().result.error_or(Error{}).code, ErrorCode::kSchemaMismatch);
+  const TransactionReply refusal = *apply_step(kExecute, kSecondId, {}).transaction;
+  EXPECT_EQ(refusal.error.value_or(Error{}).code, ErrorCode::kStaleCatalog);
+  EXPECT_EQ(refusal.timestamp, vote.timestamp);
+}
+
 TEST_F(TabletTransactionTest, accepts_a_vote_that_is_older_than_a_parked_write) {
   const Timestamp age = now_;
   prepare_increment(kFirstId, age, 1);

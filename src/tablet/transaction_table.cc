@@ -190,7 +190,8 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
       .id = step.header.id,
       .age = step.header.timestamp,
       .locks_all_keys = step.header.locks_all_keys && step.header.step == TransactionStep::kPrepare,
-      .applied_catalog_time = step.header.applied_catalog_time};
+      .applied_catalog_time = step.header.applied_catalog_time,
+      .min_write_versions = step.header.min_write_versions};
   if (auto staged = staged_bodies_.extract(step.get_coordinator_id());
       staged && staged.mapped().first_sequence == step.header.first_sequence) {
     work.body = std::move(staged.mapped());

@@ -24,9 +24,10 @@ struct Work {
   TransactionBody body;
   /// The body's checks still have to pass.
   bool needs_verification = false;
-  /// For these two, see TransactionHeader.
+  /// For these three, see TransactionHeader.
   bool locks_all_keys = false;
   std::optional<Timestamp> applied_catalog_time;
+  std::map<TableId, uint32_t> min_write_versions;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
   mutable std::shared_ptr<const KeyFootprint> footprint;
 

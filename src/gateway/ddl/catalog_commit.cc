@@ -123,8 +123,14 @@ DdlCommit CatalogCommit::prepare_commit() {
     commit.locked_tables.emplace_back(staged_table, kMaxTimestamp);
   }
   for (const Oid relation_id : locked_relation_ids) {
-    commit.locked_tables.emplace_back(fetch_participant(get_table_id(relation_id)),
-                                      get_table_read_times(relation_id).locked_time);
+    const TableHandle table = fetch_participant(get_table_id(relation_id));
+    commit.locked_tables.emplace_back(table, get_table_read_times(relation_id).locked_time);
+    const auto changes_rules = [&](const pb::TableChange& change) {
+      return change.table_id() == table->id.value && change.has_set_sql_rules();
+    };
+    if (std::ranges::any_of(state_->request.changes(), changes_rules)) {
+      commit.min_write_versions[table->id] = table->schema.version + 1;
+    }
   }
   add_removed_tablets(commit);
   return commit;

@@ -33,6 +33,8 @@ struct DdlCommit {
   std::vector<TableHandle> participants;
   /// The arguments of Transaction::lock_tablets.
   std::vector<std::pair<TableHandle, Timestamp>> locked_tables;
+  /// See CommitOptions.
+  std::map<TableId, uint32_t> min_write_versions;
   CatalogDecider decide_in_catalog;
 };
 
