@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/directory_lock.h"
 #include "io/credentials.h"
 
 namespace nyala {
@@ -26,6 +27,9 @@ struct CredentialsArguments {
 Result<void> create_all_credentials(const CredentialsArguments& arguments) {
   umask(S_IRWXG | S_IRWXO);
   const fs::path directory = arguments.directory;
+  std::error_code error;
+  fs::create_directories(directory, error);  // If this fails, so does the lock.
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(arguments.directory));
   RETURN_IF_ERROR(create_certificate_authority(directory / "authority"));
   for (const PeerRole role : kRoles) {
     RETURN_IF_ERROR(
@@ -46,6 +50,7 @@ Result<void> create_all_credentials(const CredentialsArguments& arguments) {
 }
 
 Result<void> issue_more_credentials(const CredentialsArguments& arguments) {
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(arguments.directory));
   if (std::error_code error; fs::exists(fs::path(arguments.output_directory) / "key.pem", error)) {
     return make_error(ErrorCode::kAlreadyExists,
                       "{} already holds credentials: choose another --output",
@@ -59,6 +64,7 @@ Result<void> issue_more_credentials(const CredentialsArguments& arguments) {
 
 Result<void> revoke_credentials(const CredentialsArguments& arguments) {
   const fs::path directory = arguments.directory;
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(arguments.directory));
   RETURN_IF_ERROR(revoke_certificate(directory / "authority", arguments.certificate_path));
   for (const PeerRole role : kRoles) {
     if (std::error_code error; fs::exists(directory / format_as(role), error))

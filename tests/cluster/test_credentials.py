@@ -1,6 +1,7 @@
 """Revocation and rotation, as docs/operations.md describes them."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -44,6 +45,19 @@ def test_only_the_revoked_certificates_are_refused(create_cluster, tmp_path):
     revocation_file.write_bytes(revocation_file.read_bytes()[:-100])
     result = cluster.run_command("cluster", "start", "--node", "master-0", check=False)
     assert "revoked.pem" in result.stderr
+
+
+def test_concurrent_revocations_all_take_effect(tmp_path):
+    secrets = tmp_path / "secrets"
+    run_nyala("credentials", "create", secrets)
+    certificates = [tmp_path / f"client-{index}" / "certificate.pem" for index in range(16)]
+    for path in certificates:
+        run_nyala("credentials", "issue", secrets, "--role=admin", "--output", path.parent)
+    with ThreadPoolExecutor(len(certificates)) as pool:
+        list(pool.map(lambda path: run_nyala("credentials", "revoke", secrets, path), certificates))
+    for role in ("authority", "server"):
+        revoked_text = (secrets / role / "revoked.pem").read_text()
+        assert [path for path in certificates if path.read_text() not in revoked_text] == []
 
 
 def test_replacing_the_authority_fails_no_request(create_cluster, tmp_path):
