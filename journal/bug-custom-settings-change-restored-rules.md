@@ -1,12 +1,15 @@
-# `custom.conf` changed the rules of a restored table
+# A gateway's settings changed the rules of a restored table
 
-**Found by:** a tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
-**Symptom:** With `standard_conforming_strings = off` and `extra_float_digits = 0` on one gateway, a table that was
-restored by name had another `CHECK` and default there.
+**How it showed.** With `standard_conforming_strings = off` or `extra_float_digits = 0` in `custom.conf`, one gateway
+enforced another CHECK constraint and stored another default.
 
-**Cause:** Changes without SQL were formatted and parsed under the worker's own settings.
+**Cause.** Changes without SQL text, those of restores and native clients, were formatted and parsed under the settings
+of the catalog worker.
 
-**Fix:** They run under fixed values of all the settings that the log records for statements.
+**Fix.** They run under the fixed settings with which the text of rules is written.
 
-**Test:** `tests/sql/test_replay_settings.py`, `test_custom_settings_do_not_change_a_restored_table`.
+**Cost.** None.
+
+**Test.** `tests/interchange/test_table_restore.py`.

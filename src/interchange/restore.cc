@@ -116,6 +116,7 @@ class Restoration {
       }
       summary.row_count += table.source.row_count();
     }
+    if (!restores_ddl_log_) RETURN_IF_ERROR(share_sequences());
     RETURN_IF_ERROR(publish_tables());
     if (!restores_ddl_log_ && has_sql_statements(manifest_.ddl_log())) {
       observer_.report_notice(fmt::format(
@@ -141,6 +142,7 @@ class Restoration {
   Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
     std::set<std::string> table_names;
     for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
+    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
     for (const RestoredTable& table : tables_) {
       pb::TableDefinition definition = table.source.definition();
       if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {
@@ -148,8 +150,6 @@ class Restoration {
                           "a view or sequence is named \"{}\"; drop or rename it",
                           definition.name());
       }
-      // Gateways define the tables in this order.
-      table_names.insert(definition.name());
       ASSIGN_OR_RETURN(*definition.mutable_sql_rules(), complete_sequences(definition));
       RETURN_IF_ERROR(check_rule_dependencies(definition, cluster.sql_objects(), table_names));
     }
@@ -201,6 +201,17 @@ class Restoration {
                       row_count, restored.source.row_count());
   }
 
+  Result<void> share_sequences() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
+    std::vector<pb::SqlRules*> table_rules;
+    for (RestoredTable& table : tables_) {
+      reuse_restored_sequences(manifest_, cluster, table.standalone_rules);
+      table_rules.push_back(&table.standalone_rules);
+    }
+    merge_shared_sequences(table_rules);
+    return {};
+  }
+
   /// Appends the backup's DDL log, with the IDs that the tables have in this cluster.
   void append_ddl_log(pb::ChangeCatalogRequest& request) const {
     std::map<uint64_t, uint64_t> new_ids;
@@ -218,6 +229,15 @@ class Restoration {
     }
   }
 
+  /// The rules that the masters hold until a gateway corrects them. A backup may come first.
+  pb::SqlRules make_stored_rules(const RestoredTable& table) const {
+    if (restores_ddl_log_) return table.source.definition().sql_rules();
+    pb::SqlRules rules = table.standalone_rules;
+    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences())
+      sequence.set_first_value(sequence.next_value());
+    return rules;
+  }
+
   /// The masters rename the staging tables. The gateways instead drop them from their catalogs, and
   /// define them anew from the nested entries.
   pb::ChangeCatalogRequest make_publication() const {
@@ -230,7 +250,7 @@ class Restoration {
       if (has_rules(table.source.definition().sql_rules())) {
         pb::TableChange& rule_change = *request.add_changes();
         rule_change.set_table_id(table.table_id);
-        *rule_change.mutable_set_sql_rules() = table.source.definition().sql_rules();
+        *rule_change.mutable_set_sql_rules() = make_stored_rules(table);
       }
 
       pb::DdlEntry::AppliedChange& removal = *replacement.add_changes();
@@ -242,6 +262,7 @@ class Restoration {
       *creation.mutable_table() = table.source.definition();
       creation.mutable_table()->set_table_id(table.table_id);
       *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
+      creation.mutable_table()->mutable_sql_rules()->set_is_restored(true);
     }
     if (restores_ddl_log_) append_ddl_log(request);
     return request;

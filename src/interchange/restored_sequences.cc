@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 #include <arrow/api.h>
 
+#include <map>
 #include <random>
 
 namespace nyala {
@@ -25,7 +26,7 @@ void add_unrecorded_sequences(const Schema& schema, pb::SqlRules& rules) {
     if (column == nullptr || !is_integer(column->type) || !(is_identity || is_serial)) continue;
     pb::SqlRules::Sequence& sequence = *rules.add_sequences();
     sequence.set_column_id(rule.column_id());
-    sequence.set_name(is_identity ? column->name : absl::StrReplaceAll(name, {{"''", "'"}}));
+    if (is_serial) sequence.set_name(absl::StrReplaceAll(name, {{"''", "'"}}));
     sequence.set_identity(is_identity ? "BY DEFAULT" : "");
     sequence.set_is_owned(true);
     sequence.set_type(format_as(column->type));
@@ -67,7 +68,9 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
   if (rules.sequences().empty()) return rules;
   std::random_device random;
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
-    sequence.set_next_value(sequence.start_value());
+    sequence.set_next_value(
+        std::clamp(sequence.has_first_value() ? sequence.first_value() : sequence.start_value(),
+                   sequence.min_value(), sequence.max_value()));
     for (const pb::SequenceValue& reserved : manifest.sequences()) {
       if (reserved.sequence_id() == sequence.sequence_id() && reserved.has_value())
         skip_used_value(reserved.value(), sequence);
@@ -91,6 +94,45 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
       file, "Reading " + file.path, observer,
       [](const InputBatch& batch) -> Result<InputBatch> { return batch; }, skip_stored_values));
   return rules;
+}
+
+void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules) {
+  std::map<std::string, std::vector<pb::SqlRules::Sequence*>> uses_by_name;
+  for (pb::SqlRules* rules : table_rules) {
+    for (pb::SqlRules::Sequence& sequence : *rules->mutable_sequences()) {
+      if (!sequence.name().empty()) uses_by_name[sequence.name()].push_back(&sequence);
+    }
+  }
+  const auto get_progress = [](const pb::SqlRules::Sequence* sequence) {
+    return Int128{sequence->next_value()} * sequence->increment();
+  };
+  for (const auto& [name, uses] : uses_by_name) {
+    const int64_t next_value = std::ranges::max(uses, {}, get_progress)->next_value();
+    for (pb::SqlRules::Sequence* sequence : uses) sequence->set_next_value(next_value);
+  }
+}
+
+void reuse_restored_sequences(const pb::BackupManifest& manifest,
+                              const pb::ListTablesResponse& cluster, pb::SqlRules& rules) {
+  for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+    if (!sequence.is_owned() || !sequence.identity().empty()) continue;
+    const auto find_use = [&](const pb::TableDefinition& table) {
+      const auto& sequences = table.sql_rules().sequences();
+      const auto use = std::ranges::find(sequences, sequence.name(), &pb::SqlRules::Sequence::name);
+      return use == sequences.end() ? nullptr : &*use;
+    };
+    bool has_owner = false;
+    bool has_former_user = false;
+    for (const auto& entry : cluster.tables()) {
+      const pb::SqlRules::Sequence* use = find_use(entry.table());
+      if (use == nullptr) continue;
+      has_owner |= use->is_owned();
+      has_former_user |= std::ranges::any_of(manifest.tables(), [&](const auto& source) {
+        return source.definition().name() == entry.table().name() && find_use(source.definition());
+      });
+    }
+    sequence.set_is_owned(has_owner || !has_former_user);
+  }
 }
 
 }  // namespace nyala

@@ -15,4 +15,12 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
                                         const pb::BackupManifest& manifest,
                                         const ProgressObserver& observer);
 
+/// Gives all uses of one sequence the furthest next_value among them.
+void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules);
+
+/// Makes a table share its sequence, instead of getting a new one, if another table that shared it
+/// in `manifest` was restored earlier and has created it.
+void reuse_restored_sequences(const pb::BackupManifest& manifest,
+                              const pb::ListTablesResponse& cluster, pb::SqlRules& rules);
+
 }  // namespace nyala

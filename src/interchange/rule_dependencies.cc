@@ -101,6 +101,14 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
     RETURN_IF_ERROR(check_expression(rule.expression()));
   for (const auto& rule : table.sql_rules().defaults())
     RETURN_IF_ERROR(check_expression(rule.expression()));
+  for (const std::string& signature : table.sql_rules().details().function_signatures()) {
+    if (std::ranges::contains(objects.function_signatures(), signature)) continue;
+    return make_error(
+        ErrorCode::kNotFound,
+        "a constraint or default of table \"{}\" calls the function {}, which the "
+        "cluster lacks; create it first, or restore a whole backup into a new cluster",
+        table.name(), signature);
+  }
   return {};
 }
 

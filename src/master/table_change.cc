@@ -240,12 +240,14 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
   pb::TableDefinition& definition = *table.mutable_definition();
   ASSIGN_OR_RETURN(Schema schema, decode_schema(definition.schema()));
   definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
+  const pb::SqlRules previous_rules = definition.sql_rules();
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
   RETURN_IF_ERROR(validate_schema(schema));
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.
   ++schema.version;
   definition.set_schema(encode_schema(schema));
-  if (change.has_set_sql_rules()) definition.set_min_write_version(schema.version);
+  if (change.has_set_sql_rules() && !differ_only_in_details(previous_rules, definition.sql_rules()))
+    definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {
     refuse_snapshots_through(definition, timestamp);
   }

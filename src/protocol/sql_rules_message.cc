@@ -18,4 +18,11 @@ pb::SqlRules remove_shared_defaults(pb::SqlRules rules, const Schema& schema) {
   return rules;
 }
 
+bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right) {
+  if (left.details().SerializeAsString() == right.details().SerializeAsString()) return false;
+  left.clear_details();
+  right.clear_details();
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
 }  // namespace nyala

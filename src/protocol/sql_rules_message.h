@@ -9,8 +9,11 @@ namespace nyala {
 /// Returns `rules` without the defaults that equal those of `schema` or belong to no column of it.
 pb::SqlRules remove_shared_defaults(pb::SqlRules rules, const Schema& schema);
 
+/// True if the details differ, and nothing else does.
+bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right);
+
 inline bool has_rules(const pb::SqlRules& rules) {
-  return !rules.checks().empty() || !rules.defaults().empty();
+  return !rules.checks().empty() || !rules.defaults().empty() || rules.has_details();
 }
 
 }  // namespace nyala

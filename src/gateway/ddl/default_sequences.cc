@@ -1,5 +1,3 @@
-#include <absl/strings/str_replace.h>
-
 #include "protocol/master.pb.h"
 
 #include "gateway/ddl/default_sequences.h"
@@ -45,6 +43,7 @@ void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   rule.set_sequence_id(get_cluster_sequence_id(sequence.get_relation()));
   rule.set_type(pg_call([&] { return format_type_be(parameters.seqtypid); }));
   rule.set_start_value(parameters.seqstart);
+  rule.set_first_value(get_first_value(sequence.get_relation()));
   rule.set_increment(parameters.seqincrement);
   rule.set_min_value(parameters.seqmin);
   rule.set_max_value(parameters.seqmax);
@@ -60,38 +59,6 @@ void run_sequence_statement(const pb::SqlRules::Sequence& rule, const std::strin
                     .session_role = role,
                     .statement_id = rule.sequence_id()});
   restore_worker_role();
-}
-
-/// Returns the name that the sequence has afterwards.
-std::string create_sequence(const std::string& table_sql, const std::string& column_sql,
-                            const pb::SqlRules::Sequence& rule) {
-  const std::string options =
-      fmt::format("INCREMENT {} MINVALUE {} MAXVALUE {} START {} RESTART {} CACHE {} {}CYCLE",
-                  rule.increment(), rule.min_value(), rule.max_value(), rule.start_value(),
-                  rule.next_value(), rule.cache_size(), rule.cycles() ? "" : "NO ");
-  if (!rule.identity().empty()) {
-    run_sequence_statement(
-        rule, fmt::format("ALTER TABLE {} ALTER {} ADD GENERATED {} AS IDENTITY ({})", table_sql,
-                          column_sql, rule.identity(), options));
-    return rule.name();
-  }
-  const RangeVar* name = pg_call([&] {
-    return makeRangeVarFromNameList(stringToQualifiedNameList(rule.name().c_str(), nullptr));
-  });
-  const Oid namespace_id = pg_call([&] { return get_namespace_oid(name->schemaname, true); });
-  const std::string schema_sql = quote_sql_identifier(name->schemaname);
-  if (!OidIsValid(namespace_id)) execute_sql("CREATE SCHEMA " + schema_sql);
-  std::string name_sql = rule.name();
-  if (OidIsValid(pg_call([&] { return get_relname_relid(name->relname, namespace_id); }))) {
-    if (!rule.is_owned()) return name_sql;
-    name_sql = schema_sql + '.' + quote_sql_identifier(pg_call([&] {
-                 return ChooseRelationName(name->relname, nullptr, "restored", namespace_id, false);
-               }));
-  }
-  run_sequence_statement(
-      rule, fmt::format("CREATE SEQUENCE {} AS {} {} OWNED BY {}", name_sql, rule.type(), options,
-                        rule.is_owned() ? table_sql + '.' + column_sql : "NONE"));
-  return name_sql;
 }
 
 }  // namespace
@@ -115,27 +82,41 @@ void record_default_sequences(Relation relation, pb::SqlRules& rules) {
   }
 }
 
-pb::SqlRules create_default_sequences(Oid relation_id, const Schema& schema, pb::SqlRules rules) {
-  std::map<std::string, std::string> new_literals;
-  for (const pb::SqlRules::Sequence& rule : rules.sequences()) {
-    const ColumnSchema* column = schema.find_column(ColumnId{rule.column_id()});
-    const std::string literal = quote_sql_literal(rule.name()) + "::regclass";
-    if (column == nullptr || new_literals.contains(literal)) continue;
-    try_definition(fmt::format("sequence {} was not restored", rule.name()), [&] {
-      const std::string name =
-          create_sequence(get_relation_sql(relation_id), quote_sql_identifier(column->name), rule);
-      new_literals[literal] = quote_sql_literal(name) + "::regclass";
+std::string create_default_sequence(Oid relation_id, const std::string& column_name,
+                                    const pb::SqlRules::Sequence& rule) {
+  std::string name_sql = rule.name();
+  if (!name_sql.empty()) {
+    const RangeVar* name = pg_call([&] {
+      return makeRangeVarFromNameList(stringToQualifiedNameList(rule.name().c_str(), nullptr));
     });
-    restore_worker_role();
+    const Oid namespace_id = pg_call([&] { return get_namespace_oid(name->schemaname, true); });
+    const std::string schema_sql = quote_sql_identifier(name->schemaname);
+    if (!OidIsValid(namespace_id)) execute_sql("CREATE SCHEMA " + schema_sql);
+    if (OidIsValid(pg_call([&] { return get_relname_relid(name->relname, namespace_id); }))) {
+      if (!rule.is_owned()) return name_sql;
+      name_sql =
+          schema_sql + '.' + quote_sql_identifier(pg_call([&] {
+            return ChooseRelationName(name->relname, nullptr, "restored", namespace_id, false);
+          }));
+    }
   }
-  auto& defaults = *rules.mutable_defaults();
-  const auto is_identity = [](const pb::SqlRules::Default& rule) {
-    return rule.expression().empty() && rule.constant().empty();
-  };
-  defaults.erase(std::ranges::remove_if(defaults, is_identity).begin(), defaults.end());
-  for (pb::SqlRules::Default& rule : defaults)
-    absl::StrReplaceAll(new_literals, rule.mutable_expression());
-  return rules;
+  const std::string table_sql = get_relation_sql(relation_id);
+  const std::string column_sql = quote_sql_identifier(column_name);
+  const std::string options =
+      fmt::format("INCREMENT {} MINVALUE {} MAXVALUE {} START {} RESTART {} CACHE {} {}CYCLE",
+                  rule.increment(), rule.min_value(), rule.max_value(), rule.start_value(),
+                  rule.next_value(), rule.cache_size(), rule.cycles() ? "" : "NO ");
+  if (rule.identity().empty()) {
+    run_sequence_statement(
+        rule, fmt::format("CREATE SEQUENCE {} AS {} {} OWNED BY {}", name_sql, rule.type(), options,
+                          rule.is_owned() ? table_sql + '.' + column_sql : "NONE"));
+  } else {
+    run_sequence_statement(
+        rule, fmt::format("ALTER TABLE {} ALTER {} ADD GENERATED {} AS IDENTITY ({}{})", table_sql,
+                          column_sql, rule.identity(), options,
+                          name_sql.empty() ? "" : " SEQUENCE NAME " + name_sql));
+  }
+  return name_sql;
 }
 
 }  // namespace nyala

@@ -8,13 +8,15 @@
 namespace nyala {
 namespace pb {
 class SqlRules;
-}
+class SqlRules_Sequence;
+}  // namespace pb
 
 /// Adds the sequences of the identity columns and default expressions of `relation` to `rules`.
 void record_default_sequences(Relation relation, pb::SqlRules& rules);
 
-/// Creates the sequences of `rules` for a restored table, except for a shared one that exists. An
-/// owned sequence whose name is taken gets another. Returns the rules that remain to be applied.
-pb::SqlRules create_default_sequences(Oid relation_id, const Schema& schema, pb::SqlRules rules);
+/// Creates a sequence of a restored table, unless the table does not own it and it exists. Returns
+/// its quoted name, which differs from that in `rule` if that was taken.
+std::string create_default_sequence(Oid relation_id, const std::string& column_name,
+                                    const pb::SqlRules_Sequence& rule);
 
 }  // namespace nyala

@@ -14,6 +14,7 @@ extern "C" {
 #include <access/genam.h>
 #include <access/table.h>
 #include <catalog/dependency.h>
+#include <catalog/index.h>
 #include <catalog/pg_attrdef.h>
 #include <catalog/pg_constraint.h>
 #include <catalog/pg_depend.h>
@@ -49,9 +50,11 @@ void add_rule_owner(Oid class_id, Oid object_id) {
   if (constraint->contype == CONSTRAINT_CHECK) add_relation(constraint->conrelid);
 }
 
-/// Does nothing unless the object is a sequence, function or schema.
+/// Does nothing unless the object is an index, sequence, function or schema.
 void add_users(Oid class_id, Oid object_id) {
   if (class_id == RelationRelationId) {
+    if (get_rel_relkind(object_id) == RELKIND_INDEX)
+      add_relation(IndexGetRelation(object_id, true));
     if (get_rel_relkind(object_id) != RELKIND_SEQUENCE) return;
     Oid table_id = InvalidOid;
     if (int32 column = 0; sequenceIsOwned(object_id, DEPENDENCY_INTERNAL, &table_id, &column))

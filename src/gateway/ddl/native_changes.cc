@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "gateway/datum_conversion.h"
-#include "gateway/ddl/default_sequences.h"
 #include "gateway/ddl/replay_failure.h"
+#include "gateway/ddl/restored_rules.h"
 #include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/error_bridge.h"
@@ -39,9 +39,15 @@ std::string quote_name(const std::string& name) {
 
 /// The inverse of get_table_name.
 struct QualifiedName {
-  explicit QualifiedName(const std::string& table_name) : relation_name(table_name) {
-    const size_t dot = table_name.find('.');
-    if (dot == std::string::npos || table_name.starts_with("public.")) return;
+  /// `known_schema_name` is that of pb::SqlRules::Details.
+  explicit QualifiedName(const std::string& table_name, const std::string& known_schema_name = {})
+      : relation_name(table_name) {
+    const bool has_known_prefix =
+        !known_schema_name.empty() && table_name.starts_with(known_schema_name + '.');
+    const size_t dot = has_known_prefix ? known_schema_name.size() : table_name.find('.');
+    if (dot == std::string::npos || known_schema_name == "public" ||
+        table_name.substr(0, dot) == "public")
+      return;
     schema_name = table_name.substr(0, dot);
     relation_name = table_name.substr(dot + 1);
   }
@@ -101,9 +107,17 @@ std::string make_column_definition(const ColumnSchema& column, const pb::SqlRule
          quote_sql_literal(pg_call([&] { return format_value(column.type, value); }));
 }
 
-void create_relation(const pb::TableDefinition& table) {
+/// Returns the clause that gives a restored primary key its name, unless that is taken.
+std::string make_key_name_clause(QualifiedName name, const std::string& key_name) {
+  name.relation_name = key_name;
+  if (key_name.empty() || OidIsValid(name.find_relation())) return {};
+  return "CONSTRAINT " + quote_name(key_name);
+}
+
+Oid create_relation(const pb::TableDefinition& table) {
   const Schema schema = get_or_throw(decode_schema(table.schema()));
-  const QualifiedName name(table.name());
+  const pb::SqlRules::Details& details = table.sql_rules().details();
+  const QualifiedName name(table.name(), details.schema_name());
   // Columns that are dropped at once fill the gaps between IDs, to keep attribute numbers equal.
   std::vector<std::string> definitions;
   std::string gap_removal;
@@ -122,17 +136,12 @@ void create_relation(const pb::TableDefinition& table) {
     key_names.push_back(quote_name(schema.find_column(id)->name));
   }
   name.reserve_name();
-  execute_sql(fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})) WITH (tablets = {}){}",
-                          name.get_sql(), fmt::join(definitions, ", "), fmt::join(key_names, ", "),
-                          table.partition_schema().bucket_count(), gap_removal));
+  execute_sql(fmt::format(
+      "CREATE TABLE {} ({}, {} PRIMARY KEY ({})) WITH (tablets = {}){}", name.get_sql(),
+      fmt::join(definitions, ", "), make_key_name_clause(name, details.primary_key_name()),
+      fmt::join(key_names, ", "), table.partition_schema().bucket_count(), gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
-  // Only a restored table has rules here. One fails if it uses a function that this cluster lacks.
-  const pb::SqlRules rules =
-      create_default_sequences(name.find_relation(), schema, table.sql_rules());
-  for (const std::string& action : make_rule_actions(rules, schema)) {
-    try_definition(fmt::format("a rule of table \"{}\" was not restored", table.name()),
-                   [&] { execute_sql(fmt::format("ALTER TABLE {} {}", name.get_sql(), action)); });
-  }
+  return name.find_relation();
 }
 
 /// Passes through a unique name, because either intermediate name could be taken.
@@ -193,6 +202,27 @@ bool has_same_columns(Oid relation_id, const pb::TableDefinition& table) {
       });
 }
 
+void apply_table_changes(const pb::DdlEntry& entry) {
+  RestoredRules restored_rules;
+  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+    const pb::TableDefinition& table = applied.table();
+    if (applied.change().has_create_table()) {
+      try_replay_step(describe_omission(table),
+                      [&] { restored_rules.add_table(create_relation(table), table); });
+      // Before version 0.4.0, each table had its own sequences.
+      if (!table.sql_rules().is_restored()) restored_rules.create_rules();
+      continue;
+    }
+    const Oid relation_id = find_table_relation({table.table_id()});
+    if (!OidIsValid(relation_id)) continue;
+    if (applied.change().has_drop_table() ||
+        !try_replay_step(describe_omission(table), [&] { alter_relation(relation_id, applied); })) {
+      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
+    }
+  }
+  restored_rules.create_rules();
+}
+
 }  // namespace
 
 void drop_mismatched_relations(const pb::DdlEntry& entry) {
@@ -208,19 +238,7 @@ void drop_mismatched_relations(const pb::DdlEntry& entry) {
 }
 
 void apply_native_changes(const pb::DdlEntry& entry) {
-  for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
-    const pb::TableDefinition& table = applied.table();
-    if (applied.change().has_create_table()) {
-      try_replay_step(describe_omission(table), [&] { create_relation(table); });
-      continue;
-    }
-    const Oid relation_id = find_table_relation({table.table_id()});
-    if (!OidIsValid(relation_id)) continue;
-    if (applied.change().has_drop_table() ||
-        !try_replay_step(describe_omission(table), [&] { alter_relation(relation_id, applied); })) {
-      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
-    }
-  }
+  run_with_rule_settings([&] { apply_table_changes(entry); });
 }
 
 }  // namespace nyala

@@ -18,6 +18,7 @@ extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_proc.h>
 #include <utils/fmgroids.h>
+#include <utils/regproc.h>
 }
 
 namespace nyala {
@@ -25,10 +26,14 @@ namespace {
 
 // These require PostgreSQL mode. The names are String nodes.
 
+bool is_listed_namespace(Oid namespace_id) {
+  return !isAnyTempNamespace(namespace_id) &&
+         get_namespace_name(namespace_id) != std::string_view("nyala");
+}
+
 List* append_name(List* names, Oid namespace_id, const NameData& name) {
-  if (isAnyTempNamespace(namespace_id)) return names;
+  if (!is_listed_namespace(namespace_id)) return names;
   const char* schema_name = get_namespace_name(namespace_id);
-  if (schema_name == std::string_view("nyala")) return names;
   return lappend(names, makeString(schema_name == std::string_view("public")
                                        ? pstrdup(NameStr(name))
                                        : psprintf("%s.%s", schema_name, NameStr(name))));
@@ -66,7 +71,28 @@ List* list_function_names() {
   return names;
 }
 
+List* list_function_signatures() {
+  List* signatures = NIL;
+  visit_user_objects<FormData_pg_proc>(
+      ProcedureRelationId, ProcedureOidIndexId, [&](const auto& row) {
+        if (is_listed_namespace(row.pronamespace))
+          signatures = lappend(signatures, makeString(format_function_signature(row.oid)));
+      });
+  return signatures;
+}
+
 }  // namespace
+
+char* format_function_signature(Oid function_id) {
+  // The result must not depend on the session's quote_all_identifiers.
+  const int setting_level = NewGUCNestLevel();
+  set_config_option("quote_all_identifiers", "off", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE,
+                    true, ERROR, false);
+  char* signature = psprintf("%s RETURNS %s", format_procedure_qualified(function_id),
+                             format_type_be_qualified(get_func_rettype(function_id)));
+  AtEOXact_GUC(false, setting_level);
+  return signature;
+}
 
 bool is_generated_key_name(std::string_view name) {
   return name.substr(0, name.find_last_not_of("0123456789") + 1).ends_with("_pkey");
@@ -81,6 +107,7 @@ pb::SqlObjectNames read_sql_object_names() {
   copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
   add_table_dependencies(objects);
+  copy_sorted(pg_call(list_function_signatures), *objects.mutable_function_signatures());
   return objects;
 }
 

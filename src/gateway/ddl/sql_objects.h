@@ -4,6 +4,7 @@
 #pragma once
 
 #include "common/result.h"
+#include "gateway/postgres.h"
 #include "io/event_loop.h"
 
 namespace nyala {
@@ -22,5 +23,8 @@ pb::SqlObjectNames read_sql_object_names();
 /// Corrects the masters' list: version 0.2.0 kept none, and a restore or a native drop leaves it
 /// outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
 Result<void> reconcile_sql_objects(Duration timeout);
+
+/// Returns an element of function_signatures. Requires PostgreSQL mode.
+char* format_function_signature(Oid function_id);
 
 }  // namespace nyala

@@ -10,6 +10,7 @@
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/default_sequences.h"
+#include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -19,6 +20,7 @@
 
 extern "C" {
 #include <access/relation.h>
+#include <access/transam.h>
 #include <optimizer/optimizer.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
@@ -30,30 +32,33 @@ namespace {
 
 /// These make the text of an expression the same in every session.
 constexpr std::pair<const char*, const char*> kDeparseSettings[] = {
-    {"search_path", "pg_catalog"},    {"DateStyle", "ISO"},
-    {"IntervalStyle", "postgres"},    {"TimeZone", "UTC"},
-    {"bytea_output", "hex"},          {"extra_float_digits", "1"},
-    {"quote_all_identifiers", "off"}, {"standard_conforming_strings", "on"}};
+    {"search_path", "pg_catalog"},
+    {"DateStyle", "ISO"},
+    {"IntervalStyle", "postgres"},
+    {"TimeZone", "UTC"},
+    {"bytea_output", "hex"},
+    {"extra_float_digits", "1"},
+    {"quote_all_identifiers", "off"},
+    {"standard_conforming_strings", "on"},
+    {"array_nulls", "on"},
+    {"transform_null_equals", "off"},
+    {"lc_monetary", "C"}};
 
 std::string format_expression(Relation relation, const char* node_text) {
-  return pg_call([&] {
-    const int setting_level = NewGUCNestLevel();
-    for (const auto& [name, value] : kDeparseSettings) {
-      set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, ERROR,
-                        false);
-    }
-    const char* text = deparse_expression(
-        static_cast<Node*>(stringToNode(node_text)),
-        deparse_context_for(RelationGetRelationName(relation), RelationGetRelid(relation)), false,
-        false);
-    AtEOXact_GUC(false, setting_level);
-    return text;
+  const char* text = nullptr;
+  run_with_rule_settings([&] {
+    text = pg_call([&] {
+      return deparse_expression(
+          static_cast<Node*>(stringToNode(node_text)),
+          deparse_context_for(RelationGetRelationName(relation), RelationGetRelid(relation)), false,
+          false);
+    });
   });
+  return text;
 }
 
 void add_check(Relation relation, const Schema& schema, const ConstrCheck& check,
-               pb::SqlRules& rules) {
-  pb::SqlRules::Check& rule = *rules.add_checks();
+               pb::SqlRules::Check& rule) {
   rule.set_name(check.ccname);
   rule.set_expression(format_expression(relation, check.ccbin));
   const Bitmapset* attributes = pg_call([&] {
@@ -80,6 +85,43 @@ void add_type_check(const FormData_pg_attribute& attribute, pb::SqlRules& rules)
   rule.add_column_ids(get_column_id(attribute.attnum).value);
 }
 
+bool collect_user_functions(Node* node, void* function_ids) {
+  if (node == nullptr) return false;
+  const auto add_function = [](Oid function_id, void* context) {
+    List*& ids = *static_cast<List**>(context);
+    if (function_id >= FirstNormalObjectId &&
+        get_namespace_name(get_func_namespace(function_id)) != std::string_view("nyala")) {
+      ids = list_append_unique_oid(ids, function_id);
+    }
+    return false;
+  };
+  check_functions_in_node(node, add_function, function_ids);
+  return expression_tree_walker(node, collect_user_functions, function_ids);
+}
+
+void add_function_signatures(const char* node_text, pb::SqlRules& rules) {
+  List* function_ids = NIL;
+  pg_call(
+      [&] { collect_user_functions(static_cast<Node*>(stringToNode(node_text)), &function_ids); });
+  foreach_oid(function_id, function_ids) {
+    rules.mutable_details()->add_function_signatures(
+        pg_call([&] { return format_function_signature(function_id); }));
+  }
+}
+
+/// Records the names that do not follow from the masters' name of the table.
+void add_names(Relation relation, pb::SqlRules& rules) {
+  const std::string name = RelationGetRelationName(relation);
+  const std::string schema_name =
+      pg_call([&] { return get_namespace_name(RelationGetNamespace(relation)); });
+  if ((schema_name == "public" ? name : schema_name).contains('.'))
+    rules.mutable_details()->set_schema_name(schema_name);
+  const char* key_name =
+      pg_call([&] { return get_rel_name(RelationGetPrimaryKeyIndex(relation, true)); });
+  if (key_name != nullptr && key_name != name + "_pkey")
+    rules.mutable_details()->set_primary_key_name(key_name);
+}
+
 /// Returns the checks, and the defaults that exist, without their constants.
 pb::SqlRules read_rule_expressions(Relation relation) {
   pb::SqlRules rules;
@@ -90,13 +132,17 @@ pb::SqlRules read_rule_expressions(Relation relation) {
       pg_call([&] { return CreateTupleDescCopyConstr(RelationGetDescr(relation)); })->constr;
   const auto table = get_relation_table(relation);
   for (const ConstrCheck& check : std::span(constraints->check, constraints->num_check)) {
-    if (check.ccenforced) add_check(relation, table->schema, check, rules);
+    add_check(
+        relation, table->schema, check,
+        check.ccenforced ? *rules.add_checks() : *rules.mutable_details()->add_unenforced_checks());
+    add_function_signatures(check.ccbin, rules);
   }
   for (const AttrDefault& column_default :
        std::span(constraints->defval, constraints->num_defval)) {
     pb::SqlRules::Default& rule = *rules.add_defaults();
     rule.set_column_id(get_column_id(column_default.adnum).value);
     rule.set_expression(format_expression(relation, column_default.adbin));
+    add_function_signatures(column_default.adbin, rules);
   }
   for (const ColumnSchema& column : table->schema.columns) {
     const int index = get_attribute_number(column.id) - 1;
@@ -107,6 +153,7 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     if (is_stored_as_text(attribute.atttypid) || has_precision) add_type_check(attribute, rules);
   }
   record_default_sequences(relation, rules);
+  add_names(relation, rules);
   return rules;
 }
 
@@ -129,6 +176,13 @@ bool add_rule_correction(Oid relation_id, const pb::TableDefinition& table,
 }
 
 }  // namespace
+
+void run_with_rule_settings(const std::function<void()>& function) {
+  run_with_local_settings([&] {
+    for (const auto& [name, value] : kDeparseSettings) set_setting(name, value);
+    function();
+  });
+}
 
 std::optional<Value> find_constant_default(Relation relation, const ColumnSchema& column) {
   bool is_constant = true;
@@ -164,23 +218,6 @@ pb::SqlRules read_relation_rules(Relation relation) {
     }
   }
   return rules;
-}
-
-std::vector<std::string> make_rule_actions(const pb::SqlRules& rules, const Schema& schema) {
-  std::vector<std::string> actions;
-  for (const pb::SqlRules::Check& check : rules.checks()) {
-    if (!check.column_type().empty()) continue;
-    actions.push_back(fmt::format("ADD CONSTRAINT {} CHECK ({}) NOT VALID",
-                                  quote_sql_identifier(check.name()), check.expression()));
-  }
-  for (const pb::SqlRules::Default& rule : rules.defaults()) {
-    const ColumnSchema* column = schema.find_column(ColumnId{rule.column_id()});
-    if (column == nullptr) continue;
-    actions.push_back(fmt::format(
-        "ALTER {} {}", quote_sql_identifier(column->name),
-        rule.expression().empty() ? "DROP DEFAULT" : "SET DEFAULT " + rule.expression()));
-  }
-  return actions;
 }
 
 Result<void> reconcile_sql_rules(Duration timeout) {

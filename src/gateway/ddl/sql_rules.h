@@ -2,6 +2,7 @@
 // clients refuse writes by it, and a restore recreates the rules from it. Requires C++ mode.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,8 @@ std::string describe_sql_rules(Relation relation);
 /// Returns the relation's rules, with one default for every column.
 pb::SqlRules read_relation_rules(Relation relation);
 
-/// Returns one action of ALTER TABLE for each of `rules`.
-std::vector<std::string> make_rule_actions(const pb::SqlRules& rules, const Schema& schema);
+/// Runs `function` with the settings under which the text of rules is written and parsed.
+void run_with_rule_settings(const std::function<void()>& function);
 
 /// Corrects the masters' copy for every table: version 0.1.0 kept none, and a restore can leave
 /// it outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.

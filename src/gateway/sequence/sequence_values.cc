@@ -190,6 +190,8 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id) {
   });
 }
 
+int64_t get_first_value(Relation sequence) { return read_label(sequence).first_value; }
+
 uint64_t get_cluster_sequence_id(Relation sequence) {
   return read_label(sequence).cluster_sequence_id;
 }

@@ -17,6 +17,7 @@ namespace nyala {
 void assign_sequence_id(Oid sequence_id, uint64_t statement_id);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
+int64_t get_first_value(Relation sequence);
 
 /// Needs the masters only if the gateway's block is used up.
 int64_t take_next_value(Relation sequence);
