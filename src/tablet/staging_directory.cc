@@ -46,10 +46,10 @@ Result<void> StagingDirectory::sync_files(std::span<const StagingFile> files) co
   if (files.empty()) return {};
   for (const StagingFile& file : files) {
     ASSIGN_OR_RETURN(const auto handle, open_file(file, OpenMode::kReadWrite));
-    // The kernel may have dropped the unwritten pages, so a later sync would prove nothing.
     if (const Result<void> synced = handle->sync_data(); !synced) {
-      return make_error(ErrorCode::kCorruption, "sync_files: path={}/{}: {}", path_,
-                        file.get_name(), synced.error());
+      *may_have_lost_writes_ = true;
+      return add_context(synced.error(),
+                         fmt::format("sync_files: path={}/{}", path_, file.get_name()));
     }
   }
   return file_system_->sync_directory(path_);

@@ -1,6 +1,8 @@
 // The files that hold the staged chunks of large transactions, in a tablet's directory.
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -35,6 +37,9 @@ class StagingDirectory {
   Result<SharedBytes> read_chunk(const StagingFile& file, const ChunkLocation& location) const;
   /// Must precede the flush that refers to `files`.
   Result<void> sync_files(std::span<const StagingFile> files) const;
+  /// True once a sync by any copy of this object has failed. The kernel may have dropped the
+  /// unwritten pages, so a later sync proves nothing, and the log must be replayed.
+  bool may_have_lost_writes() const { return *may_have_lost_writes_; }
   /// Removes the files of entries through `last_index`, except for `kept_files`.
   Result<void> remove_other_files(std::span<const StagingFile> kept_files,
                                   LogIndex last_index) const;
@@ -43,6 +48,7 @@ class StagingDirectory {
  private:
   FileSystem* file_system_;
   std::string path_;
+  std::shared_ptr<std::atomic<bool>> may_have_lost_writes_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace nyala

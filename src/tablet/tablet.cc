@@ -295,14 +295,17 @@ void Tablet::submit_flush() {
     return;
   }
   auto run_job = [this, summary = summary_, flush = std::move(flush)](StateFlush job) mutable {
+    const StagingDirectory staging = job.staging;
     submit_work(
         flush.priority,
         [job = std::move(job)] mutable { return StateFlush(std::move(job)).run_flush(); },
-        [this, summary, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
+        [this, summary, staging, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
           if (flushed) {
             flushed_index_ = summary.applied_index;
             flushed_bytes_ = summary.applied_bytes;
             is_flush_requested_ = false;
+          } else if (staging.may_have_lost_writes()) {
+            report_failure(flushed.error());
           }
           finish_maintenance(std::move(flushed), std::move(on_done));
         });
