@@ -32,7 +32,8 @@ constexpr int64_t kMinSampleCount = 8;
 }  // namespace
 
 CopyThrottle::CopyThrottle(uint64_t min_bytes_per_second, uint64_t max_bytes_per_second)
-    : min_rate_(static_cast<double>(std::max<uint64_t>(min_bytes_per_second, 1))),
+    : min_rate_(static_cast<double>(
+          std::max<uint64_t>(std::min(min_bytes_per_second, max_bytes_per_second), 1))),
       max_rate_(std::max(min_rate_, static_cast<double>(max_bytes_per_second))),
       rate_(std::min(max_rate_, kInitialRateOverMinimum * min_rate_)) {}
 
