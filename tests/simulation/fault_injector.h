@@ -30,6 +30,12 @@ class FaultInjector {
   void break_lasting_link(const std::vector<std::string>& client_host_names);
   /// Ends every fault except wrong clocks and server modes. The supervisor keeps running.
   void stop_faults();
+  /// Cuts the power of `node`, which the supervisor does not restart before add_node.
+  void remove_node(SimulatedNode& node) {
+    node.get_machine().cut_power();
+    std::erase(nodes_, &node);
+  }
+  void add_node(SimulatedNode& node) { nodes_.push_back(&node); }
   /// Makes every server active after stop_faults. Does nothing once it has succeeded.
   Result<void> reset_server_modes();
   /// True if some server may have lost its identity, so that it never answers for its replicas.

@@ -150,6 +150,8 @@ Scenario draw_scenario(uint64_t seed) {
   if (Random link_random(hash_bytes("lasting link", seed)); link_random.draw_bool(0.3)) {
     scenario.lasting_link = draw_lasting_link(link_random, scenario);
   }
+  scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
+                              Random(hash_bytes("final repair", seed)).draw_bool(0.25);
   return scenario;
 }
 

@@ -87,6 +87,8 @@ struct Scenario {
   /// Each seed enables a subset, so that rare combinations are not drowned by the other faults.
   std::vector<FaultKind> faults;
   std::optional<LastingLink> lasting_link;
+  /// After the checks, every tablet server reboots, and then one stays down until it is replaced.
+  bool has_final_repair = false;
   Duration fault_interval{};
   Duration fault_phase_duration{};
   /// Multiplies the intervals above and the duration of faults. A few seeds use it to outlast the

@@ -126,7 +126,28 @@ class Simulator {
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     RETURN_IF_ERROR(check_history(workload_.history));
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
+    RETURN_IF_ERROR(verify_repair());
     return check_ddl_enforcement(cluster_, *process_);
+  }
+
+  Result<void> verify_repair() {
+    if (!scenario_.has_final_repair) return {};
+    is_operator_present_ = false;
+    // Until the last change of membership is durable everywhere, a reboot needs the removed voter.
+    simulation_.run_for(1s);
+    for (SimulatedNode& node : cluster_.get_tservers()) node.get_machine().cut_power();
+    simulation_.run_for(2 * scenario_.master.liveness_timeout);
+    RETURN_IF_ERROR(wait_for_convergence());
+    SimulatedNode& node =
+        cluster_.get_tservers()[scenario_.simulation.seed % running_server_count_];
+    injector_->remove_node(node);
+    --running_server_count_;
+    RETURN_IF_ERROR(wait_for_convergence());
+    injector_->add_node(node);
+    ++running_server_count_;
+    RETURN_IF_ERROR(wait_for_convergence());
+    RETURN_IF_ERROR(verify_service());
+    return check_history(workload_.history);
   }
 
   Result<void> verify_ledger() {
@@ -193,7 +214,7 @@ class Simulator {
     const pb::TabletHealth& health = status.health();
     if (std::cmp_equal(status.masters_size(), scenario_.master_count) &&
         std::ranges::all_of(status.masters(), is_live_voter) &&
-        live_server_count == scenario_.tablet_server_count && health.leaderless_count() == 0 &&
+        live_server_count == running_server_count_ && health.leaderless_count() == 0 &&
         health.under_replicated_count() == 0 && health.moving_count() == 0) {
       return {};
     }
@@ -214,10 +235,12 @@ class Simulator {
   }
 
   /// A replica that rebooted waits forever for a voter whose disk was destroyed. All servers run by
-  /// now and no other disk has lost data, so trusting it must lose nothing.
+  /// now and no other disk has lost data, so trusting it must lose nothing. Any other wait is a
+  /// bug.
   void trust_waiting_replicas() {
     for (const auto* nodes : {&cluster_.get_masters(), &cluster_.get_tservers()}) {
       for (const SimulatedNode& node : *nodes) {
+        if (!SimulatedCluster::awaits_only_down_servers(environment_, node)) continue;
         workload_.statistics["trusted_replicas"] +=
             SimulatedCluster::trust_disk(environment_, node);
       }
@@ -235,7 +258,8 @@ class Simulator {
       if (simulation_.get_time() > deadline) {
         return add_context(result.error(), "the cluster did not converge");
       }
-      if (injector_->has_destroyed_data() && simulation_.get_time() > operator_time) {
+      if (is_operator_present_ && injector_->has_destroyed_data() &&
+          simulation_.get_time() > operator_time) {
         trust_waiting_replicas();
         operator_time = simulation_.get_time() + kOperatorDelay / 3;
       }
@@ -292,6 +316,8 @@ class Simulator {
   std::list<ClientHost> clients_;
   std::optional<SchemaChanger> schema_changer_;
   std::optional<FaultInjector> injector_;
+  size_t running_server_count_ = scenario_.tablet_server_count;
+  bool is_operator_present_ = true;
 };
 
 }  // namespace
