@@ -48,6 +48,9 @@ void RaftGroup::trust_state() {
 }
 
 void RaftGroup::repeat_state_requests(bool includes_responders) {
+  // The leader may have responded to a learner before its addition had committed.
+  const Member* member = find_newest_configuration().find_member(server_id_);
+  includes_responders |= member != nullptr && !member->is_voter;
   // A replica without a configuration knows its group only by these IDs.
   for (const ServerId server_id : std::exchange(requested_ids_, {})) {
     if (!member_states_.contains(server_id)) {
@@ -76,8 +79,7 @@ void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& 
         .is_established_leader = message.is_established_leader};
     return advance_verification();
   }
-  // An earlier response of the sender is outdated, or may precede its leadership.
-  if (message.kind == kVerified || message.kind == kCopyOffer) requested_ids_.erase(sender);
+  if (message.kind == kVerified) requested_ids_.erase(sender);
   // The sender may be a member that this replica does not know.
   send_state_request(sender);
 }

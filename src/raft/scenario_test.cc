@@ -4,6 +4,7 @@
 //   start COUNT VOTERS [tiny]  servers 1..COUNT; 1..VOTERS form the group; tiny sends single
 //   entries campaign S | propose S COUNT | transfer S TARGET | change S add|promote|remove MEMBER
 //   confirm S                  requests a confirmation round
+//   repeat S                   repeats the state requests, as a timer does
 //   announce S                 sends the commit index and the copy offers
 //   sync S... | deliver S...   makes the state durable; handles the messages that have arrived
 //   settle [S...]              syncs and delivers until nothing is left; "quietly" before a command
@@ -203,6 +204,8 @@ class Scenario {
     } else if (command == "announce") {
       get_group().send_commit_index();
       get_group().send_copy_offers();
+    } else if (command == "repeat") {
+      get_group().repeat_state_requests(/*includes_responders=*/false);
     } else if (command == "trim") {
       get_group().discard_through({get_number(2)});
     } else if (command == "copy") {
