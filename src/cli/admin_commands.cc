@@ -79,6 +79,8 @@ Result<void> print_status(MasterConnection& masters, const AdminArguments& argum
 }
 
 Result<void> print_tables(MasterConnection& masters, const AdminArguments& arguments) {
+  // A new leading master answers this only once it knows the health of the tablets.
+  RETURN_IF_ERROR(masters.run_call(kGetClusterStatusMethod));
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kListTablesMethod));
   if (arguments.prints_json) return print_json(response);
   constexpr std::string_view kRow = "{:<32} {:>8}{:>9}{:>16}{:>12}  {}\n";
@@ -98,16 +100,21 @@ Result<void> print_tables(MasterConnection& masters, const AdminArguments& argum
   return {};
 }
 
-/// Waits until `count_remaining` is 0, and prints it as `unit` at most once a second.
+/// Waits until `count_remaining` is 0, and prints it as `unit` at most once a second. It returns
+/// nothing while the count is unknown.
 Result<void> wait_for_status(
     MasterConnection& masters, std::string_view unit,
-    const std::function<size_t(const pb::GetClusterStatusResponse&)>& count_remaining) {
-  Result<size_t> remaining_count;
+    const std::function<std::optional<size_t>(const pb::GetClusterStatusResponse&)>&
+        count_remaining) {
+  Result<pb::GetClusterStatusResponse> status;
   size_t printed_count = 0;
   auto print_time = std::chrono::steady_clock::now();
   poll_until(kUnlimitedWait, [&] {
-    remaining_count = masters.run_call(kGetClusterStatusMethod).transform(count_remaining);
-    if (remaining_count.value_or(0) == 0) return true;
+    status = masters.run_call(kGetClusterStatusMethod);
+    if (!status) return true;
+    const std::optional<size_t> remaining_count = count_remaining(*status);
+    if (!remaining_count) return false;
+    if (*remaining_count == 0) return true;
     if (const auto now = std::chrono::steady_clock::now();
         *remaining_count != printed_count && now - print_time > 1s) {
       fmt::println(stderr, "Waiting for {} {}", *remaining_count, unit);
@@ -115,7 +122,7 @@ Result<void> wait_for_status(
     }
     return false;
   });
-  return remaining_count.transform([](size_t) {});
+  return status.transform([](const auto&) {});
 }
 
 size_t sum_at_address(const pb::GetClusterStatusResponse& status, const std::string& address,
@@ -148,9 +155,23 @@ Result<void> decommission_server(MasterConnection& masters, const AdminArguments
   return {};
 }
 
+/// True if each live server of `status` has sent a heartbeat since `earlier_status`.
+bool has_new_heartbeats(const pb::GetClusterStatusResponse& earlier_status,
+                        const pb::GetClusterStatusResponse& status) {
+  return std::ranges::all_of(status.servers(), [&](const pb::ServerStatus& server) {
+    const auto& servers = earlier_status.servers();
+    const auto earlier =
+        std::ranges::find(servers, server.server_id(), &pb::ServerStatus::server_id);
+    return !server.is_live() || earlier == servers.end() ||
+           earlier->heartbeat_sequence() != server.heartbeat_sequence();
+  });
+}
+
 Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& arguments) {
   RETURN_IF_ERROR(set_server_mode(masters, arguments.address, pb::SERVER_MODE_MAINTENANCE));
   if (arguments.skips_wait) return {};
+  // A stopped server counts as live for some seconds, so only later heartbeats confirm a status.
+  std::optional<pb::GetClusterStatusResponse> unconfirmed_status;
   RETURN_IF_ERROR(wait_for_status(
       masters, "tablets to move their leader or regain a replica", [&](const auto& status) {
         const auto count_blockers = [&](const pb::ServerStatus& server) -> size_t {
@@ -158,7 +179,13 @@ Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& 
           return server.leader_count() + status.health().under_replicated_count() +
                  status.health().leaderless_count();
         };
-        return sum_at_address(status, arguments.address, count_blockers);
+        if (const size_t count = sum_at_address(status, arguments.address, count_blockers)) {
+          unconfirmed_status.reset();
+          return std::optional(count);
+        }
+        if (!unconfirmed_status) unconfirmed_status = status;
+        return has_new_heartbeats(*unconfirmed_status, status) ? std::optional<size_t>(0)
+                                                               : std::nullopt;
       }));
   fmt::println("{} leads no tablets and can be stopped.", arguments.address);
   return {};

@@ -94,8 +94,10 @@ Result<void> wait_for_tablets(const ClusterLayout& layout,
   ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(layout.get_endpoint()));
   size_t lowest_count = SIZE_MAX;
   auto progress_time = std::chrono::steady_clock::now();
+  pb::GetClusterStatusRequest request;
+  request.set_accepts_missing_reports(true);
   poll_until(kStartTimeout, [&] {
-    const auto status = masters.run_call(kGetClusterStatusMethod, {}, kElectionTimeout);
+    const auto status = masters.run_call(kGetClusterStatusMethod, request, kElectionTimeout);
     if (!status) return true;
     size_t missing_count = status->health().leaderless_count();
     for (const StartingServer& server : servers) {

@@ -112,6 +112,8 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create_client(ConnectOpt
   if (options.client.master_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "create_client: master_addresses is empty");
   }
+  // The lease thread shares it.
+  if (!options.client.cluster_pin) options.client.cluster_pin = std::make_shared<ClusterPin>();
   ASSIGN_OR_RETURN(auto environment, create_environment(options));
   return std::unique_ptr<BlockingClient>(
       new BlockingClient(std::make_unique<Impl>(std::move(options), std::move(environment))));

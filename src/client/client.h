@@ -59,6 +59,11 @@ struct ClientOptions {
   /// If set, the clients of one machine that share this table learn of a slow or failed server from
   /// each other. It must outlive the client.
   AvoidanceTable* avoidance_table = nullptr;
+  /// A client talks only to the first cluster that answers it. If this is set, it holds the ID of
+  /// that cluster, or 0, for all clients that share it.
+  std::shared_ptr<std::atomic<uint64_t>> cluster_pin;
+  /// If set, it returns further addresses when no known master answers. Any thread may call it.
+  std::function<std::vector<Address>()> find_master_addresses;
   /// A client's writes are stamped above its earlier commits and snapshots. If this is set, that
   /// also holds among the clients of one cluster that share it. It must outlive the client.
   std::atomic<Timestamp>* shared_min_timestamp = nullptr;

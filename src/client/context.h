@@ -86,6 +86,10 @@ struct Context {
         }),
         operations(environment.get_loop()) {
     servers.set_generation_source(options.get_gateway_generation);
+    const auto pin = options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>();
+    master.set_cluster_pin(pin);
+    servers.set_cluster_pin(pin);
+    master.set_address_source(options.find_master_addresses);
   }
   ~Context() { is_closing = true; }
 

@@ -58,6 +58,9 @@ class ServerPool {
   void set_generation_source(std::function<uint64_t()> source) {
     get_generation_ = std::move(source);
   }
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
+    rpc_client_.set_cluster_pin(std::move(pin));
+  }
   void record_confirmed_call(RpcCallId id) {
     last_confirmed_call_ = std::max(last_confirmed_call_, id);
   }

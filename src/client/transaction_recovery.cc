@@ -16,6 +16,29 @@ using enum TransactionState;
 
 constexpr Duration kStepTimeout = std::chrono::seconds(3);
 
+/// Selects the reply that ends a step without waiting for the other tablets.
+using DecisionTest = bool (*)(const TransactionReply&);
+
+bool is_from_deleted_tablet(const TransactionReply& reply) {
+  return reply.state == kUnknown && reply.error;
+}
+
+bool is_not_prepared(const TransactionReply& reply) { return reply.state != kPrepared; }
+bool is_committed(const TransactionReply& reply) { return reply.state == kCommitted; }
+
+/// A deleted tablet may have been lost while it was prepared, and another may have the commit.
+bool is_decided(const TransactionReply& reply) {
+  return is_not_prepared(reply) && !is_from_deleted_tablet(reply);
+}
+
+std::vector<Address> list_voter_addresses(const pb::TabletLocation& location) {
+  std::vector<Address> addresses;
+  for (const pb::Member& member : location.replicas()) {
+    if (!member.is_learner()) addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
 }  // namespace
 
 class TransactionRecovery::Run {
@@ -66,16 +89,15 @@ class TransactionRecovery::Run {
     return tablet.get();
   }
 
-  /// Passes the first reply other than kPrepared to `on_reply`, if there is one. With
-  /// `stops_at_decision`, it does so without waiting for the other tablets.
+  /// Passes the first reply that satisfies `is_decision` to `on_reply`, or else kPrepared. If that
+  /// is null, it waits for all tablets, and passes the first reply other than kPrepared.
   void send_step(const std::vector<RemoteTablet*>& tablets, TransactionStep step,
-                 Timestamp commit_time, bool stops_at_decision, ReplyCallback on_reply) {
+                 Timestamp commit_time, DecisionTest is_decision, ReplyCallback on_reply) {
     decision_ = {.state = kPrepared};
-    auto accept_reply = [this, stops_at_decision](uint32_t,
-                                                  TransactionReply& reply) -> Result<bool> {
-      if (decision_.state != kPrepared || reply.state == kPrepared) return true;
-      decision_ = {.state = reply.state, .timestamp = reply.timestamp};
-      if (stops_at_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
+    auto accept_reply = [this, is_decision](uint32_t, TransactionReply& reply) -> Result<bool> {
+      if (decision_.state != kPrepared || (is_decision && !is_decision(reply))) return true;
+      decision_ = {.state = reply.state, .timestamp = reply.timestamp, .error = reply.error};
+      if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
     };
     fan_out_ = std::make_unique<StepFanOut>(
@@ -88,15 +110,14 @@ class TransactionRecovery::Run {
                                .keeps_staged_chunks = true},
                     .retry_timeout = kStepTimeout,
                     .accept_reply = std::move(accept_reply)});
-    fan_out_->start_calls(
-        [this, stops_at_decision, on_reply = std::move(on_reply)](Result<void> sent) {
-          if (sent || (stops_at_decision && decision_.state != kPrepared)) {
-            return on_reply(TransactionReply(decision_));
-          }
-          owner_.fetch_addresses(
-              {std::from_range, other_tablets_ | std::views::transform(&RemoteTablet::id)});
-          finish_recovery(std::move(sent));
-        });
+    fan_out_->start_calls([this, is_decision, on_reply = std::move(on_reply)](Result<void> sent) {
+      if (sent || (is_decision && decision_.state != kPrepared)) {
+        return on_reply(TransactionReply(decision_));
+      }
+      owner_.fetch_addresses(
+          {std::from_range, other_tablets_ | std::views::transform(&RemoteTablet::id)});
+      finish_recovery(std::move(sent));
+    });
   }
 
   /// Any state but kCommitted is sent as an abort.
@@ -104,7 +125,7 @@ class TransactionRecovery::Run {
                      ReplyCallback on_reply) {
     const bool is_commit = decision.state == kCommitted;
     send_step(tablets, is_commit ? TransactionStep::kForceCommit : TransactionStep::kAbort,
-              is_commit ? decision.timestamp : Timestamp{}, false, std::move(on_reply));
+              is_commit ? decision.timestamp : Timestamp{}, nullptr, std::move(on_reply));
   }
 
   void ask_masters() {
@@ -121,20 +142,54 @@ class TransactionRecovery::Run {
   }
 
   void ask_home() {
-    send_step(other_tablets_, TransactionStep::kFence, {}, true, [this](const auto& reply) {
-      if (reply.state == kPrepared) return finish_recovery({});
-      if (request_.is_committed) return forget_commit();
-      send_decision(own_tablet_, reply, make_finisher());
+    send_step(other_tablets_, TransactionStep::kFence, {}, is_not_prepared,
+              [this](const auto& reply) {
+                if (reply.state == kPrepared) return finish_recovery({});
+                is_from_deleted_tablet(reply) ? check_deleted_home() : adopt_decision(reply);
+              });
+  }
+
+  void adopt_decision(const TransactionReply& decision) {
+    if (request_.is_committed) return forget_commit();
+    send_decision(own_tablet_, decision, make_finisher());
+  }
+
+  void check_deleted_home() {
+    pb::LocateTabletsRequest message;
+    message.set_deleted_home_id(other_tablets_.front()->id.value);
+    auto on_response = [this](const Result<pb::LocateTabletsResponse>& response) {
+      if (!response) return finish_recovery(std::unexpected(response.error()));
+      // A home that has drained has sent its commits to every participant.
+      if (response->tablets().empty()) return adopt_decision({.state = kAborted});
+      other_tablets_.clear();
+      for (const pb::TabletLocation& location : response->tablets()) {
+        if (location.replicas().empty()) continue;
+        other_tablets_.push_back(
+            add_tablet({location.tablet_id()}, list_voter_addresses(location)));
+      }
+      ask_all_tablets();
+    };
+    context_.master.send_call(kLocateTabletsMethod, message, kStepTimeout,
+                              lifetime_.guard_callback(std::move(on_response)));
+  }
+
+  /// other_tablets_ includes this tablet. One that is no participant replies as if it had aborted.
+  void ask_all_tablets() {
+    send_step(other_tablets_, TransactionStep::kFence, {}, is_committed, [this](const auto& reply) {
+      is_committed(reply) ? spread_decision(reply) : adopt_decision(reply);
     });
   }
 
   void fence_home() {
-    send_step(own_tablet_, TransactionStep::kFence, {}, true, [this](const auto& own_reply) {
-      if (own_reply.state != kPrepared) return spread_decision(own_reply);
-      send_step(other_tablets_, TransactionStep::kFence, {}, true, [this](const auto& reply) {
-        send_decision(own_tablet_, reply, [this](const auto& logged) { spread_decision(logged); });
-      });
-    });
+    send_step(own_tablet_, TransactionStep::kFence, {}, is_not_prepared,
+              [this](const auto& own_reply) {
+                if (own_reply.state != kPrepared) return spread_decision(own_reply);
+                send_step(other_tablets_, TransactionStep::kFence, {}, is_decided,
+                          [this](const auto& reply) {
+                            send_decision(own_tablet_, reply,
+                                          [this](const auto& logged) { spread_decision(logged); });
+                          });
+              });
   }
 
   void spread_decision(const TransactionReply& decision) {
@@ -147,7 +202,7 @@ class TransactionRecovery::Run {
   }
 
   void forget_commit() {
-    send_step(own_tablet_, TransactionStep::kForget, {}, false, make_finisher());
+    send_step(own_tablet_, TransactionStep::kForget, {}, nullptr, make_finisher());
   }
 
   ReplyCallback make_finisher() {
@@ -170,10 +225,13 @@ class TransactionRecovery::Run {
 };
 
 TransactionRecovery::TransactionRecovery(Environment& environment,
-                                         std::vector<Address> master_addresses, Address own_address)
+                                         std::vector<Address> master_addresses,
+                                         ClusterId cluster_id, Address own_address)
     : unlisted_table_(std::make_unique<RemoteTable>(RemoteTable{.is_dropped = true})),
       context_(std::make_unique<Context>(
-          environment, ClientOptions{.master_addresses = std::move(master_addresses)})),
+          environment,
+          ClientOptions{.master_addresses = std::move(master_addresses),
+                        .cluster_pin = std::make_shared<ClusterPin>(cluster_id.value)})),
       own_address_(std::move(own_address)) {}
 
 TransactionRecovery::~TransactionRecovery() = default;

@@ -32,11 +32,12 @@ struct RecoveryRequest {
 /// The home fences itself and then the others. The transaction commits if one of them has the
 /// coordinator's commit, and otherwise aborts. The home logs that decision first, and then sends
 /// the one that its log holds, so any number of recoveries may overlap. Every other participant
-/// only asks the home. Thread ownership: the event loop.
+/// only asks the home. It knows no other participant, so it asks every tablet of the cluster if the
+/// home was deleted without resolving its transactions. Thread ownership: the event loop.
 class TransactionRecovery {
  public:
   TransactionRecovery(Environment& environment, std::vector<Address> master_addresses,
-                      Address own_address);
+                      ClusterId cluster_id, Address own_address);
   ~TransactionRecovery();
 
   /// Takes a few seconds at most. The transaction may still be unresolved after a success.

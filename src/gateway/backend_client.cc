@@ -3,6 +3,11 @@
 #include <unistd.h>
 
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <filesystem>
+#include <fstream>
+#include <iterator>
 
 #include "common/machine_resources.h"
 #include "gateway/catalog_check.h"
@@ -17,6 +22,11 @@ namespace nyala {
 namespace {
 
 char* master_addresses = nullptr;
+
+std::vector<Address> read_master_addresses() {
+  std::ifstream file(gateway_files::kMasterAddresses);
+  return {std::istream_iterator<Address>(file), {}};
+}
 
 ConnectOptions make_connect_options() {
   ConnectOptions options;
@@ -35,6 +45,8 @@ BlockingClient* create_backend_client() {
   retain_freed_memory();
   ConnectOptions options = make_connect_options();
   options.client.avoidance_table = &get_shared_state().avoidance_table;
+  options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
+  options.client.find_master_addresses = read_master_addresses;
   BlockingClient* client =
       get_or_throw(BlockingClient::create_client(std::move(options))).release();
   // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
@@ -56,6 +68,15 @@ void define_client_settings() {
 void preload_client_libraries() {
   // A backend reports the error, if there is one.
   std::ignore = BlockingClient::create_client(make_connect_options());
+}
+
+void publish_master_addresses(const std::vector<Address>& addresses) {
+  if (addresses.empty() || addresses == read_master_addresses()) return;
+  const std::string new_path = fmt::format("{}.new", gateway_files::kMasterAddresses);
+  if ((std::ofstream(new_path) << fmt::format("{}\n", fmt::join(addresses, "\n"))).flush()) {
+    std::error_code error;
+    std::filesystem::rename(new_path, gateway_files::kMasterAddresses, error);
+  }
 }
 
 BlockingClient& get_backend_client() {

@@ -18,4 +18,8 @@ void preload_client_libraries();
 /// PostgreSQL's own error. Requires C++ mode.
 BlockingClient& get_backend_client();
 
+/// Lets every backend find these masters if the configured ones are gone. After a failure, the next
+/// call tries again.
+void publish_master_addresses(const std::vector<Address>& addresses);
+
 }  // namespace nyala

@@ -11,6 +11,8 @@ inline constexpr char kPassword[] = "nyala_password";
 
 /// Created by the extension once it has applied the DDL log and accepts connections.
 inline constexpr char kReadyMarker[] = "nyala_ready";
+/// The masters' addresses as last reported, one per line.
+inline constexpr char kMasterAddresses[] = "nyala_masters";
 /// The schemas and routes of tables, shared by all backends.
 inline constexpr char kTableCacheDirectory[] = "nyala_tables";
 

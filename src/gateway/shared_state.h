@@ -27,6 +27,8 @@ struct Registration {
     }
   }
 
+  /// See ClientOptions::cluster_pin.
+  std::atomic<uint64_t> cluster_id;
   /// The SharedState::reader_id under which `generation` was granted.
   std::atomic<uint64_t> reader_id;
   /// The catalog version at the registration. It changes before `generation` does.

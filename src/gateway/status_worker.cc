@@ -16,6 +16,7 @@ extern "C" {
 #include <postmaster/bgworker.h>
 #include <postmaster/postmaster.h>
 #include <storage/latch.h>
+#include <storage/pmsignal.h>
 #include <tcop/tcopprot.h>
 #include <utils/snapmgr.h>
 #include <utils/wait_classes.h>
@@ -82,6 +83,21 @@ void wait_for_interval() {
   });
 }
 
+/// Returns false if the postmaster has not handled the signal of the previous call. It then accepts
+/// no connection either.
+bool probe_postmaster() {
+  // The postmaster only rereads the list of workers. CheckPostmasterSignal clears the flag.
+  const bool is_pending = CheckPostmasterSignal(PMSIGNAL_BACKGROUND_WORKER_CHANGE);
+  SendPostmasterSignal(PMSIGNAL_BACKGROUND_WORKER_CHANGE);
+  return !is_pending;
+}
+
+void refresh_master_addresses() {
+  const Result<pb::ListMastersResponse> masters = call_master(
+      get_backend_client(), kListMastersMethod, pb::ListMastersRequest(), kReportTimeout);
+  if (masters) publish_master_addresses({masters->addresses().begin(), masters->addresses().end()});
+}
+
 [[noreturn]] void run_status_worker() {
   pb::ReportGatewayRequest request;
   request.set_address(get_gateway_address());
@@ -93,6 +109,8 @@ void wait_for_interval() {
     SetConfigOption("search_path", "pg_catalog", PGC_SUSET, PGC_S_OVERRIDE);
   });
   for (;; wait_for_interval()) {
+    refresh_master_addresses();
+    if (!probe_postmaster()) continue;
     request.clear_open_scans();
     run_transaction([&] { add_open_scans(request); });
     // The masters show a gateway whose reports fail as down.

@@ -124,9 +124,10 @@ void remove_cached_table(TableId id) {
 }
 
 Result<void> fetch_server_addresses(Duration timeout) {
+  pb::GetClusterStatusRequest request;
+  request.set_accepts_missing_reports(true);
   ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
-                   call_master(get_backend_client(), kGetClusterStatusMethod,
-                               pb::GetClusterStatusRequest(), timeout));
+                   call_master(get_backend_client(), kGetClusterStatusMethod, request, timeout));
   std::map<uint64_t, Address> addresses;
   for (const pb::ServerStatus& server : status.servers()) {
     if (server.is_live() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING &&

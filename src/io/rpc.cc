@@ -31,6 +31,12 @@ Result<void> check_generation(uint64_t generation, uint64_t fence) {
                     "this gateway may have missed DDL: generation={} fence={}", generation, fence);
 }
 
+Error make_cluster_error(ErrorCode code, uint64_t caller_cluster_id, uint64_t server_cluster_id) {
+  return {code, fmt::format("the server belongs to cluster {:016x}, and this client to {:016x}: if "
+                            "that cluster is gone, restart the client or gateway",
+                            server_cluster_id, caller_cluster_id)};
+}
+
 }  // namespace
 
 class RpcClient::Impl {
@@ -61,7 +67,8 @@ class RpcClient::Impl {
     channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
     send_rpc_frame(*channel.connection,
                    {FrameKind::kRequest, method.value, call_id,
-                    2 * fence.generation + fence.is_checked_at_response},
+                    2 * fence.generation + fence.is_checked_at_response,
+                    cluster_pin ? cluster_pin->load() : 0},
                    request);
     return {call_id};
   }
@@ -106,6 +113,7 @@ class RpcClient::Impl {
   bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
 
   std::function<void(const Address&, bool is_refused)> on_disconnect;
+  std::shared_ptr<ClusterPin> cluster_pin;
 
  private:
   /// A channel that awaits a frame is pinged after the first count of silent ticks, and counts as
@@ -175,7 +183,8 @@ class RpcClient::Impl {
     if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
     if (header.kind == FrameKind::kResponse) {
-      complete_call(channel, header.call_id, std::move(frame));
+      complete_call(channel, header.call_id,
+                    pin_cluster(header.cluster_id).transform([&] { return std::move(frame); }));
     } else if (header.kind == FrameKind::kError && !body.empty()) {
       complete_call(channel, header.call_id,
                     make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1)));
@@ -183,6 +192,15 @@ class RpcClient::Impl {
       handle_close(channel,
                    {ErrorCode::kConnectionLost, channel.address + " sent a malformed frame"});
     }
+  }
+
+  /// Fails if another cluster has been pinned since the request was sent.
+  Result<void> pin_cluster(uint64_t cluster_id) const {
+    if (!cluster_pin || cluster_id == 0 || *cluster_pin == cluster_id) return {};
+    uint64_t pinned_id = 0;
+    if (cluster_pin->compare_exchange_strong(pinned_id, cluster_id) || pinned_id == cluster_id)
+      return {};
+    return std::unexpected(make_cluster_error(ErrorCode::kConnectionLost, pinned_id, cluster_id));
   }
 
   void handle_close(Channel& channel, const Error& error) {
@@ -256,6 +274,10 @@ void RpcClient::enable_relays(RelayFinder find_relays) {
 
 bool RpcClient::is_relayed(const Address& address) const { return impl_->is_relayed(address); }
 
+void RpcClient::set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
+  impl_->cluster_pin = std::move(pin);
+}
+
 /// An accepted connection.
 class RpcSession {
  public:
@@ -268,8 +290,9 @@ class RpcSession {
   bool is_relayed = false;
   /// If set, it takes every frame.
   std::unique_ptr<RpcRelay> relay;
-  /// That of the server, which owns the session.
+  /// Those of the server, which owns the session.
   const uint64_t* fence = nullptr;
+  const uint64_t* cluster_id = nullptr;
   /// The owners of the tokens from track_call, by call ID.
   absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
   bool is_admitted = true;
@@ -289,7 +312,8 @@ void RpcResponder::send_response(std::string_view response) const {
   if (const Result<void> current = check_generation(generation_, *session->fence); !current) {
     return send_error(current.error());
   }
-  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_}, response);
+  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_, 0, *session->cluster_id},
+                 response);
 }
 
 void RpcResponder::send_error(const Error& error) const {
@@ -329,6 +353,7 @@ class RpcServer::Impl {
       session.is_admitted = !session.connection->exceeds_client_limit();
       if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
       session.fence = &fence;
+      session.cluster_id = &cluster_id;
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
@@ -345,6 +370,7 @@ class RpcServer::Impl {
 
   absl::flat_hash_map<RpcMethod, Registration> registrations;
   uint64_t fence = 0;
+  uint64_t cluster_id = 0;
 
  private:
   void close_unless_admitted(uint64_t session_id, Duration delay) {
@@ -407,6 +433,9 @@ class RpcServer::Impl {
           {ErrorCode::kUnavailable,
            "the server has too many connections for its descriptor or memory limit"});
       close_unless_admitted(session_id, kRefusalCloseDelay);
+    } else if (header.cluster_id != cluster_id && header.cluster_id != 0 && cluster_id != 0) {
+      responder.send_error(
+          make_cluster_error(ErrorCode::kUnavailable, header.cluster_id, cluster_id));
     } else if (const Result<void> current = check_generation(generation, fence); !current) {
       responder.send_error(current.error());
     } else {
@@ -435,6 +464,10 @@ RpcServer::~RpcServer() = default;
 void RpcServer::raise_fence(uint64_t fence) { impl_->fence = std::max(impl_->fence, fence); }
 
 uint64_t RpcServer::get_fence() const { return impl_->fence; }
+
+void RpcServer::set_cluster_id(uint64_t cluster_id) { impl_->cluster_id = cluster_id; }
+
+uint64_t RpcServer::get_cluster_id() const { return impl_->cluster_id; }
 
 void RpcServer::register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler) {
   impl_->registrations[method] = {required_role, std::make_shared<RpcHandler>(std::move(handler))};

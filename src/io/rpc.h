@@ -1,6 +1,7 @@
 // Calls and one-way messages over Network. Everything here belongs to the event loop's thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string_view>
@@ -32,6 +33,10 @@ struct RpcFence {
   bool is_checked_at_response = false;
 };
 
+/// The ID of the first cluster that has answered, or 0. Another cluster at the same addresses has
+/// other tables and sequences under the same IDs.
+using ClusterPin = std::atomic<uint64_t>;
+
 /// Keeps one connection per address, opened on demand. Use a second RpcClient for bulk traffic.
 class RpcClient {
  public:
@@ -56,6 +61,8 @@ class RpcClient {
   /// relay (io/route_selector.h). A change of route is a disconnection.
   void enable_relays(RelayFinder find_relays);
   bool is_relayed(const Address& address) const;
+  /// From now on, the servers of another cluster than that of `pin` refuse calls with kUnavailable.
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin);
 
  private:
   class Impl;
@@ -97,6 +104,9 @@ class RpcServer {
   /// See RpcFence. A lower value changes nothing.
   void raise_fence(uint64_t fence);
   uint64_t get_fence() const;
+  /// See RpcClient::set_cluster_pin. While it is 0, no call is refused.
+  void set_cluster_id(uint64_t cluster_id);
+  uint64_t get_cluster_id() const;
 
   /// Callers below `required_role` get kPermissionDenied. Replaces an earlier handler.
   void register_handler(RpcMethod method, PeerRole required_role, RpcHandler handler);

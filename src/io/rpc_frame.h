@@ -26,8 +26,10 @@ struct [[gnu::packed]] FrameHeader {
   uint64_t call_id = 0;  ///< 0 for a one-way message.
   /// Of a request: twice RpcFence::generation, plus is_checked_at_response.
   uint64_t fence = 0;
+  /// Of a request and a response: the sender's cluster, or 0 if it is not pinned or not known.
+  uint64_t cluster_id = 0;
 };
-static_assert(sizeof(FrameHeader) == 19);
+static_assert(sizeof(FrameHeader) == 27);
 
 inline void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
   connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);

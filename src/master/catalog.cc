@@ -225,7 +225,8 @@ Catalog::Catalog(const pb::CatalogState& state)
     : cluster_id_{state.cluster_id()},
       next_id_(state.next_id()),
       is_bootstrapped_(state.is_bootstrapped()),
-      gateways_(state.gateways()) {
+      gateways_(state.gateways()),
+      undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
@@ -270,6 +271,8 @@ pb::CatalogState Catalog::make_state() const {
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
   *state.mutable_gateways() = gateways_;
+  state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
+                                            undrained_tablet_ids_.end());
   *state.mutable_sql_objects() = sql_objects_;
   for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
@@ -585,6 +588,8 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
       *tablet->second.mutable_membership() = update.membership();
     }
   }
+  if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
+  undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
   for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
     remove_fenced_tablet({tablet_id}, entry.timestamp());
   }

@@ -56,6 +56,8 @@ class Catalog {
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
+  /// See pb::CatalogEntry::UpdateCluster::undrained_tablet_ids.
+  bool is_tablet_undrained(TabletId id) const { return undrained_tablet_ids_.contains(id.value); }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
@@ -112,6 +114,7 @@ class Catalog {
   pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;
   pb::GatewayRecords gateways_;
+  std::set<uint64_t> undrained_tablet_ids_;
 
   // Derived from the above.
   std::map<std::string, TableId> table_ids_;

@@ -168,7 +168,7 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
   for (const ServerLoad& server : load.get_servers()) {
     const pb::ServerRecord& record = *server.record;
     if (!server.is_live && server.total.replica_count == 0 &&
-        (record.is_replaced() || record.mode() == pb::SERVER_MODE_DECOMMISSIONING)) {
+        (server.has_successor() || record.mode() == pb::SERVER_MODE_DECOMMISSIONING)) {
       continue;
     }
     pb::ServerStatus& status = *response.add_servers();
@@ -178,13 +178,14 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     status.set_rack(record.rack());
     status.set_mode(record.mode());
     status.set_is_live(server.is_live);
-    status.set_is_replaced(record.is_replaced());
+    status.set_is_replaced(server.is_live ? record.is_replaced() : server.has_successor());
     status.set_incarnation(record.claim().incarnation());
     status.set_replica_count(server.total.replica_count);
     status.set_leader_count(leader_counts[server.server_id]);
     status.set_peer_count(server.peer_ids.size());
     if (!server.is_live) continue;
     const ServerView& server_view = view.get_server(server.server_id);
+    status.set_heartbeat_sequence(server_view.sequence);
     status.set_relayed_connection_count(server_view.relayed_connection_count);
     if (includes_metrics) *status.mutable_metrics() = server_view.metrics;
   }

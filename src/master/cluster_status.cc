@@ -11,7 +11,7 @@ using Status = pb::GetClusterStatusResponse;
 
 bool is_gateway_live(const ClusterView& view, const MasterOptions& options,
                      const GatewayView& gateway) {
-  return view.get_time() - gateway.report_time < options.liveness_timeout;
+  return gateway.has_reported && view.get_time() - gateway.report_time < options.liveness_timeout;
 }
 
 void add_problem(Status& status, bool is_critical, std::string description) {
@@ -32,8 +32,11 @@ void add_server_problems(const ClusterView& view, Status& status) {
     add_problem(status, true, "no tablet server is live");
   }
   for (const Status::Master& master : status.masters()) {
-    if (master.is_live()) continue;
-    add_problem(status, false, fmt::format("master {} is down", master.member().address()));
+    const Address& address = master.member().address();
+    if (master.is_disk_full()) {
+      add_problem(status, false, fmt::format("the disk of master {} is full", address));
+    }
+    if (!master.is_live()) add_problem(status, false, fmt::format("master {} is down", address));
   }
   for (const pb::ServerStatus& server : status.servers()) {
     if (!server.is_live() && !server.is_replaced()) {
@@ -47,9 +50,9 @@ void add_server_problems(const ClusterView& view, Status& status) {
 }
 
 void add_gateway_problems(const Catalog& catalog, Status& status) {
-  // A new leader has heard no dead gateway, but the DDL log shows that the cluster serves SQL.
+  // The catalog of an earlier release lists no gateway, but its DDL log shows that it serves SQL.
   const auto serves_sql = [&] {
-    return !status.gateways().empty() ||
+    return !status.gateways().empty() || catalog.get_gateways().has_listed() ||
            std::ranges::any_of(catalog.get_ddl_log(), [](const pb::DdlEntry& entry) {
              return !entry.sql_payload().empty();
            });
@@ -80,6 +83,21 @@ void add_link_problems(Status& status) {
 }
 
 }  // namespace
+
+Result<void> check_status_is_known(const Catalog& catalog, const ClusterView& view,
+                                   const MasterOptions& options) {
+  if (!view.is_new()) return {};
+  Status status;
+  describe_servers(catalog, view, options, /*includes_metrics=*/false, status);
+  const auto is_known = [](const pb::ServerStatus& server) {
+    return server.is_live() || server.is_replaced();
+  };
+  if (std::ranges::all_of(status.servers(), is_known) &&
+      std::ranges::all_of(view.get_gateways() | std::views::values, &GatewayView::has_reported)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the new leading master is waiting for reports");
+}
 
 void describe_links(const Catalog& catalog, const ClusterView& view, const Address& leader_address,
                     std::span<const PeerStatus> leader_peers, Status& response) {

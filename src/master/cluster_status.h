@@ -9,6 +9,10 @@
 
 namespace nyala {
 
+/// Returns kUnavailable while a new leading master cannot tell whether a silent process is down.
+Result<void> check_status_is_known(const Catalog& catalog, const ClusterView& view,
+                                   const MasterOptions& options);
+
 /// Adds the broken links among tablet servers, and those of the leading master, which has
 /// `leader_address` and `leader_peers`.
 void describe_links(const Catalog& catalog, const ClusterView& view, const Address& leader_address,

@@ -54,6 +54,8 @@ struct BrokenLink {
 struct GatewayView {
   MonotonicTime report_time;
   google::protobuf::RepeatedPtrField<pb::OpenScans> open_scans;
+  /// Otherwise report_time is the start of this view.
+  bool has_reported = true;
 };
 
 struct ServerView {
@@ -88,7 +90,12 @@ class ClusterView {
   static constexpr Duration kLinkSetupTime = std::chrono::seconds(1);
 
   ClusterView(const MasterOptions& options, MonotonicTime now)
-      : options_(options), now_(now), start_time_(now), arrival_time_(now), heartbeat_time_(now) {}
+      : options_(options),
+        now_(now),
+        creation_time_(now),
+        start_time_(now),
+        arrival_time_(now),
+        heartbeat_time_(now) {}
 
   /// Sets the time for all other methods.
   void advance_time(MonotonicTime now) { now_ = now; }
@@ -98,6 +105,10 @@ class ClusterView {
   void apply_heartbeat(const pb::HeartbeatRequest& request);
   void apply_gateway_report(const std::string& address,
                             const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans);
+  /// Adds a gateway that has reported to an earlier leader.
+  void add_silent_gateway(const std::string& address) {
+    gateways_[address] = {.report_time = now_, .has_reported = false};
+  }
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_silent(ServerId server_id);
   /// Forgets a membership that may have been reported by servers that are lost.
@@ -132,6 +143,8 @@ class ClusterView {
   /// True if the server is live, but for the whole grace period has had a full disk or has been cut
   /// off from most of its live peers.
   bool is_server_stalled(ServerId server_id) const;
+  /// True during the first liveness timeout, in which a running process may not have reported yet.
+  bool is_new() const { return now_ - creation_time_ < options_.liveness_timeout; }
   /// The time since a server last became live.
   Duration get_stable_duration() const { return now_ - arrival_time_; }
   /// Returns the replica on a live server that leads the highest term, or null.
@@ -152,6 +165,7 @@ class ClusterView {
 
   MasterOptions options_;
   MonotonicTime now_;
+  MonotonicTime creation_time_;
   MonotonicTime start_time_;
   MonotonicTime arrival_time_;
   MonotonicTime heartbeat_time_;

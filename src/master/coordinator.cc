@@ -28,7 +28,8 @@ constexpr size_t kMaxWaiterCount = 10000;
 bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
   return !update.positions().empty() || !update.witnessed_positions().empty() ||
          !update.memberships().empty() || !update.placements().empty() ||
-         !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty();
+         !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty() ||
+         !update.undrained_tablet_ids().empty() || update.has_listed_gateways();
 }
 
 pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
@@ -36,6 +37,13 @@ pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
   position.set_server_id(server_id.value);
   position.set_wal_position(wal_position);
   return position;
+}
+
+void add_listed_gateways(const Catalog& catalog, const ClusterView& view,
+                         pb::CatalogEntry::UpdateCluster& update) {
+  const auto addresses = view.get_gateways() | std::views::keys | std::ranges::to<std::vector>();
+  if (std::ranges::equal(addresses, catalog.get_gateways().listed().addresses())) return;
+  update.mutable_listed_gateways()->mutable_addresses()->Add(addresses.begin(), addresses.end());
 }
 
 std::set<Address> choose_relay_addresses(
@@ -92,6 +100,9 @@ void Coordinator::set_leadership(bool is_leader) {
   if (is_leader) {
     term_.emplace(ClusterView(options_, loop_.get_monotonic_time()));
     term_->examined_version = get_catalog().get_version();
+    for (const Address& address : get_catalog().get_gateways().listed().addresses()) {
+      term_->view.add_silent_gateway(address);
+    }
     return schedule_pass();
   }
   term_.reset();
@@ -200,6 +211,7 @@ void Coordinator::run_pass() {
                                         : kIdlePassInterval);
   const bool changes_tablets = has_changes(plan.update);
   add_wal_positions(plan.update);
+  add_listed_gateways(get_catalog(), view, plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
 }

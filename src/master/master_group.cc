@@ -69,7 +69,13 @@ void MasterGroup::remove_master(const pb::RemoveMasterRequest& request,
   const Configuration configuration = replica_.get_replica().get_status().configuration;
   const auto member = std::ranges::find(configuration.members, request.address(), &Member::address);
   if (member == configuration.members.end()) return reply(pb::RemoveMasterResponse());
-  if (is_master_live(core_, member->server_id)) {
+  const size_t other_live_count =
+      std::ranges::count_if(configuration.members, [&](const Member& other) {
+        return other.is_voter && other != *member && is_master_live(core_, other.server_id);
+      });
+  // Otherwise the others could not remove it after it has stopped.
+  if (is_master_live(core_, member->server_id) &&
+      2 * other_live_count > configuration.count_voters()) {
     return reply(make_error(ErrorCode::kInvalidArgument,
                             "the master at {} is running and would join again: stop it first",
                             request.address()));
@@ -86,6 +92,13 @@ bool is_master_live(ServerCore& core, ServerId server_id) {
          std::ranges::any_of(core.get_host().get_peers(), [&](const PeerStatus& peer) {
            return peer.server_id == server_id && peer.is_alive;
          });
+}
+
+bool is_master_disk_full(ServerCore& core, ServerId server_id) {
+  if (server_id == core.get_server_id()) return core.get_host().is_disk_full();
+  return std::ranges::any_of(core.get_host().get_peers(), [&](const PeerStatus& peer) {
+    return peer.server_id == server_id && peer.is_disk_full;
+  });
 }
 
 }  // namespace nyala

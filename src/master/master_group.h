@@ -22,5 +22,7 @@ class MasterGroup {
 
 /// True for this master, and for another that answers its pings.
 bool is_master_live(ServerCore& core, ServerId server_id);
+/// As of the last frame, for another master.
+bool is_master_disk_full(ServerCore& core, ServerId server_id);
 
 }  // namespace nyala

@@ -148,7 +148,7 @@ class MasterServer final : public Server {
                        core_->get_directory().get_path())});
     }
     disk_check_.reset();
-    if (!check_start_step(core_->get_directory().accept_incarnation(cluster_id))) return;
+    if (!check_start_step(core_->accept_incarnation(cluster_id))) return;
     const Result<void> started = core_->start_replication(
         [this] {
           if (options_.recovery_incarnation) force_sole_voter();
@@ -186,7 +186,7 @@ class MasterServer final : public Server {
         Catalog::make_initial_state(cluster_id).SerializeAsString(),
         [this, cluster_id](const Result<void>& created) {
           if (check_start_step(created) &&
-              check_start_step(core_->get_directory().accept_incarnation(cluster_id))) {
+              check_start_step(core_->accept_incarnation(cluster_id))) {
             start_services();
           }
         });
@@ -210,7 +210,7 @@ class MasterServer final : public Server {
     if (!response) {
       spdlog::warn("waiting for a leading master: {}", response.error());
     } else if (!core_->get_cluster_id()) {
-      if (!check_start_step(core_->get_directory().accept_incarnation({response->cluster_id()}))) {
+      if (!check_start_step(core_->accept_incarnation({response->cluster_id()}))) {
         return;
       }
     } else if (response->is_voter()) {

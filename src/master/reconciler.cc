@@ -12,6 +12,11 @@ namespace {
 /// A running server finds a new leading master within this time.
 constexpr Duration kReportTimeout = std::chrono::seconds(2);
 
+bool has_dropped_replica(const TabletView& tablet_view) {
+  return std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
+                               &ReplicaView::state);
+}
+
 class ReconciliationPass {
  public:
   ReconciliationPass(const Catalog& catalog, ClusterView& view, const MasterOptions& options,
@@ -210,6 +215,11 @@ class ReconciliationPass {
     size_t dropped_count = 0;
     size_t remaining_count = 0;
     const bool must_drain = can_drain(tablet, tablet_view, voters);
+    // The other participants of its transactions must know this before they find it deleted.
+    if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
+        !catalog_.is_tablet_undrained(tablet_id)) {
+      return plan_.update.add_undrained_tablet_ids(tablet_id.value);
+    }
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
@@ -236,10 +246,7 @@ class ReconciliationPass {
   /// A replica drops itself only after that, so one dropped replica speaks for all.
   bool can_drain(const pb::TabletRecord& tablet, const TabletView& tablet_view,
                  const ServerList& voters) const {
-    if (std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
-                              &ReplicaView::state)) {
-      return false;
-    }
+    if (has_dropped_replica(tablet_view)) return false;
     const auto may_have_data = [&](const ServerLoad* server) {
       if (!server->is_live) return !is_lost(*server, tablet);
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);

@@ -190,6 +190,10 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
                                        Reply<pb::GetClusterStatusResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
   const ClusterView& view = coordinator_.get_view();
+  if (const auto known = check_status_is_known(catalog, view, coordinator_.get_options());
+      !known && !request.accepts_missing_reports()) {
+    return reply(std::unexpected(known.error()));
+  }
   pb::GetClusterStatusResponse response;
   response.set_cluster_id(catalog.get_cluster_id().value);
   response.set_leader_id(core_.get_server_id().value);
@@ -199,6 +203,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
     pb::GetClusterStatusResponse::Master& master = *response.add_masters();
     *master.mutable_member() = member;
     master.set_is_live(is_master_live(core_, {member.server_id()}));
+    master.set_is_disk_full(is_master_disk_full(core_, {member.server_id()}));
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
   describe_waiting_replicas(catalog, view, response);
@@ -254,7 +259,8 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   }
   RecoveryPlan plan =
       plan_recovery(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options());
-  if (!request.accepts_data_loss() || plan.commands.empty()) return reply(plan.description);
+  if (!request.accepts_data_loss() || plan.abandonment.server_ids().empty())
+    return reply(plan.description);
   for (const auto& [tablet_id, command] : plan.commands)
     coordinator_.get_view().forget_membership(tablet_id);
   pb::CatalogEntry entry;

@@ -61,7 +61,8 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
   gate.register_handler(kSetProbeServersMethod, kLeader, *this, &TableService::set_probe_servers);
-  gate.register_handler(kLocateTabletsMethod, kLeader, *this, &TableService::locate_tablets);
+  gate.register_handler(kLocateTabletsMethod, kConfirmedLeader, *this,
+                        &TableService::locate_tablets);
   gate.register_handler(kResolveTransactionMethod, kLeader, *this,
                         &TableService::resolve_transaction);
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
@@ -226,12 +227,18 @@ void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
                                   Reply<pb::LocateTabletsResponse> reply) {
   const auto& tablets = replica_.get_catalog().get_tablets();
   pb::LocateTabletsResponse response;
-  for (const uint64_t tablet_id : request.tablet_ids()) {
-    const auto tablet = tablets.find({tablet_id});
-    if (tablet == tablets.end()) continue;
+  const auto add_location = [&](const pb::TabletRecord& tablet) {
     pb::TabletLocation& location = *response.add_tablets();
-    location.set_tablet_id(tablet_id);
-    *location.mutable_replicas() = tablet->second.membership().members();
+    location.set_tablet_id(tablet.tablet_id());
+    *location.mutable_replicas() = tablet.membership().members();
+  };
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    if (const auto tablet = tablets.find({tablet_id}); tablet != tablets.end()) {
+      add_location(tablet->second);
+    }
+  }
+  if (replica_.get_catalog().is_tablet_undrained({request.deleted_home_id()})) {
+    std::ranges::for_each(tablets | std::views::values, add_location);
   }
   reply(response);
 }

@@ -7,15 +7,15 @@
 namespace nyala {
 namespace {
 
-/// Returns the healthy voter with the most advanced log, or null.
+/// Returns the healthy member with the most advanced log, or null.
 const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tablet_view,
-                                 const ServerList& voters) {
+                                 const pb::Membership& membership) {
   const ReplicaView* survivor = nullptr;
-  for (const ServerLoad* voter : voters) {
-    if (!view.is_replica_healthy(tablet_view, voter->server_id)) continue;
-    const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
-    if (survivor == nullptr || std::tie(replica->term, replica->last_index) >
-                                   std::tie(survivor->term, survivor->last_index)) {
+  for (const pb::Member& member : membership.members()) {
+    if (!view.is_replica_healthy(tablet_view, {member.server_id()})) continue;
+    const ReplicaView* replica = tablet_view.find_replica({member.server_id()});
+    if (survivor == nullptr || std::tie(replica->last_term, replica->last_index) >
+                                   std::tie(survivor->last_term, survivor->last_index)) {
       survivor = replica;
     }
   }
@@ -54,19 +54,20 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
       continue;
     }
     entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
-    const ReplicaView* survivor = find_survivor(view, tablet_view, voters);
+    const ReplicaView* survivor = find_survivor(view, tablet_view, tablet.membership());
     if (survivor == nullptr) continue;
     entry.set_survivor_address(load.get_server(survivor->server_id).record->address());
-    for (const ServerLoad* voter : voters) {
-      if (voter->has_failed) lost_ids.insert(voter->server_id.value);
-    }
     pb::TabletRecord& reset = *plan.abandonment.add_tablets();
     reset.set_tablet_id(tablet_id.value);
     reset.mutable_membership()->set_index(survivor->last_index.value);
     PlannedCommand& planned = plan.commands[tablet_id] = {survivor->server_id};
     planned.command.set_tablet_id(tablet_id.value);
-    planned.command.mutable_force_sole_voter()->set_expected_index(
-        survivor->membership_index.value_or(LogIndex{}).value);
+    pb::ForceSoleVoter& command = *planned.command.mutable_force_sole_voter();
+    command.set_expected_index(survivor->membership_index.value_or(LogIndex{}).value);
+    for (const ServerLoad* voter : voters) {
+      if (voter->has_failed) command.add_abandoned_server_ids(voter->server_id.value);
+    }
+    lost_ids.insert_range(command.abandoned_server_ids());
   }
   plan.abandonment.mutable_server_ids()->Add(lost_ids.begin(), lost_ids.end());
   return plan;

@@ -116,6 +116,7 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
     }
     Duration delay{};
     if (++call.attempt_count % addresses_.size() == 0) {
+      if (find_addresses_) add_addresses(find_addresses_());
       delay = std::exchange(call.retry_delay, std::min(call.retry_delay * 2, kMaxRetryDelay));
     }
     EventLoop& loop = environment_.get_loop();

@@ -104,6 +104,14 @@ class MasterClient {
 
   /// Appends the addresses that are not yet known, as after the replacement of a master.
   void add_addresses(const std::vector<Address>& addresses);
+  /// `find_addresses` supplies further addresses whenever every known master has failed a call.
+  void set_address_source(std::function<std::vector<Address>()> find_addresses) {
+    find_addresses_ = std::move(find_addresses);
+  }
+  /// See RpcClient::set_cluster_pin.
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
+    rpc_client_.set_cluster_pin(std::move(pin));
+  }
   const std::vector<Address>& get_addresses() const { return addresses_; }
   /// True if the presumed leader is reached through another master.
   bool is_relayed() const { return rpc_client_.is_relayed(addresses_[leader_index_]); }
@@ -121,6 +129,7 @@ class MasterClient {
   Environment& environment_;
   RpcClient rpc_client_;
   std::vector<Address> addresses_;
+  std::function<std::vector<Address>()> find_addresses_;
   size_t leader_index_ = 0;
   bool is_discovering_ = false;
   uint64_t last_call_id_ = 0;

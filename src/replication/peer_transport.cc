@@ -239,7 +239,8 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
 }
 
 bool PeerTransport::admit_lineage(Peer& peer, uint64_t lineage, std::string_view address) {
-  if (lineage == peer.durable_lineage) return true;
+  // Pings are always judged, because the verdict on an unchanged lineage can change.
+  if (lineage == peer.durable_lineage && address.empty()) return true;
   const LineageVerdict verdict = options_.admit_lineage(peer.server_id, lineage, address);
   if (verdict == LineageVerdict::kOutdated) return false;
   peer.durable_lineage =

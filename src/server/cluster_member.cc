@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRegistrationTimeout = 1500ms;
 constexpr Duration kResignTimeout = 3s;
 
-/// Starts in three steps: it presents its claim to the masters and to its Raft peers, starts the
+/// Starts in three steps: it presents its claim to its Raft peers and the masters, starts the
 /// service once they accept it, and sends heartbeats once the masters have accepted it.
 class ClusterMemberImpl final : public ClusterMember {
  public:
@@ -49,14 +49,13 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
  private:
-  enum class Registration : uint8_t { kPending, kTimedOut, kAccepted };
+  enum class Registration : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
 
   void present_claim() {
     claim_ = core_->make_claim();
-    registration_ = Registration::kPending;
+    registration_ = Registration::kNotSent;
     poll_.emplace(environment_, claim_, core_->list_witness_addresses(),
                   [this] { evaluate_claim(); });
-    send_registration();
   }
 
   void send_registration() {
@@ -109,6 +108,11 @@ class ClusterMemberImpl final : public ClusterMember {
   void evaluate_claim() {
     if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
+    // The peers come first, because a claim that the masters accept outdates the current disk.
+    if (registration_ == Registration::kNotSent) {
+      registration_ = Registration::kPending;
+      return send_registration();
+    }
     if (registration_ == Registration::kAccepted) return start_service();
     if (heartbeater_->get_fence_file().get_durable_fence() == 0) return;
     // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
@@ -135,7 +139,7 @@ class ClusterMemberImpl final : public ClusterMember {
 
   void start_service() {
     poll_.reset();
-    if (const auto saved = core_->get_directory().accept_incarnation(cluster_id_); !saved) {
+    if (const auto saved = core_->accept_incarnation(cluster_id_); !saved) {
       return environment_.abort_process(saved.error());
     }
     service_.start_service(core_->get_rpc_server(), core_->get_host());

@@ -72,6 +72,9 @@ Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& 
       return {};
     }
     case pb::TabletCommand::kForceSoleVoter:
+      for (const uint64_t server_id : command.force_sole_voter().abandoned_server_ids()) {
+        core_.get_witness().refuse_server({server_id});
+      }
       core_.get_host().force_sole_voter(tablet_id, {command.force_sole_voter().expected_index()},
                                         make_completion(tablet_id));
       return {};

@@ -81,6 +81,12 @@ Result<void> ServerCore::open_host() {
   return verifier_->save_refutation();
 }
 
+Result<void> ServerCore::accept_incarnation(ClusterId cluster_id) {
+  RETURN_IF_ERROR(directory_.accept_incarnation(cluster_id));
+  rpc_server_.set_cluster_id(get_cluster_id().value);
+  return {};
+}
+
 Result<void> ServerCore::start_replication(Task on_joined, std::function<void()> on_superseded) {
   on_superseded_ = std::move(on_superseded);
   RETURN_IF_ERROR(verifier_->start_verification(rpc_server_));

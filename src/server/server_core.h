@@ -33,6 +33,8 @@ class ServerCore {
   ClusterId get_cluster_id() const { return {directory_.get_identity().cluster_id()}; }
   DiskVerifier& get_verifier() { return *verifier_; }
 
+  /// Like DataDirectory::accept_incarnation, and also refuses the clients of other clusters.
+  Result<void> accept_incarnation(ClusterId cluster_id);
   /// Starts the host. Its replicas wait unless the disk is known to be current. Blocks.
   /// `on_superseded` runs if a peer then shows that another copy of the disk has taken its place.
   Result<void> start_replication(Task on_joined, std::function<void()> on_superseded);

@@ -45,6 +45,8 @@ class Witness {
 
   /// Implements ReplicaHostOptions::admit_lineage, and tells an outdated peer at `address`.
   LineageVerdict admit_lineage(ServerId server_id, uint64_t lineage, std::string_view address);
+  /// Makes every claim and lineage of `server_id` outdated.
+  void refuse_server(ServerId server_id) { admit_lineage(server_id, UINT64_MAX, {}); }
 
   /// The highest catalog version seen, by which a master detects that its catalog is outdated.
   uint64_t get_catalog_version() const { return catalog_version_; }

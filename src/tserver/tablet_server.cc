@@ -97,7 +97,7 @@ class TabletServer final : public Server, public TabletService {
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_);
     const CommandTarget target{environment_.get_loop(), host, registry_};
-    resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_);
+    resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_, rpc_server);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();

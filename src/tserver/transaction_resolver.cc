@@ -28,12 +28,14 @@ bool is_drained(const StateSummary& summary) {
 
 TransactionResolver::TransactionResolver(Environment& environment, const CommandTarget& target,
                                          TabletServerMetrics& metrics, Address own_address,
-                                         std::vector<Address> master_addresses)
+                                         std::vector<Address> master_addresses,
+                                         const RpcServer& rpc_server)
     : environment_(environment),
       target_(target),
       metrics_(metrics),
       own_address_(std::move(own_address)),
-      master_addresses_(std::move(master_addresses)) {}
+      master_addresses_(std::move(master_addresses)),
+      rpc_server_(rpc_server) {}
 
 void TransactionResolver::watch_tablet(TabletId tablet_id) {
   watched_tablets_.try_emplace(tablet_id);
@@ -167,8 +169,8 @@ void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransac
     metrics_.recovered_transactions.Increment();
   }
   if (recovery_ == nullptr) {
-    recovery_ =
-        std::make_unique<TransactionRecovery>(environment_, master_addresses_, own_address_);
+    recovery_ = std::make_unique<TransactionRecovery>(
+        environment_, master_addresses_, ClusterId{rpc_server_.get_cluster_id()}, own_address_);
   }
   recovery_->recover_transaction({.id = transaction.id,
                                   .attempt_time = transaction.attempt_time,

@@ -16,7 +16,7 @@ class TransactionResolver {
  public:
   TransactionResolver(Environment& environment, const CommandTarget& target,
                       TabletServerMetrics& metrics, Address own_address,
-                      std::vector<Address> master_addresses);
+                      std::vector<Address> master_addresses, const RpcServer& rpc_server);
 
   /// See TabletOwner::handle_unresolved_state.
   void watch_tablet(TabletId tablet_id);
@@ -57,6 +57,7 @@ class TransactionResolver {
   TabletServerMetrics& metrics_;
   const Address own_address_;
   const std::vector<Address> master_addresses_;
+  const RpcServer& rpc_server_;
 
   std::map<TabletId, WatchedTablet> watched_tablets_;
   bool is_timer_running_ = false;

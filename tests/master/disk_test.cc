@@ -1,76 +1,10 @@
 // Servers that return with an empty, old, damaged or foreign disk.
 #include <algorithm>
 
-#include "master_fixture.h"
+#include "disk_fixture.h"
 
 namespace nyala {
 namespace {
-
-class DiskTest : public MasterTest {
- protected:
-  void start_with_rows(size_t master_count) {
-    // So that only the replacement of an identity can start a repair.
-    options_.master.repair_grace_period = 1h;
-    start_cluster(master_count, 3);
-    table_ = create_table("events", 4);
-    add_rows();
-  }
-
-  void add_rows() {
-    check_ok(insert_rows(table_, row_count_, 100));
-    row_count_ += 100;
-  }
-
-  void kill_masters() {
-    for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
-  }
-
-  uint64_t get_master_id(const SimulatedNode& node) {
-    for (const auto& master : get_status().masters()) {
-      if (master.member().address() == node.get_address()) return master.member().server_id();
-    }
-    return 0;
-  }
-
-  /// Checks that the server has a new identity and can stand in for another.
-  void expect_rebuilt(SimulatedNode& node, uint64_t old_id) {
-    ASSERT_TRUE(wait_until_healthy());
-    EXPECT_NE(get_server_status(node).server_id(), old_id);
-    EXPECT_EQ(get_status().servers_size(), 3);
-    get_tserver(&node == &get_tserver(0) ? 1 : 0).get_machine().kill_process();
-    add_rows();
-    EXPECT_EQ(count_rows(table_), row_count_);
-  }
-
-  /// Leaves 100 rows on server 0 alone, which is down, and starts server 2 without them and server
-  /// 1 with an image from just before them.
-  void restore_recent_image(bool reboots) {
-    get_tserver(2).get_machine().kill_process();
-    add_rows();
-    SimulatedNode& node = get_tserver(1);
-    const auto image = node.get_machine().save_disk();
-    add_rows();
-    get_tserver(0).get_machine().kill_process();
-    reboots ? node.get_machine().cut_power() : node.get_machine().kill_process();
-    restart_with_disk(node, image);
-    check_ok(get_tserver(2).start_server());
-  }
-
-  void reboot_machine(SimulatedNode& node) {
-    node.get_machine().cut_power();
-    check_ok(node.start_server());
-  }
-
-  size_t trust_disk(const SimulatedNode& node) {
-    if (!operator_environment_)
-      operator_environment_ = &cluster_->create_client_environment("admin");
-    return SimulatedCluster::trust_disk(*operator_environment_, node);
-  }
-
-  Environment* operator_environment_ = nullptr;
-  TableHandle table_;
-  int64_t row_count_ = 0;
-};
 
 TEST_F(DiskTest, an_honest_restart_keeps_the_identity) {
   start_with_rows(1);
@@ -621,7 +555,9 @@ TEST_F(DiskTest, a_server_refuses_the_masters_of_another_cluster) {
   start_with_rows(1);
   restart_with_disk(get_master(0), nullptr);
   run_for(60s);
-  EXPECT_EQ(get_status().servers_size(), 0);
+  MasterClient new_client(cluster_->create_client_environment("new"),
+                          cluster_->get_master_addresses());
+  EXPECT_EQ(check_ok(new_client.run_call(kGetClusterStatusMethod, {}, 5s)).servers_size(), 0);
   EXPECT_EQ(count_rows(table_), row_count_);
   get_tserver(0).get_machine().kill_process();
   check_ok(get_tserver(0).start_server());

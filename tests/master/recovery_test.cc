@@ -1,10 +1,10 @@
 // The operator's recovery from the permanent loss of a majority.
-#include "master_fixture.h"
+#include "disk_fixture.h"
 
 namespace nyala {
 namespace {
 
-class RecoveryTest : public MasterTest {
+class RecoveryTest : public DiskTest {
  protected:
   pb::RecoverTabletsResponse recover_tablets(bool accepts_data_loss) {
     pb::RecoverTabletsRequest request;
@@ -52,6 +52,75 @@ TEST_F(RecoveryTest, restarts_tablets_from_a_survivor_and_fences_the_lost_server
   EXPECT_NE(get_server_status(get_tserver(1)).server_id(), lost_id);
   get_tserver(0).get_machine().kill_process();
   EXPECT_EQ(count_rows(table), 100);
+}
+
+TEST_F(RecoveryTest, prefers_a_later_term_to_a_longer_log) {
+  start_cluster(1, 5);
+  table_ = create_replicated_table("events", 5);
+  add_rows();
+  std::vector<SimulatedNode*> followers;
+  SimulatedNode* old_leader = nullptr;
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    (get_server_status(node).leader_count() > 0 ? old_leader : followers.emplace_back()) = &node;
+  }
+  ASSERT_NE(old_leader, nullptr);
+  for (SimulatedNode* node : followers) node->get_machine().set_paused(true);
+  {
+    Client writer(cluster_->create_client_environment("writer"),
+                  {.master_addresses = cluster_->get_master_addresses()});
+    std::vector<std::unique_ptr<WriteSession>> sessions;
+    for (int64_t key = -30; key < 0; ++key, run_for(5ms)) {
+      WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+      batch.rows.columns[0].append_int64(key);
+      sessions.push_back(writer.create_session());
+      ASSERT_TRUE(sessions.back()->submit_write(table_, {&batch, 1}, {}, [](const auto&) {}));
+    }
+  }
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (SimulatedNode* node : followers) check_ok(node->start_server());
+  add_rows();
+  run_for(1s);
+  followers.pop_back();
+  for (SimulatedNode* node : followers) node->get_machine().kill_process();
+  run_for(2s);
+  check_ok(old_leader->start_server());
+  run_for(options_.master.repair_grace_period + 5s);
+  EXPECT_NE(recover_tablets(true).tablets(0).survivor_address(), old_leader->get_address());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(RecoveryTest, restarts_a_tablet_from_a_learner) {
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  add_rows();
+  const SimulatedNode& learner = cluster_->add_tserver();
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+  while (check_ok(get_table("events")).tablets(0).replicas_size() < 2) run_for(1ms);
+  // No master can order the promotion.
+  kill_masters();
+  run_for(10s);
+  get_tserver(0).get_machine().cut_power();
+  check_ok(get_master(0).start_server());
+  run_for(options_.master.repair_grace_period + 10s);
+  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), learner.get_address());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(RecoveryTest, the_survivor_refuses_the_lost_servers_while_the_masters_are_down) {
+  start_cluster(1, 3);
+  table_ = create_table("events", 6);
+  add_rows();
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().kill_process();
+  run_for(options_.master.repair_grace_period + 5s);
+  ASSERT_EQ(recover_tablets(true).tablets_size(), 6);
+  run_for(5s);
+  kill_masters();
+  for (const size_t index : {0, 1}) check_ok(get_tserver(index).start_server());
+  run_for(20s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 0);
+  }
 }
 
 TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {

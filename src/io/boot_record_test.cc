@@ -1,0 +1,50 @@
+#include "io/boot_record.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+
+#include "common/check.h"
+
+namespace nyala {
+namespace {
+
+namespace fs = std::filesystem;
+
+class BootRecordTest : public testing::Test {
+ protected:
+  BootRecordTest() { NYALA_CHECK(mkdtemp(root_.data()) != nullptr); }
+  ~BootRecordTest() override { fs::remove_all(root_); }
+
+  std::shared_ptr<BootRecord> map_record(const std::string& directory_name, ServerId server_id) {
+    fs::create_directory(root_ + directory_name);
+    return check_ok(map_boot_record(root_ + "/runtime", root_ + directory_name, server_id));
+  }
+
+  std::string root_ = fs::temp_directory_path() / "nyala-boot-record-XXXXXX";
+};
+
+TEST_F(BootRecordTest, keeps_the_record_of_a_directory_that_another_server_cannot_see) {
+  map_record("/master", {1})->wal_position = 7;
+  fs::remove(root_ + "/master");
+  map_record("/tserver", {2});
+  EXPECT_EQ(map_record("/master", {1})->wal_position, 7);
+}
+
+TEST_F(BootRecordTest, does_not_apply_to_a_copy_in_another_directory) {
+  map_record("/original", {1})->wal_position = 7;
+  EXPECT_EQ(map_record("/copy", {1})->wal_position, 0);
+}
+
+TEST_F(BootRecordTest, removes_the_records_of_earlier_boots) {
+  map_record("/master", {1});
+  const std::string path = root_ + "/runtime/boot-record-v2-earlier-0000000000000001";
+  std::ofstream(path) << "contents";
+  map_record("/master", {1});
+  EXPECT_FALSE(fs::exists(path));
+}
+
+}  // namespace
+}  // namespace nyala
