@@ -133,6 +133,15 @@ def test_returning_gives_the_stored_zero_of_a_key(session, type_name):
     assert returned == fetch_rows(session, "SELECT t::text FROM t") == [("(0,-0)",)]
 
 
+def test_time_whose_text_cannot_be_read_is_refused(session):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY, opens_at timetz)")
+    value = "timetz '01:00+00' AT TIME ZONE interval '{} hours'"
+    session.execute(f"INSERT INTO t VALUES (1, {value.format(15)})")
+    assert try_statement(session, f"INSERT INTO t VALUES (2, {value.format(16)})") == "22009"
+    assert try_statement(session, f"UPDATE t SET opens_at = {value.format(-16)}") == "22009"
+    assert fetch_rows(session, "SELECT opens_at::text FROM t") == [("16:00:00+15",)]
+
+
 def test_error_shows_a_key_only_to_a_role_that_can_read_it(session, schema_name):
     role_name = f"role_{schema_name}"
     session.execute(

@@ -7,6 +7,8 @@
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
@@ -24,8 +26,8 @@ constexpr auto kTabletReadyTimeout = 5s;
 Transaction* cluster_transaction = nullptr;
 
 /// Returns the operations and checks of `buffer` in the order in which the tablets execute them.
-std::vector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
-  std::vector<const WriteChunk*> chunks;
+SpillVector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
+  SpillVector<const WriteChunk*> chunks;
   for (const std::span<const WriteChunk> list : {buffer.get_checks(), buffer.get_chunks()}) {
     for (const WriteChunk& chunk : list) {
       // The tablets that the commit removes still verify what the transaction was told of them.
@@ -34,7 +36,7 @@ std::vector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
   }
   // Version checks come first, because the transaction's own writes change the versions.
   std::ranges::stable_sort(chunks, {}, [](const WriteChunk* chunk) {
-    return std::tuple(!chunk->spec.unchanged_since, chunk->role != ChunkRole::kLockCheck,
+    return std::tuple(!chunk->is_version_check, chunk->role != ChunkRole::kLockCheck,
                       chunk->first_operation);
   });
   return chunks;
@@ -51,19 +53,40 @@ const TableHandle& get_target_table(const WriteBuffer& buffer, const WriteChunk&
   return table;
 }
 
-/// Adds to `tables` those that it lacks.
-Result<void> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
+/// Returns `batch` without the rows of dropped ranges, or nothing if it has none or inserts rows.
+std::optional<WriteBatch> remove_dropped_rows(const TableHandle& table, const WriteBatch& batch) {
+  const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
+  if (batch.spec.kind <= OperationKind::kUpsert || !newest->partition_schema.range_key_index)
+    return std::nullopt;
+  const std::vector<uint32_t> rows = find_rows_in_ranges(
+      view_ranges(*newest), *newest->partition_schema.range_key_index, batch.rows);
+  if (rows.size() == batch.rows.row_count) return std::nullopt;
+  return WriteBatch{batch.spec, select_rows(batch.rows, rows)};
+}
+
+/// Adds to `tables` those that it lacks. Returns false if a row that must exist was dropped with
+/// its range.
+Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
                         std::map<Oid, TableHandle>& tables) {
   for (const WriteChunk* chunk : chunks) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const TableHandle& table = get_target_table(buffer, *chunk, tables);
-    const Result<void> result = get_backend_client().add_writes(
-        *cluster_transaction, table, *buffer.load_batch(*chunk), chunk->options.allowed_outcomes);
+    const OutcomeSet outcomes = chunk->options.allowed_outcomes;
+    const auto add_batch = [&](const WriteBatch& batch) {
+      return get_backend_client().add_writes(*cluster_transaction, table, batch, outcomes);
+    };
+    Result<void> result = add_batch(*buffer.load_batch(*chunk));
+    if (!result && result.error().code == ErrorCode::kNotFound) {
+      if (const auto remainder = remove_dropped_rows(table, *buffer.load_batch(*chunk))) {
+        if (!outcomes.has_outcome(RowOutcome::kNotFound)) return false;
+        result = add_batch(*remainder);
+      }
+    }
     if (result) continue;
     if (result.error().code == ErrorCode::kSchemaMismatch) return std::unexpected(result.error());
     throw_submission_error(chunk->relation_id, *table, result.error());
   }
-  return {};
+  return true;
 }
 
 bool is_outdated_route(const Result<CommitResult>& result) {
@@ -83,7 +106,7 @@ CommitResult get_commit_result(Result<CommitResult> result) {
 }
 
 /// Follows the tables to new tablets, where the checks apply just as well. DDL is sent only once.
-/// Returns nothing if the writes may stem from truncated rows.
+/// Returns nothing if the writes may stem from truncated or dropped rows.
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         bool reserves_rejected_keys) {
@@ -94,11 +117,11 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
   }
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<void> added = add_chunks(buffer, chunks, ddl.write_targets);
-    if (added && has_read_truncated_rows(ddl.write_targets)) return std::nullopt;
+    const Result<bool> added = add_chunks(buffer, chunks, ddl.write_targets);
+    if (added && (!*added || has_read_truncated_rows(ddl.write_targets))) return std::nullopt;
     // The masters refuse DDL that lacks an earlier entry.
     const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
-    Result<CommitResult> result = added.and_then([&] {
+    Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
           *cluster_transaction, {.timeout = get_commit_timeout(),
                                  .reserves_rejected_keys = reserves_rejected_keys,
@@ -140,7 +163,7 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
     cluster_transaction = get_backend_client().create_transaction().release();
   }
   absl::Cleanup clear_after_error = [] { cluster_transaction->clear_writes(); };
-  const std::vector<const WriteChunk*> chunks = order_chunks(buffer);
+  const SpillVector<const WriteChunk*> chunks = order_chunks(buffer);
   const std::optional<CommitResult> result =
       send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
   if (!result) return std::nullopt;

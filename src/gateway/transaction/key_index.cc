@@ -1,7 +1,5 @@
 #include "gateway/transaction/key_index.h"
 
-#include <sys/mman.h>
-
 #include <bit>
 #include <new>
 #include <random>
@@ -41,19 +39,12 @@ KeyIndex::Slot& KeyIndex::find_slot(std::span<Slot> slots, const Slot& hash) {
 }
 
 void KeyIndex::free_slots(std::span<Slot> slots) {
-  if (slots.size_bytes() > kMaxHeapBytes) {
-    munmap(slots.data(), slots.size_bytes());
-  } else {
-    std::free(slots.data());
-  }
+  free_spillable_memory(slots.data(), slots.size_bytes(), kMaxHeapBytes);
 }
 
 void KeyIndex::grow_table() {
   const size_t slot_count = slots_.empty() ? kInitialSlotCount : slots_.size() * 2;
-  const size_t size_bytes = slot_count * sizeof(Slot);
-  void* memory =
-      size_bytes > kMaxHeapBytes ? SpillFile().map_zeros(size_bytes) : std::calloc(1, size_bytes);
-  if (memory == nullptr) throw std::bad_alloc();
+  void* memory = allocate_spillable_memory(slot_count * sizeof(Slot), kMaxHeapBytes);
   const std::span slots(static_cast<Slot*>(memory), slot_count);
   for (const Slot& slot : slots_) {
     if (slot.low != 0) find_slot(slots, slot) = slot;

@@ -263,8 +263,8 @@ void apply_buffered_operation(const Schema& schema, OperationIndex operation, Pe
   if (chunk.options.is_lock_only) return;
   // Without nyala.atomic_commit, the commit does not require the predicted outcome.
   const bool is_required = !chunk.options.allowed_outcomes.has_outcome(RowOutcome::kSkipped);
-  const bool is_insert = chunk.spec.kind == OperationKind::kInsert;
-  const bool is_required_delete = is_required && chunk.spec.kind == OperationKind::kDelete;
+  const bool is_insert = chunk.kind == OperationKind::kInsert;
+  const bool is_required_delete = is_required && chunk.kind == OperationKind::kDelete;
   // If another client's write keeps these from applying, the commit fails. Until then they do
   // apply.
   if (is_insert || is_required_delete) pending.row.reset();

@@ -62,8 +62,9 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
 
 void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan) {
   ScanPlan stored_plan{.keys = plan.keys, .filter = plan.filter};
-  // The tablets do not have the columns that this transaction added.
-  if (!validate_scan_plan(stored_plan, table->schema)) {
+  // The tablets do not have the columns that this transaction added, and a filter on copies of a
+  // row may pass only some of them.
+  if (plan.copy_count > 1 || !validate_scan_plan(stored_plan, table->schema)) {
     stored_plan = {.keys = key_selection_.keys};
   }
   stored_columns_ = table->schema.key_columns;

@@ -102,7 +102,7 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
 
 bool are_row_locks_checked() { return !IsolationUsesXactSnapshot() && is_atomic_commit_enabled(); }
 
-OperationIndex RowLocks::add_read(std::vector<Read>& reads, Read read) {
+OperationIndex RowLocks::add_read(SpillVector<Read>& reads, Read read) {
   const auto first_later = std::ranges::upper_bound(reads, read.timestamp, {}, &Read::timestamp);
   const OperationIndex covered_count =
       first_later == reads.begin() ? 0 : first_later[-1].operation_count;
@@ -124,15 +124,14 @@ void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp)
     const WriteChunk& chunk = buffer_.find_chunk(operation);
     operation = chunk.first_operation + chunk.row_count;
     // An insert commits only if the row is absent, or an earlier operation has deleted it.
-    if (!chunk.options.has_stored_table || chunk.spec.kind == OperationKind::kInsert) continue;
+    if (!chunk.options.has_stored_table || chunk.kind == OperationKind::kInsert) continue;
     LockGroup& group = groups[chunk.relation_id];
     if (group.chunk != nullptr && (group.chunk->subtransaction_id != chunk.subtransaction_id ||
                                    group.size_bytes >= kMaxGroupBytes)) {
       append_lock_checks(buffer_, std::exchange(group, {}), timestamp);
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
-    const bool may_insert =
-        chunk.spec.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
+    const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
     const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
     for (size_t row = 0; row < chunk.row_count; ++row) {
       if (!buffer_.is_first_operation_of_row(chunk.first_operation + row)) continue;
@@ -161,7 +160,7 @@ void RowLocks::protect_unchecked_reads() {
 
 void RowLocks::discard_subtransaction(SubTransactionId subtransaction_id) {
   const OperationIndex operation_count = buffer_.get_operation_count();
-  for (std::vector<Read>* reads : {&protected_reads_, &unchecked_reads_}) {
+  for (SpillVector<Read>* reads : {&protected_reads_, &unchecked_reads_}) {
     const auto last = std::ranges::lower_bound(*reads, operation_count, {}, &Read::operation_count);
     if (last == reads->end()) continue;
     last->operation_count = operation_count;

@@ -41,11 +41,11 @@ class RowLocks {
 
   /// Adds `read` to `reads`, in which both fields ascend. Returns the number of operations that a
   /// read at the same or an earlier timestamp had covered.
-  static OperationIndex add_read(std::vector<Read>& reads, Read read);
+  static OperationIndex add_read(SpillVector<Read>& reads, Read read);
 
   WriteBuffer& buffer_;
-  std::vector<Read> protected_reads_;
-  std::vector<Read> unchecked_reads_;
+  SpillVector<Read> protected_reads_;
+  SpillVector<Read> unchecked_reads_;
   /// The least timestamp of each subtransaction.
   std::map<SubTransactionId, Timestamp> checked_reads_;
 };

@@ -59,4 +59,19 @@ void* SpillFile::map_zeros(size_t size_bytes) {
   return address;
 }
 
+void* allocate_spillable_memory(size_t size_bytes, size_t max_heap_bytes) {
+  void* memory =
+      size_bytes > max_heap_bytes ? SpillFile().map_zeros(size_bytes) : std::calloc(1, size_bytes);
+  if (memory == nullptr) throw std::bad_alloc();
+  return memory;
+}
+
+void free_spillable_memory(void* memory, size_t size_bytes, size_t max_heap_bytes) {
+  if (size_bytes > max_heap_bytes) {
+    munmap(memory, size_bytes);
+  } else {
+    std::free(memory);
+  }
+}
+
 }  // namespace nyala

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "gateway/error_bridge.h"
+#include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 
 namespace nyala {
@@ -13,6 +14,29 @@ namespace {
 constexpr size_t kMaxMemoryBytes = 64 << 20;
 /// The last operation of a key whose operations were all rolled back.
 constexpr OperationIndex kNoOperation = UINT64_MAX;
+
+/// Encodes the spec as a run without rows, followed by the columns.
+std::string encode_batch(const WriteBatch& batch) {
+  std::string encoded_spec;
+  OperationEncoder({batch.spec, select_rows(batch.rows, {})}).append_run(encoded_spec, {});
+  std::string encoded;
+  encoded.reserve(encoded_spec.size() + get_size_bytes(batch.rows));
+  ByteWriter writer(encoded);
+  writer.write_string(encoded_spec);
+  write_column_batch(writer, batch.rows);
+  return encoded;
+}
+
+WriteBatch decode_batch(std::string_view encoded) {
+  ByteReader reader(encoded);
+  OperationReader spec_reader;
+  spec_reader.reset_input(reader.read_string());
+  if (!spec_reader.advance_run()) {
+    throw SqlError{.sqlstate = ERRCODE_DATA_CORRUPTED,
+                   .message = "the temporary file for buffered writes is corrupt"};
+  }
+  return {spec_reader.get_spec(), get_or_throw(read_column_batch(reader))};
+}
 
 void check_transaction_size(uint64_t row_count, uint64_t size_bytes) {
   if (!is_atomic_commit_enabled()) return;
@@ -29,25 +53,25 @@ void check_transaction_size(uint64_t row_count, uint64_t size_bytes) {
 }  // namespace
 
 WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
-  WriteChunk chunk{
-      .relation_id = relation_id,
-      .first_operation = get_operation_count(),
-      .row_count = batch.rows.row_count,
-      .key_column_count = batch.rows.columns.size() - batch.spec.get_value_count(),
-      .size_bytes = get_size_bytes(batch.rows) + batch.rows.columns.size() * sizeof(Column),
-      .spec = batch.spec,
-      .subtransaction_id = GetCurrentSubTransactionId()};
+  WriteChunk chunk{.relation_id = relation_id,
+                   .kind = batch.spec.kind,
+                   .is_version_check = static_cast<bool>(batch.spec.unchanged_since),
+                   .key_column_count = static_cast<uint8_t>(batch.rows.columns.size() -
+                                                            batch.spec.get_value_count()),
+                   .first_operation = get_operation_count(),
+                   .row_count = static_cast<uint32_t>(batch.rows.row_count),
+                   .size_bytes = static_cast<uint32_t>(get_size_bytes(batch.rows) +
+                                                       batch.rows.columns.size() * sizeof(Column)),
+                   .subtransaction_id = GetCurrentSubTransactionId()};
   check_transaction_size(row_count_ + chunk.row_count, size_bytes_ + chunk.size_bytes);
   if (memory_bytes_ + chunk.size_bytes <= kMaxMemoryBytes) {
     memory_bytes_ += chunk.size_bytes;
-    chunk.batch = std::make_shared<const WriteBatch>(std::move(batch));
+    chunk.batch_location = next_batch_key_++;
+    memory_batches_[chunk.batch_location] = std::make_shared<const WriteBatch>(std::move(batch));
   } else {
-    std::string encoded;
-    encoded.reserve(chunk.size_bytes);
-    ByteWriter writer(encoded);
-    write_column_batch(writer, batch.rows);
+    const std::string encoded = encode_batch(batch);
     if (!spill_file_) spill_file_.emplace();
-    chunk.spill_offset = spill_file_->append_bytes(encoded);
+    chunk.batch_location = spill_file_->append_bytes(encoded);
     chunk.spill_size_bytes = encoded.size();
   }
   row_count_ += chunk.row_count;
@@ -58,7 +82,9 @@ WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
 void WriteBuffer::release_chunk(const WriteChunk& chunk) {
   row_count_ -= chunk.row_count;
   size_bytes_ -= chunk.size_bytes;
-  if (chunk.batch != nullptr) memory_bytes_ -= chunk.size_bytes;
+  if (chunk.spill_size_bytes != 0) return;
+  memory_bytes_ -= chunk.size_bytes;
+  memory_batches_.erase(chunk.batch_location);
 }
 
 void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions options,
@@ -91,13 +117,12 @@ const WriteChunk& WriteBuffer::find_chunk(OperationIndex operation) const {
 }
 
 std::shared_ptr<const WriteBatch> WriteBuffer::load_batch(const WriteChunk& chunk) {
-  if (chunk.batch != nullptr) return chunk.batch;
-  if (loaded_batch_ == nullptr || loaded_offset_ != chunk.spill_offset) {
-    const std::string encoded = spill_file_->read_bytes(chunk.spill_offset, chunk.spill_size_bytes);
-    ByteReader reader(encoded);
-    loaded_batch_ =
-        std::make_shared<const WriteBatch>(chunk.spec, get_or_throw(read_column_batch(reader)));
-    loaded_offset_ = chunk.spill_offset;
+  if (chunk.spill_size_bytes == 0) return memory_batches_.at(chunk.batch_location);
+  if (loaded_batch_ == nullptr || loaded_offset_ != chunk.batch_location) {
+    const std::string encoded =
+        spill_file_->read_bytes(chunk.batch_location, chunk.spill_size_bytes);
+    loaded_batch_ = std::make_shared<const WriteBatch>(decode_batch(encoded));
+    loaded_offset_ = chunk.batch_location;
   }
   return loaded_batch_;
 }
@@ -198,7 +223,7 @@ bool WriteBuffer::is_first_operation_of_row(OperationIndex operation) {
 void WriteBuffer::discard_relation(Oid relation_id) {
   const SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
   last_discarded_by_ = std::max(last_discarded_by_, subtransaction_id);
-  for (std::vector<WriteChunk>* list : {&chunks_, &checks_}) {
+  for (SpillVector<WriteChunk>* list : {&chunks_, &checks_}) {
     for (WriteChunk& chunk : *list) {
       if (chunk.relation_id == relation_id && !chunk.discarded_by) {
         chunk.discarded_by = subtransaction_id;
@@ -235,7 +260,7 @@ void WriteBuffer::discard_subtransaction(SubTransactionId subtransaction_id) {
   read_checks_.clear_keys();
 
   if (last_discarded_by_ < subtransaction_id) return;
-  for (std::vector<WriteChunk>* list : {&chunks_, &checks_}) {
+  for (SpillVector<WriteChunk>* list : {&chunks_, &checks_}) {
     for (WriteChunk& chunk : *list) {
       if (chunk.discarded_by >= subtransaction_id) chunk.discarded_by = InvalidSubTransactionId;
     }
@@ -256,13 +281,17 @@ void WriteBuffer::clear_writes() {
   stored_tables_.clear();
   last_discarded_by_ = InvalidSubTransactionId;
   row_count_ = size_bytes_ = memory_bytes_ = 0;
+  memory_batches_.clear();
   spill_file_.reset();
   loaded_batch_.reset();
   clear_index();
   row_images_.discard_images(0);
   read_checks_.clear_keys();
   // A pooled connection would otherwise keep the peak memory of its largest transaction.
-  if (has_spilled) malloc_trim(0);
+  if (!has_spilled) return;
+  chunks_.shrink_to_fit();
+  checks_.shrink_to_fit();
+  malloc_trim(0);
 }
 
 }  // namespace nyala

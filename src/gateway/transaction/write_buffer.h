@@ -46,26 +46,28 @@ enum class ChunkRole : uint8_t {
   kLockCheck,
 };
 
-/// One batch of operations or checks on one relation.
+/// One batch of operations or checks on one relation. A transaction can have one for each row.
 struct WriteChunk {
   Oid relation_id = InvalidOid;
   ChunkRole role = ChunkRole::kOperation;
+  /// These two repeat the batch's WriteSpec, which may be in the spill file.
+  OperationKind kind{};
+  bool is_version_check = false;
+  uint8_t key_column_count = 0;
   ChunkOptions options;
   /// Checks are not numbered. They precede the operation with this index.
   OperationIndex first_operation = 0;
-  size_t row_count = 0;
-  size_t key_column_count = 0;
-  size_t size_bytes = 0;
-  WriteSpec spec;
+  uint32_t row_count = 0;
+  uint32_t size_bytes = 0;
   /// Both increase along the buffer, the subtransaction in the sense that a rollback is a suffix.
   CommandId command_id = FirstCommandId;
   SubTransactionId subtransaction_id = InvalidSubTransactionId;
   /// The subtransaction that dropped or truncated the relation afterwards, if one did.
   SubTransactionId discarded_by = InvalidSubTransactionId;
-  /// Null if the rows are in the spill file.
-  std::shared_ptr<const WriteBatch> batch;
-  uint64_t spill_offset = 0;
-  size_t spill_size_bytes = 0;
+  /// Zero if the batch is in memory.
+  uint32_t spill_size_bytes = 0;
+  /// The batch's offset in the spill file, or its key among the batches in memory.
+  uint64_t batch_location = 0;
 };
 
 /// Holds 64 MB of rows in memory and the rest in a file. Methods require C++ mode, except that
@@ -128,16 +130,18 @@ class WriteBuffer {
   void remove_from_index(const WriteChunk& chunk);
   void clear_index();
 
-  std::vector<WriteChunk> chunks_;
-  std::vector<WriteChunk> checks_;
+  SpillVector<WriteChunk> chunks_;
+  SpillVector<WriteChunk> checks_;
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
-  absl::flat_hash_map<Oid, std::vector<size_t>> relation_chunks_;
+  absl::flat_hash_map<Oid, SpillVector<size_t>> relation_chunks_;
   absl::flat_hash_map<Oid, TableHandle> stored_tables_;
   /// At least the greatest discarded_by.
   SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
   uint64_t row_count_ = 0;
   uint64_t size_bytes_ = 0;
   size_t memory_bytes_ = 0;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<const WriteBatch>> memory_batches_;
+  uint64_t next_batch_key_ = 0;
   std::optional<SpillFile> spill_file_;
   /// The last batch that was read from the spill file.
   std::shared_ptr<const WriteBatch> loaded_batch_;
@@ -145,7 +149,9 @@ class WriteBuffer {
 
   size_t indexed_chunk_count_ = 0;
   KeyIndex last_operations_;
-  absl::flat_hash_map<OperationIndex, OperationIndex> previous_operations_;
+  absl::flat_hash_map<OperationIndex, OperationIndex, absl::Hash<OperationIndex>, std::equal_to<>,
+                      SpillAllocator<std::pair<const OperationIndex, OperationIndex>>>
+      previous_operations_;
   RowImages row_images_;
   KeyIndex read_checks_;
 };

@@ -4,11 +4,13 @@
 #include <numeric>
 
 #include "common/row_program.h"
+#include "gateway/backend_client.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/pending_rows.h"
+#include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/write_errors.h"
 
 namespace nyala {
@@ -58,25 +60,16 @@ bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
   return get_applied_outcomes(batch.spec.kind).has_all(find_possible_outcomes(schema, reader));
 }
 
-std::vector<uint32_t> find_rows_in_ranges(const auto& ranges, uint32_t key_index,
-                                          const ColumnBatch& rows) {
-  const Column& column = rows.columns[key_index];
-  std::vector<uint32_t> found_rows;
-  std::string value;
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    value.clear();
-    append_key_column(value, column.get_value(row));
-    const auto next = std::ranges::upper_bound(ranges, value, {}, &KeyRange::lower);
-    if (next != ranges.begin() && next[-1].contains_key(value)) found_rows.push_back(row);
-  }
-  return found_rows;
-}
-
-auto view_ranges(const Table& table) {
-  return std::span(table.tablets.data(),
-                   table.tablets.size() / table.partition_schema.bucket_count) |
-         std::views::transform(
-             [](const TabletRoute& tablet) -> auto& { return tablet.partition.range; });
+/// Returns a version of `table` that has every range of the keys of `rows`. The tablets confirm it,
+/// so the masters are needed only if the table has changed.
+TableHandle confirm_ranges(const TableHandle& table, const ColumnBatch& rows) {
+  const Schema& schema = table->schema;
+  std::vector<std::string> keys = encode_keys(rows, schema.key_columns.size());
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  ScanPlan plan{.keys = std::move(keys), .limit = 1};
+  get_or_throw(get_backend_client().collect_rows(table, std::move(plan), {}));
+  return get_backend_client().get_async_client().get_newest_table(table);
 }
 
 }  // namespace
@@ -174,10 +167,14 @@ void StatementWrites::check_range_partitions(WriteBatch& batch) {
                : find_rows_in_ranges(view_ranges(*stored), *key_index, rows);
   };
   if (find_rows().size() == rows.row_count) return;
-  if (stored != nullptr) stored = get_or_throw(fetch_table(stored->id, get_commit_timeout()));
+  const bool may_insert = batch.spec.kind <= OperationKind::kUpsert;
+  if (stored != nullptr) {
+    stored = may_insert ? get_or_throw(fetch_table(stored->id, get_commit_timeout()))
+                        : confirm_ranges(stored, rows);
+  }
   if (table_ != nullptr) table_ = stored;
   const std::vector<uint32_t> found_rows = find_rows();
-  if (found_rows.size() < rows.row_count && batch.spec.kind <= OperationKind::kUpsert) {
+  if (found_rows.size() < rows.row_count && may_insert) {
     throw make_missing_range_error(relation_);
   }
   batch.rows = select_rows(rows, found_rows);
