@@ -94,7 +94,7 @@ void apply_entry(const pb::DdlEntry& entry) {
   RestoredLockReleaser releaser;
   for (const pb::DdlEntry& restored_entry : std::views::drop(entry.restored_entries(), 1)) {
     apply_definitions(restored_entry);
-    releaser.release_locks_periodically();
+    releaser.release_locks();
   }
   mark_entry_applied(entry);
 }

@@ -7,12 +7,6 @@
 #include "gateway/error_bridge.h"
 
 namespace nyala {
-namespace {
-
-/// Listing the locks reads the whole lock table.
-constexpr size_t kEntriesPerRelease = 64;
-
-}  // namespace
 
 std::vector<LockInstanceData> list_object_locks() {
   LockData* data = pg_call([] { return GetLockStatusData(); });
@@ -28,8 +22,7 @@ std::vector<LockInstanceData> list_object_locks() {
 
 RestoredLockReleaser::RestoredLockReleaser() : initial_locks_(list_object_locks()) {}
 
-void RestoredLockReleaser::release_locks_periodically() {
-  if (++entry_count_ % kEntriesPerRelease != 0) return;
+void RestoredLockReleaser::release_locks() {
   for (const LockInstanceData& lock : list_object_locks()) {
     const auto has_same_tag = [&](const LockInstanceData& other) {
       return std::memcmp(&lock.locktag, &other.locktag, sizeof(LOCKTAG)) == 0;

@@ -1,7 +1,6 @@
 // Bounds the locks of the transaction that applies a restored DDL log. Requires C++ mode.
 #pragma once
 
-#include <cstddef>
 #include <vector>
 
 #include "gateway/postgres.h"
@@ -22,11 +21,10 @@ class RestoredLockReleaser {
  public:
   RestoredLockReleaser();
   /// Call it after each entry, outside any subtransaction.
-  void release_locks_periodically();
+  void release_locks();
 
  private:
   const std::vector<LockInstanceData> initial_locks_;
-  size_t entry_count_ = 0;
 };
 
 }  // namespace nyala
