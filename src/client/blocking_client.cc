@@ -92,7 +92,7 @@ class BlockingClient::Impl {
       // Without the thread, the lease is renewed only during calls. It may then expire, which
       // gives kSnapshotTooOld.
       if (!environment) {
-        return std::make_unique<client_internal::RenewedLease>(get_context(), std::move(lease));
+        return client_internal::start_renewal(get_context(), std::move(lease));
       }
       ClientOptions thread_options = options_.client;
       thread_options.get_gateway_generation = nullptr;

@@ -81,9 +81,8 @@ struct Context {
         servers(environment, scheduler, clock, options.avoidance_table),
         router(scheduler, servers, master),
         writes(*this),
-        start_lease([this](LeaseDescription lease) {
-          return std::make_unique<RenewedLease>(*this, std::move(lease));
-        }),
+        start_lease(
+            [this](LeaseDescription lease) { return start_renewal(*this, std::move(lease)); }),
         operations(environment.get_loop()) {
     servers.set_generation_source(options.get_gateway_generation);
     const auto pin = options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>();

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "client/context.h"
+#include "client/renewed_reservation.h"
 #include "common/lease_limits.h"
 
 namespace nyala::client_internal {
@@ -203,6 +204,11 @@ void RenewedLease::renew_lease() {
 void RenewedLease::schedule_renewal() {
   renewal_timer_.start_timer(std::max(get_renewal_interval(context_), granted_duration_ / 4),
                              [this] { renew_lease(); });
+}
+
+std::unique_ptr<SnapshotLease> start_renewal(Context& context, LeaseDescription lease) {
+  if (lease.reservation) return std::make_unique<RenewedReservation>(context, std::move(lease));
+  return std::make_unique<RenewedLease>(context, std::move(lease));
 }
 
 OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Timestamp timestamp,

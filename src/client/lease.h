@@ -8,8 +8,15 @@
 
 #include "client/fan_out.h"
 #include "client/scan.h"
+#include "common/transaction_id.h"
 
 namespace nyala::client_internal {
+
+/// The keys that attempt `id` has reserved, and how long to keep them.
+struct KeyReservation {
+  TransactionId id;
+  Duration duration{};
+};
 
 /// Refers to no client, so it can be passed to another thread.
 struct LeaseDescription {
@@ -24,6 +31,8 @@ struct LeaseDescription {
   bool is_requested = false;
   /// Set when a tablet has refused the lease because it has too many. Shared between threads.
   std::shared_ptr<std::atomic<bool>> is_refused = std::make_shared<std::atomic<bool>>();
+  /// If set, the lease keeps this instead of a snapshot.
+  std::optional<KeyReservation> reservation;
 };
 
 /// Implements SnapshotLease::find_limit_error for LeaseDescription::is_refused.
@@ -86,6 +95,9 @@ class RenewedLease : public SnapshotLease {
   Timer renewal_timer_;
   std::unique_ptr<LeaseRequest> request_;
 };
+
+/// Renews `lease` on the context's loop for as long as the result exists.
+std::unique_ptr<SnapshotLease> start_renewal(Context& context, LeaseDescription lease);
 
 /// Client::acquire_lease.
 OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Timestamp timestamp,

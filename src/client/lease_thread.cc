@@ -55,7 +55,7 @@ std::unique_ptr<SnapshotLease> LeaseThread::start_lease(LeaseDescription lease) 
   auto handle = std::make_unique<Handle>(*this, lease);
   environment_->get_loop().post_task([this, lease = std::move(lease)]() mutable {
     const uint64_t lease_id = lease.lease_id;
-    leases_[lease_id] = std::make_unique<RenewedLease>(*context_, std::move(lease));
+    leases_[lease_id] = start_renewal(*context_, std::move(lease));
   });
   return handle;
 }

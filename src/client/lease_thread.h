@@ -28,7 +28,7 @@ class LeaseThread {
   std::shared_ptr<Environment> environment_;
   /// These three belong to the background thread.
   std::unique_ptr<Context> context_;
-  std::map<uint64_t, std::unique_ptr<RenewedLease>> leases_;
+  std::map<uint64_t, std::unique_ptr<SnapshotLease>> leases_;
   bool is_stopping_ = false;
   std::thread thread_;
 };

@@ -42,9 +42,11 @@ struct CommitOptions {
   /// Fills CommitResult::outcomes, which costs memory for each row.
   bool reports_row_outcomes = false;
   /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next
-  /// commit, for at most a second. Other writers of those keys then wait, so that a
+  /// commit, for 0.7 s. Other writers of those keys then wait, so that a
   /// read-modify-write of a contended row succeeds at its next attempt.
   bool reserves_rejected_keys = false;
+  /// If this is longer, the client renews that reservation for so long while it runs.
+  Duration reservation_duration{};
   /// For a transaction with DDL. Its votes lock all keys of their tablets.
   CatalogDecider decide_in_catalog;
   /// For a gateway: the last commit with DDL under whose catalog the writes are valid. A tablet

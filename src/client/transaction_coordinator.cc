@@ -69,7 +69,22 @@ void TransactionCoordinator::clear_writes() {
   release_coordinator();
 }
 
+void TransactionCoordinator::renew_reservations() {
+  const Duration duration = call_->options.reservation_duration;
+  if (duration <= kCoordinatorTimeout) return;
+  std::vector<TabletId> tablet_ids(
+      std::from_range, reserving_tablets_.tablets | std::views::transform(&RemoteTablet::id));
+  std::ranges::sort(tablet_ids);
+  reservation_renewal_ = context_.start_lease(
+      {.tables = buffer_.list_tables(),
+       .tablets = std::move(tablet_ids),
+       .lease_id = context_.environment.get_random().draw_uint64(),
+       .delay = kPingInterval,
+       .reservation = KeyReservation{{id_.coordinator_id, reserving_sequence_}, duration}});
+}
+
 void TransactionCoordinator::release_reservations() {
+  reservation_renewal_.reset();
   if (reserving_tablets_.tablets.empty()) return;
   TransactionHeader header = make_header(TransactionStep::kRelease);
   header.id.sequence = reserving_sequence_;
@@ -547,6 +562,7 @@ void TransactionCoordinator::fail_call(Result<CommitResult> failure) {
       release_reservations();
       reserving_tablets_ = buffer_.make_tablet_set();
       reserving_sequence_ = id_.sequence - 1;
+      renew_reservations();
     }
     finish_call(std::move(call_->failure));
   });

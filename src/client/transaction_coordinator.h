@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/lease.h"
 #include "client/step_fan_out.h"
 #include "client/timestamp_closure.h"
 #include "client/transaction_buffer.h"
@@ -95,6 +96,7 @@ class TransactionCoordinator final : public Transaction {
   void retry_attempt(bool reserves_keys);
   void send_abort(bool reserves_keys, bool keeps_staged_chunks, Callback<void> on_done);
   void fail_call(Result<CommitResult> failure);
+  void renew_reservations();
   void release_reservations();
   void release_coordinator();
 
@@ -115,6 +117,7 @@ class TransactionCoordinator final : public Transaction {
   /// The tablets that reserve keys after a rejected commit, and that commit's last attempt.
   TabletSet reserving_tablets_;
   uint64_t reserving_sequence_ = 0;
+  std::unique_ptr<SnapshotLease> reservation_renewal_;
   /// The first reply that refused the current attempt.
   std::optional<std::pair<uint32_t, TransactionReply>> refusal_;
 

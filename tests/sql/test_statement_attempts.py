@@ -86,6 +86,18 @@ def test_copy_of_a_write_is_retried(writer, open_session, query):
     assert fetch_rows(writer, "TABLE t") == [(1, 3)]
 
 
+def test_hot_row_does_not_starve_a_slow_statement(writer, open_session):
+    other_session = open_session()
+    increment_count = 0
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(try_statement, writer, f"{INCREMENT} RETURNING id, pg_sleep(1.5)")
+        while not result.done():
+            increment_count += other_session.execute(INCREMENT).rowcount
+            time.sleep(0.05)
+    assert result.result() == [(1, "")]
+    assert fetch_rows(writer, "TABLE t") == [(1, increment_count + 2)]
+
+
 def read_pipeline_statuses(connection):
     """Sends Sync, and returns the status of each result that precedes its reply."""
 

@@ -21,6 +21,10 @@ using namespace std::chrono_literals;
 /// Each attempt follows a change that replaced the tablets of a table, or a commit with DDL.
 constexpr int kMaxRouteAttemptCount = 8;
 constexpr auto kTabletReadyTimeout = 5s;
+/// A retry may take this many times as long as the attempt before it, and still have its keys.
+constexpr int kReservationFactor = 3;
+/// Below the default timeout of the writers that wait for those keys.
+constexpr Duration kMaxReservationDuration = 20s;
 
 /// Reused by all commits of the backend, which lets a retry use the keys that it reserved.
 Transaction* cluster_transaction = nullptr;
@@ -109,7 +113,9 @@ CommitResult get_commit_result(Result<CommitResult> result) {
 /// Returns nothing if the writes may stem from truncated or dropped rows.
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
-                                        bool reserves_rejected_keys) {
+                                        std::optional<Duration> attempt_duration) {
+  const Duration reservation_duration =
+      std::min(kReservationFactor * attempt_duration.value_or(0s), kMaxReservationDuration);
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
   for (const auto& [table, unchanged_since] : ddl.locked_tables) {
@@ -124,7 +130,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
           *cluster_transaction, {.timeout = get_commit_timeout(),
-                                 .reserves_rejected_keys = reserves_rejected_keys,
+                                 .reserves_rejected_keys = attempt_duration.has_value(),
+                                 .reservation_duration = reservation_duration,
                                  .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
                                  .applied_catalog_time = catalog_time});
     });
@@ -158,18 +165,18 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
 }  // namespace
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                          bool reserves_rejected_keys) {
+                                          std::optional<Duration> attempt_duration) {
   if (cluster_transaction == nullptr) {
     cluster_transaction = get_backend_client().create_transaction().release();
   }
   absl::Cleanup clear_after_error = [] { cluster_transaction->clear_writes(); };
   const SpillVector<const WriteChunk*> chunks = order_chunks(buffer);
   const std::optional<CommitResult> result =
-      send_commit(buffer, chunks, std::move(ddl), reserves_rejected_keys);
+      send_commit(buffer, chunks, std::move(ddl), attempt_duration);
   if (!result) return std::nullopt;
   const std::optional<RejectedRow>& rejected = result->rejected_row;
-  if (rejected &&
-      !is_conflict(*chunks[rejected->batch_index], rejected->outcome, reserves_rejected_keys)) {
+  if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome,
+                               attempt_duration.has_value())) {
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);
     throw make_row_error(relation.get_relation(), rejected->outcome, rejected->key,
                          rejected->cause);

@@ -11,9 +11,10 @@ namespace nyala {
 
 /// Returns the number of operations that changed a row, or nothing after a conflict: a row no
 /// longer has the outcome or the values that the transaction saw. An exception means no effect,
-/// unless its SQLSTATE is 40003. For `reserves_rejected_keys` see CommitOptions.
+/// unless its SQLSTATE is 40003. If a conflict is followed by another attempt, `attempt_duration`
+/// is how long this one has taken, and the conflicting keys are then reserved.
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                          bool reserves_rejected_keys);
+                                          std::optional<Duration> attempt_duration);
 
 /// Releases the keys that the last conflict reserved. Raises no error.
 void release_reserved_keys();

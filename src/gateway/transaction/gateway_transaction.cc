@@ -46,6 +46,7 @@ void GatewayTransaction::report_read(CommandId command_id, Timestamp timestamp, 
 
 void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   is_retriable_ = true;
+  attempt_start_time_ = std::chrono::steady_clock::now();
   sole_write_ = sole_write;
   has_conflict_ = false;
 }
@@ -76,8 +77,12 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   }
   if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
   const bool can_retry = is_retriable_ && !has_ddl;
+  std::optional<Duration> attempt_duration;
+  if (can_retry)
+    attempt_duration = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
+                                                            attempt_start_time_);
   const std::optional<uint64_t> applied_count =
-      commit_atomically(writes_, std::move(ddl), can_retry);
+      commit_atomically(writes_, std::move(ddl), attempt_duration);
   has_conflict_ = has_reserved_keys_ = can_retry && !applied_count;
   return applied_count;
 }

@@ -90,6 +90,7 @@ class GatewayTransaction {
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   bool is_retriable_ = false;
+  std::chrono::steady_clock::time_point attempt_start_time_;
   const PlannedStmt* sole_write_ = nullptr;
   bool has_conflict_ = false;
   bool has_reserved_keys_ = false;
