@@ -70,6 +70,21 @@ def test_inputs_of_a_write_form_no_cartesian_product(session, statement):
     assert plan[0]["Plan"]["Plans"][0]["Actual Rows"] == 500, json.dumps(plan)
 
 
+def test_rounding_of_a_large_value_does_not_overflow(comparison):
+    comparison.create_table(
+        "t", "id int PRIMARY KEY, amount numeric(20, 10), at timestamp, result numeric(30, 6)"
+    )
+    comparison.compare_statement("INSERT INTO t VALUES (1, 1500000000.25, '200000-01-01')")
+    for expression in (
+        "floor(amount)",
+        "ceil(amount / 100)",
+        "trunc(amount)",
+        "extract(epoch FROM at)",
+    ):
+        comparison.compare_statement(f"UPDATE t SET result = {expression}")
+        comparison.compare_statement("SELECT result FROM t")
+
+
 def test_assignment_can_use_sql_json(comparison):
     comparison.create_table("t", "id int PRIMARY KEY, value int, document text")
     comparison.compare_statement("INSERT INTO t VALUES (1, 2, '[]')")

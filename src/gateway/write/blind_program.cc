@@ -7,6 +7,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/read/expression_translator.h"
 #include "gateway/relation_table.h"
+#include "gateway/write/function_calls.h"
 #include "gateway/write/program_inputs.h"
 #include "gateway/write/row_constraints.h"
 #include "gateway/write/speculative_evaluation.h"
@@ -67,6 +68,15 @@ bool add_checks(const WritePlan& plan, Relation relation, const Bitmapset* known
         lappend(source.checks, makeTargetEntry(extracted, 0, pstrdup(check.ccname), false));
   }
   return true;
+}
+
+/// True if the translation computes with an unscaled bigint. That can overflow where PostgreSQL
+/// does not, by a cast that finish_expression cannot tell from the user's.
+bool uses_unscaled_value(Oid function_id) {
+  const std::string_view name = get_func_name(function_id);
+  if (name == "extract" || name == "date_part") return true;
+  return get_func_rettype(function_id) == NUMERICOID &&
+         (name == "floor" || name == "ceil" || name == "ceiling" || name == "trunc");
 }
 
 /// Requires that `expression` fails only where PostgreSQL does, and converts its column references.
@@ -152,6 +162,7 @@ bool plan_row_program(WritePlan& plan, Relation relation, List* conditions, List
   if (roots == NIL) return true;
   // The program is cached with the plan, so it must not depend on the time zone or other settings.
   if (contain_mutable_functions(reinterpret_cast<Node*>(roots)) ||
+      calls_function(roots, uses_unscaled_value) ||
       list_length(extractor.get_inputs()) / 2 > int{kMaxColumnCount}) {
     return false;
   }

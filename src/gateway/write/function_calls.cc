@@ -12,8 +12,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-using FunctionPredicate = bool (*)(Oid function_id);
-
 constexpr auto kStatelessFunctions = std::to_array<Oid>(
     {F_CLOCK_TIMESTAMP, F_GEN_RANDOM_UUID, F_UUIDV4, F_UUIDV7_, F_UUIDV7_INTERVAL});
 /// Stateful, but a rollback has nothing of theirs to undo.
@@ -52,11 +50,11 @@ bool has_matching_call(Node* node, void* predicate) {
          expression_tree_walker(node, has_matching_call, predicate);
 }
 
+}  // namespace
+
 bool calls_function(void* node, FunctionPredicate predicate) {
   return has_matching_call(static_cast<Node*>(node), static_cast<void*>(&predicate));
 }
-
-}  // namespace
 
 bool is_stateful_function(Oid function_id) {
   return is_volatile_function(function_id) &&

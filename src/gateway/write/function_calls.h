@@ -8,7 +8,10 @@ namespace nyala {
 /// True for a volatile function, unless no later call can tell that it ran.
 bool is_stateful_function(Oid function_id);
 
+using FunctionPredicate = bool (*)(Oid function_id);
+
 /// Each of these searches an expression, a list or a Query, with its subqueries.
+bool calls_function(void* node, FunctionPredicate predicate);
 bool calls_stateful_function(void* node);
 /// True if a function can run queries, under any snapshot.
 bool calls_query_function(void* node);
