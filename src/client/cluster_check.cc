@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "client/context.h"
 #include "client/latest_snapshot.h"
@@ -20,11 +21,20 @@ using namespace std::chrono_literals;
 constexpr int kMaxAttemptCount = 3;
 
 using ReplicaChecksums = std::map<Address, TabletChecksum>;
+using ReplicaSet = std::set<std::pair<TabletId, Address>>;
+
+ReplicaSet list_replicas(const Table& table) {
+  ReplicaSet replicas;
+  for (const TabletRoute& tablet : table.tablets) {
+    for (const Address& address : tablet.replicas) replicas.emplace(tablet.id, address);
+  }
+  return replicas;
+}
 
 class ChecksumRead : public FanOut {
  public:
   ChecksumRead(Context& context, TabletSet tablets, RemoteServer& server, Timestamp timestamp,
-               std::map<TabletId, ReplicaChecksums>& checksums)
+               const ReplicaSet& members, std::map<TabletId, ReplicaChecksums>& checksums)
       : FanOut(context, std::move(tablets),
                {.method = kChecksumMethod,
                 .routing = Routing::kFixedServer,
@@ -33,6 +43,7 @@ class ChecksumRead : public FanOut {
                 .snapshot = timestamp}),
         address_(server.address),
         timestamp_(timestamp),
+        members_(members),
         checksums_(checksums) {}
 
  private:
@@ -46,11 +57,21 @@ class ChecksumRead : public FanOut {
       RETURN_IF_ERROR(claim_tablets({&checksum.tablet_id, 1}));
       checksums_[checksum.tablet_id][address_] = checksum;
     }
-    return std::move(response.errors);
+    std::vector<TabletError> errors;
+    for (TabletError& failure : response.errors) {
+      if (members_.contains({failure.tablet_id, address_})) {
+        errors.push_back(std::move(failure));
+      } else {
+        RETURN_IF_ERROR(claim_tablets({&failure.tablet_id, 1}));
+      }
+    }
+    return errors;
   }
 
   Address address_;
   Timestamp timestamp_;
+  /// A replica that leaves this set has moved, and needs no checksum.
+  const ReplicaSet& members_;
   std::map<TabletId, ReplicaChecksums>& checksums_;
 };
 
@@ -59,11 +80,15 @@ class TableChecker {
   TableChecker(Context& context, const pb::ListTablesResponse::Entry& entry)
       : context_(context), entry_(entry), check_{.name = entry.table().name()} {}
 
-  /// Returns false if the schema changed during the check.
+  /// Returns false if the schema changed, or all replicas of a tablet moved, during the check.
   bool check_table() {
     check_health();
     if (Result<void> result = read_checksums(); !result) {
       check_.problems.push_back(format_as(result.error()));
+    }
+    if (check_.problems.empty() && checksums_.size() < listed_tablet_count_) {
+      check_.problems.emplace_back("all replicas of a tablet have moved during the check");
+      return false;
     }
     bool has_one_version = true;
     for (const auto& [tablet_id, replicas] : checksums_) {
@@ -99,13 +124,17 @@ class TableChecker {
     return snapshot->transform([](const Snapshot& latest) { return latest.timestamp; });
   }
 
-  Result<void> read_checksums() {
+  Result<TableHandle> fetch_table() {
     pb::GetTableRequest request;
     request.set_table_id(entry_.table().table_id());
-    ASSIGN_OR_RETURN(
-        const TableHandle table,
-        context_.master.run_call(kGetTableMethod, request, context_.options.default_timeout)
-            .and_then(convert_table));
+    return context_.master.run_call(kGetTableMethod, request, context_.options.default_timeout)
+        .and_then(convert_table);
+  }
+
+  Result<void> read_checksums() {
+    ASSIGN_OR_RETURN(const TableHandle table, fetch_table());
+    listed_tablet_count_ = table->tablets.size();
+    ReplicaSet members = list_replicas(*table);
     const RoutesHandle routes = context_.router.resolve_table(table);
     std::map<Address, std::vector<RemoteTablet*>> tablets_by_server;
     for (size_t index = 0; index < table->tablets.size(); ++index) {
@@ -121,7 +150,7 @@ class TableChecker {
     for (auto& [address, tablets] : tablets_by_server) {
       reads
           .emplace_back(context_, TabletSet{{routes}, std::move(tablets)},
-                        context_.servers.get_server(address), timestamp, checksums_)
+                        context_.servers.get_server(address), timestamp, members, checksums_)
           .start_calls([&, address](const Result<void>& result) {
             ++finished_count;
             if (result) return;
@@ -129,7 +158,10 @@ class TableChecker {
                 fmt::format("no checksum from {}: {}", address, result.error()));
           });
     }
-    wait_until([&] { return finished_count == reads.size(); });
+    const auto has_finished = [&] { return finished_count == reads.size(); };
+    while (!context_.scheduler.get_loop().run_until(has_finished, 1s)) {
+      if (const Result<TableHandle> current = fetch_table()) members = list_replicas(**current);
+    }
     return {};
   }
 
@@ -157,6 +189,7 @@ class TableChecker {
   Context& context_;
   const pb::ListTablesResponse::Entry& entry_;
   TableCheck check_;
+  size_t listed_tablet_count_ = 0;
   std::map<TabletId, ReplicaChecksums> checksums_;
 };
 
@@ -179,6 +212,8 @@ Result<std::vector<TableCheck>> check_cluster(Environment& environment,
                                               const ClientOptions& options,
                                               const std::vector<std::string>& table_names) {
   MasterClient master(environment, options.master_addresses);
+  // A new leading master answers this only once it knows the health of the tablets.
+  RETURN_IF_ERROR(master.run_call(kGetClusterStatusMethod, {}, options.default_timeout));
   ASSIGN_OR_RETURN(const pb::ListTablesResponse catalog,
                    master.run_call(kListTablesMethod, {}, options.default_timeout));
   const auto get_name = [](const auto& entry) { return entry.table().name(); };

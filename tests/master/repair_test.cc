@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "client/cluster_check.h"
 #include "disk_fixture.h"
 
 namespace nyala {
@@ -58,6 +59,23 @@ TEST_F(RepairTest, no_tablet_is_placed_on_two_identities_of_one_server) {
   for (const pb::ServerStatus& server : get_status().servers()) {
     EXPECT_TRUE(server.replica_count() == 0 || server.replica_count() == 8)
         << server.replica_count();
+  }
+}
+
+TEST_F(RepairTest, a_check_passes_while_replicas_move) {
+  start_cluster(1, 4);
+  table_ = create_table("events", 24);
+  add_rows();
+  ASSERT_TRUE(wait_until_healthy());
+  Environment& environment = cluster_->create_client_environment("checker");
+  // The replicas move between the listing and the requests for checksums.
+  cluster_->get_simulation().set_send_delay("checker", 50ms, 1.0);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+  while (get_server_status(get_tserver(0)).replica_count() > 0) {
+    const auto checks = check_ok(
+        check_cluster(environment, {.master_addresses = cluster_->get_master_addresses()}));
+    ASSERT_EQ(checks.at(0).problems, std::vector<std::string>());
+    ASSERT_EQ(checks.at(0).row_count, row_count_);
   }
 }
 
