@@ -72,5 +72,9 @@ TEST(CopyThrottle, stays_within_its_limits) {
   EXPECT_GE(measure_copy(kMinRate / 2).mean_rate, kMinRate - 1);
 }
 
+TEST(CopyThrottle, a_maximum_below_the_minimum_applies) {
+  EXPECT_EQ(CopyThrottle(kMinRate, kMinRate / 8).get_bytes_per_second(), kMinRate / 8);
+}
+
 }  // namespace
 }  // namespace nyala

@@ -1,8 +1,10 @@
 """Restored disks and reboots, on real processes."""
 
+import os
 import shutil
 
 import nyala
+import psycopg
 import pytest
 from cluster.checked_load import get_cluster_status, wait_until_healthy
 from cluster_control import wait_until
@@ -95,6 +97,26 @@ def test_a_majority_restarts_after_a_kill_and_waits_after_a_reboot(
     cluster.run_command("trust-disk", "--accept-data-loss")
     assert count_events(cluster) == 100
     wait_until(lambda: not list_waiting_addresses(cluster))
+
+
+def test_a_sole_replica_without_its_last_wal_segment_does_not_serve(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.open_connection().execute(
+        "CREATE TABLE orders (id bigint PRIMARY KEY, payload bytea) "
+        "WITH (tablets = 1, replication_factor = 1)"
+    )
+    orders = nyala.connect(cluster.directory).open_table("orders")
+    cluster.kill_nodes("master-0")  # It would record the WAL position.
+    for row_id in range(60):
+        last_payload = os.urandom(20_000)
+        orders.insert({"id": [row_id], "payload": [last_payload]})
+    cluster.kill_nodes("tserver-0")
+    segment_paths = cluster.directory.glob("tserver-0/replicas-*/wal/segment-*")
+    next(path for path in segment_paths if last_payload in path.read_bytes()).unlink()
+    cluster.start_nodes("master-0", "tserver-0", wait=False)
+    session = cluster.open_connection(options="-c statement_timeout=5s")
+    with pytest.raises(psycopg.OperationalError):
+        session.execute("SELECT count(*) FROM orders")
 
 
 def test_all_servers_restart_after_a_reboot(create_cluster, runtime_directory):

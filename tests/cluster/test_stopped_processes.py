@@ -1,0 +1,35 @@
+"""What `nyala status` and `nyala server maintenance` conclude about processes that have stopped."""
+
+import subprocess
+
+import pytest
+from cluster.checked_load import get_cluster_status, wait_until_healthy
+from cluster_control import run_nyala, wait_until
+
+
+def test_maintenance_waits_for_a_server_that_has_just_stopped(create_cluster):
+    cluster = create_cluster(masters=1)
+    cluster.open_connection().execute("CREATE TABLE orders (id int PRIMARY KEY)")
+    wait_until_healthy(cluster)
+    addresses = [cluster.get_node(f"tserver-{index}")["address"] for index in (0, 1)]
+    cluster.run_command("server", "maintenance", addresses[0])
+    cluster.stop_nodes("tserver-0")
+    with pytest.raises(subprocess.TimeoutExpired):
+        run_nyala("server", "maintenance", addresses[1], "--dir", cluster.directory, timeout=5)
+    cluster.start_nodes("tserver-0")
+    assert "can be stopped" in cluster.run_command("server", "maintenance", addresses[1]).stdout
+
+
+def test_a_gateway_with_a_paused_postmaster_is_down(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+
+    def list_gateway_states():
+        return [gateway["is_live"] for gateway in get_cluster_status(cluster)["gateways"]]
+
+    wait_until(lambda: list_gateway_states() == [True])
+    cluster.pause_nodes("gateway-0")
+    try:
+        wait_until(lambda: list_gateway_states() == [False], timeout=60)
+    finally:
+        cluster.resume_nodes("gateway-0")
+    wait_until(lambda: list_gateway_states() == [True])
