@@ -142,8 +142,9 @@ request. And the replicas of a dropped tablet waited for one that was already de
 On a full disk the clock ceiling advances in its own file while the WAL position stands still. An image from that time passed the boot
 record and reopened closed timestamps, so the record now holds that ceiling too.
 
-**Not covered.** An image from when its group had one voter has nobody to ask. A data directory that ran on a second machine, and then starts again from
-its old copy on the first within one boot, has a valid record there; only the witnesses refuse it, by its incarnation.
+This left out a [sole voter](bug-restored-sole-voter-loses-writes.md), a directory that
+[ran on a second machine](bug-old-copy-on-first-machine-loses-writes.md) and [learners](bug-learners-in-disk-checks.md), and each lost
+writes. [Some limits remain](bug-limits-of-disk-checks.md).
 
 ## Clock offsets
 
