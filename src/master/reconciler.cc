@@ -104,25 +104,50 @@ class ReconciliationPass {
   }
 
   void reconcile_table(const pb::TableRecord& table) {
-    const uint32_t schema_version = get_schema_version(table.definition());
-    bool has_outdated_tablet = catalog_.has_unfenced_tablets({table.definition().table_id()});
+    const bool has_unfenced_tablets =
+        catalog_.has_unfenced_tablets({table.definition().table_id()});
+    // Until the fence, clients get no new routes, so the tablets keep accepting the old ones.
+    const uint32_t schema_version =
+        has_unfenced_tablets ? 0 : get_schema_version(table.definition());
+    std::optional<uint32_t> min_version;
     for (const pb::RangeRecord& range : table.ranges()) {
       if (!range.has_initial_table()) continue;
+      // New tablets must not accept writes while a client that does not know them can still
+      // complete a read of the others.
+      const auto may_start_tablet = [&] {
+        if (!min_version) min_version = find_min_schema_version(table);
+        return *min_version >= get_schema_version(range.initial_table());
+      };
       for (const TabletId tablet_id : list_tablet_ids(table, range)) {
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
-        has_outdated_tablet |= std::ranges::none_of(tablet_view.replicas, [&](const auto& replica) {
-          return replica.schema_version >= schema_version;
-        });
         if (record_membership(tablet, tablet_view)) continue;
-        create_initial_replicas(tablet, tablet_view, range);
+        if (!tablet_view.replicas.empty() || may_start_tablet()) {
+          create_initial_replicas(tablet, tablet_view, range);
+        }
         delete_removed_replicas(tablet, tablet_view);
         instruct_leader(tablet, tablet_view, table.definition(), schema_version);
       }
     }
-    // New tablets must not accept writes while a client that does not know them can still complete
-    // a read of the others.
-    if (!has_outdated_tablet && is_view_complete_) place_new_ranges(table);
+    // Clients need the new routes for the available tablets, even if another cannot change yet.
+    if (!has_unfenced_tablets && is_view_complete_) place_new_ranges(table);
+  }
+
+  /// Returns a version that every placed tablet is known to have reached.
+  uint32_t find_min_schema_version(const pb::TableRecord& table) const {
+    uint32_t min_version = UINT32_MAX;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (!range.has_initial_table()) continue;
+      const uint32_t initial_version = get_schema_version(range.initial_table());
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        uint32_t version = initial_version;
+        for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
+          version = std::max(version, replica.schema_version);
+        }
+        min_version = std::min(min_version, version);
+      }
+    }
+    return min_version;
   }
 
   /// Returns true if the recorded membership is outdated.

@@ -1,5 +1,9 @@
 """A transaction with DDL loses no concurrent write, and brings back no removed row."""
 
+from contextlib import suppress
+from threading import Event
+
+import nyala
 import pytest
 from cluster_control import wait_until
 from sql.statements import execute_statements, try_statement
@@ -86,6 +90,27 @@ def test_removal_does_not_follow_a_swapped_table(gateway_pair, owner, removal):
     assert try_statement(owner, "COMMIT") == "40001"
     swap.result()
     assert try_statement(other, "TABLE archive") == [(1, 10)]
+
+
+def test_native_write_after_the_commit_meets_the_new_constraint(gateway_pair, owner):
+    table = gateway_pair.open_table("t")
+
+    is_committed = Event()
+
+    def insert_repeatedly():
+        """Changes nothing until the row is deleted."""
+        while not is_committed.is_set():
+            with suppress(nyala.Error):
+                table.insert({"id": [1], "value": [10]})
+
+    owner.execute(
+        "BEGIN; ALTER TABLE t ADD CHECK (value < 10) NOT VALID; DELETE FROM t WHERE value >= 10"
+    )
+    inserts = gateway_pair.start_call(insert_repeatedly)
+    outcome = try_statement(owner, "COMMIT")
+    is_committed.set()
+    inserts.result()
+    assert (outcome, try_statement(owner, "TABLE t")) == ("COMMIT", [])
 
 
 def test_truncations_of_different_tables_do_not_conflict(gateway_pair, owner):

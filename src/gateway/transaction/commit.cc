@@ -133,7 +133,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                  .reserves_rejected_keys = attempt_duration.has_value(),
                                  .reservation_duration = reservation_duration,
                                  .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
-                                 .applied_catalog_time = catalog_time});
+                                 .applied_catalog_time = catalog_time,
+                                 .min_write_versions = ddl.min_write_versions});
     });
     const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                      catalog_time && has_later_catalog_commit(*catalog_time);
