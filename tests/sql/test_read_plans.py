@@ -18,6 +18,13 @@ def tables(reference_tables) -> ReferenceTables:
     )
     reference_tables.connection.execute("CREATE INDEX ON pg_temp.visits (amount)")
     reference_tables.connection.execute("ANALYZE pg_temp.visits")
+
+    # The planner's row count comes from the masters, some seconds after the load.
+    def get_estimated_row_count():
+        plan = reference_tables.connection.execute("EXPLAIN (FORMAT JSON) TABLE visits")
+        return plan.fetchone()[0][0]["Plan"]["Plan Rows"]
+
+    wait_until(lambda: get_estimated_row_count() >= ROW_COUNT)
     reference_tables.connection.execute("ANALYZE visits")
     return reference_tables
 
