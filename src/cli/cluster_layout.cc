@@ -259,6 +259,10 @@ ClusterEndpoint ClusterLayout::get_endpoint() const {
   return endpoint;
 }
 
+size_t ClusterLayout::get_replication_factor() const {
+  return std::min(list_nodes(NodeRole::kTabletServer).size(), kDefaultReplicationFactor);
+}
+
 fs::path ClusterLayout::get_http_password_path() const {
   return directory_ / "credentials" / "http_password";
 }
@@ -288,8 +292,7 @@ std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node
   add_default_flag(arguments, flags, "--http-password-file", get_http_password_path().string());
   if (is_master) {
     add_default_flag(arguments, flags, "--threads", 2);
-    add_default_flag(arguments, flags, "--replication-factor",
-                     std::min(server_count, kDefaultReplicationFactor));
+    add_default_flag(arguments, flags, "--replication-factor", get_replication_factor());
   } else {
     const auto memory_share_bytes =
         static_cast<uint64_t>(kTabletServerMemoryShare *

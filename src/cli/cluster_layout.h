@@ -41,6 +41,8 @@ class ClusterLayout {
   std::vector<NodeLayout> list_nodes(NodeRole role) const;
   Result<NodeLayout> find_node(const std::string& name) const;
   ClusterEndpoint get_endpoint() const;
+  /// The default for new tables, which the masters get when they start.
+  size_t get_replication_factor() const;
   std::filesystem::path get_http_password_path() const;
 
   std::filesystem::path get_log_path(const NodeLayout& node) const;

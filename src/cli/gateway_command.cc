@@ -10,6 +10,7 @@ namespace nyala {
 namespace {
 
 Result<void> start_and_report(const GatewayOptions& options) {
+  RETURN_IF_ERROR(check_gateway_options(options));
   ASSIGN_OR_RETURN(const pid_t pid, start_gateway(options));
   fmt::print("The gateway (PID {}) listens on {}:{}. The password of role postgres is in {}.\n",
              pid, options.listen_host, options.port, options.password_file.string());

@@ -251,8 +251,8 @@ void copy_private_file(const fs::path& source, const fs::path& target) {
   fs::permissions(target, fs::perms::owner_read);
 }
 
-std::string make_settings(const GatewayOptions& options) {
-  std::string settings = kFixedSettings;
+std::string make_option_settings(const GatewayOptions& options) {
+  std::string settings;
   const auto add_setting = [&](std::string_view name, const std::string& value) {
     settings += fmt::format("{} = '{}'\n", name, absl::StrReplaceAll(value, {{"'", "''"}}));
   };
@@ -262,8 +262,13 @@ std::string make_settings(const GatewayOptions& options) {
               fs::path(kDataDirectoryAlias) / gateway_files::kExtension);
   add_setting("nyala.master_addresses", fmt::to_string(fmt::join(options.master_addresses, ",")));
   add_setting("nyala.is_primary_gateway", options.is_primary ? "on" : "off");
-  add_setting("ssl", has_tls(options) ? "on" : "off");
-  return settings + read_whole_file(options.directory / kCustomSettingsFileName);
+  return settings;
+}
+
+std::string make_settings(const GatewayOptions& options) {
+  return fmt::format("{}{}ssl = {}\n{}", kFixedSettings, make_option_settings(options),
+                     has_tls(options),
+                     read_whole_file(options.directory / kCustomSettingsFileName));
 }
 
 std::string make_host_rules(const GatewayOptions& options) {
@@ -343,6 +348,20 @@ Result<void> launch_postmaster(const GatewayOptions& options) {
                 .is_daemon = true});
 }
 
+/// A gateway reads its options only when it starts.
+Result<void> check_running_options(const GatewayOptions& options) {
+  const fs::path data_directory = options.directory / kDataDirectoryName;
+  if (read_whole_file(data_directory / "postgresql.conf").contains(make_option_settings(options)) &&
+      read_whole_file(data_directory / "pg_hba.conf") == make_host_rules(options)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "the gateway in {} is running with another --host, --port, --masters, --primary "
+      "or --insecure; stop it first",
+      options.directory.string());
+}
+
 Result<pid_t> wait_until_ready(const fs::path& directory) {
   // A new daemon has the gateway's command line only after it has called exec.
   const auto exec_deadline = std::chrono::steady_clock::now() + 5s;
@@ -386,6 +405,12 @@ std::string make_uri(std::string_view user_information, std::span<const GatewayO
 }
 
 }  // namespace
+
+Result<void> check_gateway_options(const GatewayOptions& options) {
+  const bool is_running =
+      has_gateway_data(options.directory) && find_gateway_pid(options.directory);
+  return is_running ? check_running_options(options) : Result<void>{};
+}
 
 Result<pid_t> start_gateway(const GatewayOptions& options) {
   Result<pid_t> pid = catch_file_errors([&]() -> Result<pid_t> {

@@ -38,6 +38,9 @@ struct GatewayOptions {
 /// called as root, the gateway runs as an unprivileged user. Safe to call from several threads.
 Result<pid_t> start_gateway(const GatewayOptions& options);
 
+/// Fails if the gateway is running with other options, which start_gateway would not apply.
+Result<void> check_gateway_options(const GatewayOptions& options);
+
 /// Returns the process ID of the gateway in `directory`, or nothing if it is not running.
 std::optional<pid_t> find_gateway_pid(const std::filesystem::path& directory);
 

@@ -212,8 +212,14 @@ Result<LocalClusterStatus> start_local_cluster(const LocalClusterOptions& option
                       options.directory, error.message());
   }
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(options.directory));
+  const Result<ClusterLayout> previous_layout = ClusterLayout::load_layout(options.directory);
   ASSIGN_OR_RETURN(const ClusterLayout layout, ClusterLayout::prepare_layout(options));
-  RETURN_IF_ERROR(start_nodes(layout, describe_nodes(layout)));
+  const LocalClusterStatus previous_status = describe_nodes(layout);
+  if (previous_layout &&
+      previous_layout->get_replication_factor() != layout.get_replication_factor()) {
+    RETURN_IF_ERROR(stop_servers(layout, layout.list_nodes(NodeRole::kMaster), /*is_forced=*/true));
+  }
+  RETURN_IF_ERROR(start_nodes(layout, previous_status));
   return get_local_cluster_status(options.directory);
 }
 

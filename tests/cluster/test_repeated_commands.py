@@ -1,0 +1,27 @@
+"""Commands that are repeated with other options."""
+
+import json
+
+from cluster_control import run_nyala
+
+
+def test_gateway_start_refuses_options_that_a_running_gateway_lacks(cluster):
+    status, node = cluster.get_status(), cluster.get_node("gateway-0")
+    command = [
+        *("gateway", "start", "--data-directory", node["data_directory"]),
+        *("--masters", ",".join(status["masters"])),
+        *("--password-file", cluster.directory / "credentials" / "gateway_password"),
+    ]
+    port_flag = f"--port={node['address'].rsplit(':', 1)[1]}"
+    assert f"PID {node['pid']}" in run_nyala(*command, port_flag, "--primary").stdout
+    for flags in ([port_flag], ["--port=1", "--primary"]):
+        assert "stop it first" in run_nyala(*command, *flags, check=False).stderr
+
+
+def test_new_tables_of_a_grown_cluster_have_three_replicas(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.start_cluster(tservers=3)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE orders (id int PRIMARY KEY)")
+    (entry,) = json.loads(cluster.run_command("tables", "--json").stdout)["tables"]
+    assert entry["table"]["replication_factor"] == 3
