@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <new>
 
+#include "common/allocation_failure.h"
+
 namespace {
 
 /// Larger objects come from glibc's malloc.
@@ -17,9 +19,8 @@ constinit std::atomic<size_t> max_mimalloc_bytes = SIZE_MAX;
 size_t get_max_mimalloc_bytes() { return max_mimalloc_bytes.load(std::memory_order_relaxed); }
 
 void* allocate_object(size_t size) {
-  if (size <= get_max_mimalloc_bytes()) return mi_new(size);
-  if (void* object = malloc(size)) return object;
-  throw std::bad_alloc();
+  return nyala::repeat_allocation(
+      [size] { return size <= get_max_mimalloc_bytes() ? mi_malloc(size) : malloc(size); });
 }
 
 void free_object(void* object) {
@@ -46,7 +47,8 @@ void operator delete(void* object, size_t) noexcept { free_object(object); }
 void operator delete[](void* object, size_t) noexcept { free_object(object); }
 
 void* operator new(size_t size, std::align_val_t alignment) {
-  return mi_new_aligned(size, static_cast<size_t>(alignment));
+  return nyala::repeat_allocation(
+      [=] { return mi_malloc_aligned(size, static_cast<size_t>(alignment)); });
 }
 void operator delete(void* object, std::align_val_t) noexcept { mi_free(object); }
 void operator delete(void* object, size_t, std::align_val_t) noexcept { mi_free(object); }

@@ -47,9 +47,12 @@ struct RealEnvironmentOptions {
   std::string credentials_directory;
   /// Allows listening on an address other than loopback without credentials.
   bool is_insecure = false;
+  /// Starts one thread of each pool at once, so that a later limit on threads stops no task.
+  bool starts_threads_early = false;
 };
 
-/// Starts no thread until the executor or File::write_durably is used. Create it after fork().
+/// By default, starts no thread until the executor or File::write_durably is used. Create it after
+/// fork().
 Result<std::unique_ptr<Environment>> create_real_environment(const RealEnvironmentOptions& options);
 
 }  // namespace nyala

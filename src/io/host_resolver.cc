@@ -5,9 +5,10 @@
 #include <asio/as_tuple.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/use_awaitable.hpp>
-#include <csignal>
 #include <mutex>
 #include <thread>
+
+#include "common/blocked_signals.h"
 
 namespace nyala {
 namespace {
@@ -60,11 +61,7 @@ asio::awaitable<HostAddresses> HostResolver::resolve_host(std::string host_name)
 }
 
 void HostResolver::start_lookup(const std::string& host_name) {
-  // The signal handlers of an embedding program, such as PostgreSQL's, must run on its own thread.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const BlockedSignals blocked_signals;
   const auto post_result = [mailbox = mailbox_, host_name](HostAddresses addresses) {
     const std::lock_guard lock(mailbox->mutex);
     if (mailbox->resolver == nullptr) return;
@@ -81,7 +78,6 @@ void HostResolver::start_lookup(const std::string& host_name) {
     post_result(make_error(ErrorCode::kUnavailable, "cannot start a thread to look up {}: {}",
                            host_name, error.what()));
   }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 void HostResolver::finish_lookup(const std::string& host_name, HostAddresses addresses) {

@@ -33,6 +33,9 @@ class PriorityExecutor final : public Executor {
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   }
+  void start_threads() {
+    for (ThreadPool& pool : pools_) pool.submit_task([] {});
+  }
   void stop_threads() {
     for (ThreadPool& pool : pools_) pool.stop_threads();
   }
@@ -53,6 +56,11 @@ class RealEnvironment final : public Environment {
  public:
   explicit RealEnvironment(size_t thread_count) : executor_(thread_count) {}
   ~RealEnvironment() override { stop_tasks(); }
+
+  void start_threads() {
+    executor_.start_threads();
+    durable_writer_.submit_task([] {});
+  }
 
   Result<void> start_network(const RealEnvironmentOptions& options) {
     ASSIGN_OR_RETURN(network_, create_socket_network(loop_, options));
@@ -96,6 +104,7 @@ Result<std::unique_ptr<Environment>> create_real_environment(
   auto environment = std::make_unique<RealEnvironment>(
       options.executor_thread_count != 0 ? options.executor_thread_count
                                          : std::max(1U, std::thread::hardware_concurrency()));
+  if (options.starts_threads_early) environment->start_threads();
   RETURN_IF_ERROR(environment->start_network(options));
   return environment;
 }

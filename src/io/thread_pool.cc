@@ -4,7 +4,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <system_error>
+
+#include "common/blocked_signals.h"
 
 namespace nyala {
 
@@ -37,13 +39,16 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::start_worker() {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const BlockedSignals blocked_signals;
   Worker& worker = workers_.emplace_back();
-  worker.thread = std::thread([this, &worker] { run_worker(worker); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  try {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  } catch (const std::system_error&) {
+    workers_.pop_back();
+    if (!workers_.empty()) return;  // A running worker takes the task.
+    tasks_.pop_back();
+    throw;
+  }
 }
 
 void ThreadPool::run_worker(Worker& worker) {

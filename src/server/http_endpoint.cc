@@ -13,6 +13,7 @@
 #include "common/machine_resources.h"
 #include "io/credentials.h"
 #include "io/resource_errors.h"
+#include "io/thread_pool.h"
 
 namespace nyala {
 namespace {
@@ -70,6 +71,29 @@ HttpResponse make_health_page(const Server& server) {
   return {.status = 503, .body = fmt::format("{}{}\n", kDegradedPrefix, health.error().message)};
 }
 
+/// Unlike httplib::ThreadPool, keeps working if a further thread cannot start.
+class ConnectionQueue final : public httplib::TaskQueue {
+ public:
+  ConnectionQueue() {
+    pool_.submit_task([] {});
+  }
+
+  bool enqueue(std::function<void()> serve_connection) override {
+    if (queued_count_ >= kMaxQueuedConnectionCount) return false;
+    ++queued_count_;
+    pool_.submit_task([this, serve_connection = std::move(serve_connection)] {
+      --queued_count_;
+      serve_connection();
+    });
+    return true;
+  }
+  void shutdown() override { pool_.stop_threads(); }
+
+ private:
+  std::atomic<size_t> queued_count_ = 0;
+  ThreadPool pool_{"http", kMaxThreadCount, 0};
+};
+
 class HttpEndpointImpl final : public HttpEndpoint {
  public:
   HttpEndpointImpl(std::unique_ptr<httplib::Server> http_server, std::string password,
@@ -79,9 +103,7 @@ class HttpEndpointImpl final : public HttpEndpoint {
         is_loopback_(is_loopback),
         environment_(environment),
         server_(server) {
-    http_server_->new_task_queue = [] {
-      return new httplib::ThreadPool(1, kMaxThreadCount, kMaxQueuedConnectionCount);
-    };
+    http_server_->new_task_queue = [] { return new ConnectionQueue; };
     http_server_->set_keep_alive_max_count(1);
     http_server_->set_keep_alive_timeout(1);
     http_server_->set_payload_max_length(1);  // No page takes a body, but 0 means no limit.

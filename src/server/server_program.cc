@@ -13,6 +13,7 @@
 #include "io/resource_errors.h"
 #include "server/http_endpoint.h"
 #include "server/memory_holder.h"
+#include "server/out_of_memory.h"
 
 namespace nyala {
 namespace {
@@ -33,6 +34,7 @@ struct ProcessOptions {
   std::string runtime_directory = get_default_runtime_directory();
   std::string http_password_file;
   std::string log_level = "info";
+  char** arguments = nullptr;
 };
 
 void add_shared_flags(CLI::App& app, ProcessOptions& options) {
@@ -127,6 +129,7 @@ Result<void> try_run_server(const ProcessOptions& options, const ServerProgram& 
     environment->stop_tasks();
     return std::unexpected(endpoint.error());
   }
+  enable_out_of_memory_restart(options.arguments);
   run_until_signal(environment->get_loop(), *server, signals);
   // Everything acknowledged is durable, so the exit need not wait for a running compaction.
   spdlog::info("stopped");
@@ -156,13 +159,15 @@ Result<void> run_server(const ProcessOptions& options, const ServerProgram& prog
 
 int run_server_main(int argc, char** argv, const ServerProgram& program) {
   CLI::App app(program.description, program.name);
-  ProcessOptions options;
+  ProcessOptions options{.arguments = argv};
+  options.environment.starts_threads_early = true;
   add_shared_flags(app, options);
   if (program.add_flags) program.add_flags(app);
   CLI11_PARSE(app, argc, argv);
   options.server.open_boot_record =
       std::bind_front(map_boot_record, options.runtime_directory, options.server.data_directory);
   configure_process(options, program.name);
+  install_out_of_memory_handlers();
   start_memory_holder();
   if (program.prepare_process) program.prepare_process(options.environment);
   if (const Result<void> result = run_server(options, program); !result) {

@@ -5,6 +5,8 @@
 
 #include <memory>
 
+#include "common/allocation_failure.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -22,8 +24,8 @@ size_t compress_bytes(Compression compression, std::string_view input, char* out
     return LZ4_compress_default(input.data(), output, static_cast<int>(input.size()),
                                 static_cast<int>(capacity));
   }
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(
+      repeat_allocation(ZSTD_createCCtx), ZSTD_freeCCtx);
   const size_t size =
       ZSTD_compressCCtx(context.get(), output, capacity, input.data(), input.size(), kZstdLevel);
   return ZSTD_isError(size) != 0 ? 0 : size;
@@ -35,8 +37,8 @@ bool decompress_bytes(Compression compression, std::string_view input, char* out
     return LZ4_decompress_safe(input.data(), output, static_cast<int>(input.size()),
                                static_cast<int>(size)) == static_cast<int>(size);
   }
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
+      repeat_allocation(ZSTD_createDCtx), ZSTD_freeDCtx);
   return compression == Compression::kZstd &&
          ZSTD_decompressDCtx(context.get(), output, size, input.data(), input.size()) == size;
 }

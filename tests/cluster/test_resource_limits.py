@@ -1,4 +1,4 @@
-"""Servers under a hard limit on file descriptors."""
+"""Servers under limits on file descriptors, threads and address space."""
 
 import contextlib
 import resource
@@ -10,9 +10,23 @@ from pathlib import Path
 import psycopg
 import pytest
 from cluster.checked_load import create_counters, run_checked_load, wait_until_healthy
-from cluster_control import BUILD_DIRECTORY, wait_until
+from cluster_control import BUILD_DIRECTORY, fetch_page, wait_until
+from faults.preload import start_with_library
 
 DESCRIPTOR_LIMIT = 128
+# RLIMIT_NPROC does not apply to root, and counts all processes of another user.
+THREAD_LIMIT_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <unistd.h>
+
+int pthread_create(void* thread, void* attributes, void* function, void* argument) {
+  if (access(TRIGGER_PATH, F_OK) == 0) return EAGAIN;
+  int (*create_thread)(void*, void*, void*, void*) = dlsym(RTLD_NEXT, "pthread_create");
+  return create_thread(thread, attributes, function, argument);
+}
+"""
 
 
 def restart_with_descriptor_limit(cluster, *names):
@@ -101,6 +115,45 @@ def test_servers_recover_in_place_from_a_time_without_any_descriptor(create_clus
     assert get_process_ids(cluster) == process_ids
     wait_until_healthy(cluster)
     cluster.run_command("check")
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_a_server_that_is_refused_memory_waits_and_then_restarts(create_cluster, is_lasting):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit=512 << 20)
+    node = cluster.get_node("tserver-0")
+    log_path = Path(node["log_path"])
+    with cluster.open_connection() as connection, ThreadPoolExecutor(1) as pool:
+        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+        write_large_rows(connection, 0)
+        limits = resource.prlimit(node["pid"], resource.RLIMIT_AS)
+        # This is enough for a new process, but less than the running one has reserved.
+        resource.prlimit(node["pid"], resource.RLIMIT_AS, (1 << 30, limits[1]))
+        insert = "INSERT INTO documents VALUES (-1, repeat('x', 15000000))"
+        write = pool.submit(connection.execute, insert)
+        wait_until(lambda: "out of memory: waiting" in log_path.read_text())
+        if not is_lasting:
+            resource.prlimit(node["pid"], resource.RLIMIT_AS, limits)
+        write.result()
+        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (501,)
+    assert ("out of memory: restarting" in log_path.read_text()) == is_lasting
+    assert cluster.get_node("tserver-0")["pid"] == node["pid"]
+
+
+def test_servers_keep_working_when_no_thread_can_start(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    trigger_path = cluster.scratch_directory / "refuse-threads"
+    names = ("master-0", "tserver-0")
+    for name in names:
+        cluster.stop_nodes(name)
+        source = f'#define TRIGGER_PATH "{trigger_path}"' + THREAD_LIMIT_SOURCE
+        start_with_library(cluster, name, source)
+    trigger_path.touch()
+    with cluster.open_connection() as connection, ThreadPoolExecutor(8) as pool:
+        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+        write_large_rows(connection, 0)
+        assert connection.execute("SELECT count(body) FROM documents").fetchone() == (500,)
+        addresses = [cluster.get_node(name)["http_address"] for name in names] * 20
+        assert None not in pool.map(lambda address: fetch_page(address, "/health")[0], addresses)
 
 
 @pytest.mark.parametrize("name", ["master-0", "tserver-0"])
