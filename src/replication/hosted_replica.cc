@@ -141,7 +141,14 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
     return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
                       size_bytes, kMaxEntryBytes);
   }
-  RETURN_IF_ERROR(check_proposal_capacity(proposal_class));
+  if (Result<void> capacity = check_proposal_capacity(proposal_class); !capacity) {
+    // No lease can be renewed meanwhile, so this time is excluded from their age as a step is.
+    if (capacity.error().code == ErrorCode::kDiskFull &&
+        proposal_class == ProposalClass::kIgnoresBacklog) {
+      clock_step_count_ = UINT64_MAX;
+    }
+    return std::unexpected(std::move(capacity).error());
+  }
   if (const uint64_t step_count = context_.clock->get_step_count();
       std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
     group_.append_no_op();
@@ -423,6 +430,9 @@ bool HostedReplica::is_record_durable() const {
 void HostedReplica::start_campaign() {
   // While the last vote is being synced, a new term would only void an election that is slow.
   if (!is_record_durable() || !context_.transport->is_started()) return;
+  // Any other candidate takes the time of a running cluster from the frames that elect it.
+  if (group_.get_configuration().count_voters() == 1 && context_.transport->awaits_peer_clock())
+    return;
   group_.start_campaign();
   context_.schedule_worker(*this);
 }

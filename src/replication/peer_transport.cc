@@ -108,6 +108,7 @@ void PeerTransport::start_transport(RpcServer& rpc_server) {
                               [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
   rpc_server_ = &rpc_server;
   is_started_ = true;
+  start_time_ = environment_.get_loop().get_monotonic_time();
   for (auto& [server_id, peer] : peers_) open_frame(peer);
 }
 
@@ -444,12 +445,17 @@ bool PeerTransport::is_peer_late(ServerId server_id) const {
   return peer != nullptr && peer->is_late;
 }
 
+bool PeerTransport::awaits_peer_clock() const {
+  return !clock_.is_synchronized() && !peers_.empty() &&
+         environment_.get_loop().get_monotonic_time() - start_time_ < options_.failure_timeout;
+}
+
 void PeerTransport::update_clock_reference() {
   std::vector<Duration> offsets;
   for (const auto& [server_id, peer] : peers_) {
     if (const auto offset = peer.clock.get_offset()) offsets.push_back(*offset);
   }
-  clock_.set_peer_offsets(std::move(offsets));
+  clock_.set_peer_offsets(std::move(offsets), 2 * options_.failure_timeout);
 }
 
 bool PeerTransport::is_peer_up(ServerId server_id) const {

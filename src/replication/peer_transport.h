@@ -58,6 +58,8 @@ class PeerTransport {
 
   /// No frame is sent or received before this call.
   void start_transport(RpcServer& rpc_server);
+  /// True for one failure timeout after the start, while a peer may yet synchronize the clock.
+  bool awaits_peer_clock() const;
   bool is_started() const { return is_started_; }
   /// Sets the servers to monitor: the other members of all groups, with repetitions.
   void set_group_members(std::span<const Member* const> members);
@@ -178,6 +180,7 @@ class PeerTransport {
   RpcServer* rpc_server_ = nullptr;
   const uint64_t boot_id_;
   bool is_started_ = false;
+  MonotonicTime start_time_;
   MonotonicTime last_tick_time_;
   ServerHealth health_;
   size_t full_peer_count_ = 0;

@@ -29,7 +29,8 @@ class ServerClock {
   void observe_timestamp(Timestamp timestamp) {
     if (timestamp > get_last_timestamp()) clock_.observe_timestamp(timestamp, read_clocks());
   }
-  uint64_t get_step_count() const { return clock_.get_step_count(); }
+  /// Also counts the long pauses of this process, during which no client could renew a lease.
+  uint64_t get_step_count() const { return clock_.get_step_count() + pause_count_ + has_paused(); }
   bool is_synchronized() const { return clock_.is_synchronized(); }
   void synchronize_with_peer(Timestamp peer_time, Duration max_delay) {
     clock_.synchronize_with_peer(peer_time, max_delay, read_clocks());
@@ -39,7 +40,10 @@ class ServerClock {
     return is_synchronized() ? clock_.peek_timestamp(reading) : get_last_timestamp();
   }
   ClockReading read_clocks() const { return {loop_.get_wall_time(), loop_.get_monotonic_time()}; }
-  void set_peer_offsets(std::vector<Duration> peer_offsets) {
+  /// The process counts as paused if the next call does not follow within `max_interval`.
+  void set_peer_offsets(std::vector<Duration> peer_offsets, Duration max_interval) {
+    pause_count_ += has_paused();
+    pause_deadline_ = loop_.get_monotonic_time() + max_interval;
     clock_.set_peer_offsets(std::move(peer_offsets), read_clocks());
   }
 
@@ -66,6 +70,7 @@ class ServerClock {
     WalPosition position;
   };
 
+  bool has_paused() const { return loop_.get_monotonic_time() > pause_deadline_; }
   void retire_durable_ceilings();
 
   EventLoop& loop_;
@@ -74,6 +79,8 @@ class ServerClock {
   bool is_writing_ceiling_file_ = false;
   bool has_ceiling_file_failed_ = false;
   HybridClock clock_;
+  MonotonicTime pause_deadline_ = MonotonicTime::max();
+  uint64_t pause_count_ = 0;
   Timestamp latest_ceiling_;
   Timestamp durable_ceiling_;
   std::deque<PendingCeiling> pending_ceilings_;
