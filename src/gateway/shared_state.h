@@ -70,6 +70,8 @@ struct SharedState {
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   AvoidanceTable avoidance_table;
+  /// See ClientOptions::shared_min_timestamp.
+  std::atomic<Timestamp> min_write_timestamp;
   std::array<TableSlot, 16384> table_slots;
 };
 

@@ -91,7 +91,8 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
     }
   });
   begin_ddl();
-  const OpenRelation table(relation_id, AccessShareLock);
+  // A drop makes the earlier snapshots of the table unreadable, so it waits for their readers.
+  const OpenRelation table(relation_id, is_addition ? AccessShareLock : AccessExclusiveLock);
   const ColumnSchema column =
       get_range_column(table.get_relation(), open_relation_table(table.get_relation(), false));
   if (!is_addition && get_transaction().get_writes().has_writes(relation_id)) {

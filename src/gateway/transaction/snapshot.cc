@@ -337,6 +337,11 @@ Timestamp export_snapshot() {
   } else {
     confirm_snapshot(*shared, open_all_tables());
   }
+  if (shared->snapshot->has_unconfirmed_table) {
+    throw_error({ErrorCode::kSnapshotNotConfirmed,
+                 "cannot export the snapshot: the masters have not confirmed the ranges of an "
+                 "empty table"});
+  }
   lease_tables(*shared, open_all_tables());
   get_snapshots().exported.push_back(shared);
   return shared->snapshot->timestamp;
