@@ -73,7 +73,11 @@ Error make_deletion_error(const RemoteTablet& tablet) {
 
 const RoutesHandle& Router::resolve_table(const TableHandle& table) {
   RemoteTable& remote_table = tables_[table->id];
-  if (!remote_table.routes || remote_table.get_schema().version < table->schema.version) {
+  // A staged table keeps its version when it is published.
+  const auto get_order = [](const Table& candidate) {
+    return std::pair(candidate.schema.version, candidate.earliest_snapshot);
+  };
+  if (!remote_table.routes || get_order(*remote_table.routes->table) < get_order(*table)) {
     install_routes(remote_table, table);
   }
   return remote_table.routes;
@@ -100,6 +104,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     tablet->id = route.id;
     if (!tablet->lineage_id) tablet->lineage_id = route.id;
     tablet->creation_timestamp = route.creation_timestamp;
+    tablet->has_removed_producers = route.has_removed_producers;
     tablet->table = &remote_table;
     tablet->is_deleted = remote_table.is_dropped;
     assign_replicas(*tablet, route.replicas);

@@ -34,6 +34,7 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   /// The tablet that replaced this one in a truncation.
   std::shared_ptr<RemoteTablet> successor;
   Timestamp creation_timestamp;
+  bool has_removed_producers = false;
   RemoteTable* table = nullptr;
   /// The best guess. Always one of `replicas`.
   RemoteServer* leader = nullptr;

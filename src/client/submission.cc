@@ -1,6 +1,7 @@
 #include "client/submission.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace nyala::client_internal {
 namespace {
@@ -19,7 +20,45 @@ size_t get_nominal_size(std::span<const WriteBatch> batches) {
   return size_bytes;
 }
 
+/// Returns a hash of `spec` with its assignments in column order, and sets `value_indexes` to that
+/// order. A program refers to values by position, so theirs stays.
+uint64_t hash_spec(WriteSpec spec, std::vector<size_t>& value_indexes) {
+  value_indexes.assign_range(std::views::iota(size_t{0}, spec.get_value_count()));
+  if (spec.program.empty()) {
+    std::ranges::stable_sort(value_indexes, {},
+                             [&](size_t index) { return spec.assignments[index].column; });
+    std::ranges::stable_sort(spec.assignments, {}, &Assignment::column);
+  }
+  return hash_bytes(encode_write_spec(spec));
+}
+
 }  // namespace
+
+uint64_t compute_fingerprint(const Submission& submission) {
+  uint64_t rows_hash = 0;
+  uint64_t layout_hash = 0;
+  OperationReader reader;
+  std::vector<size_t> value_indexes;
+  std::string encoded_row;
+  for (const PendingWrite& write : submission.writes) {
+    reader.reset_input(submission.get_operations(write));
+    for (uint32_t position = write.first_row; reader.advance_run();) {
+      const uint64_t spec_hash = hash_spec(reader.get_spec(), value_indexes);
+      while (reader.advance_row()) {
+        encoded_row.clear();
+        ByteWriter writer(encoded_row);
+        writer.write_string(reader.get_key());
+        for (const size_t index : value_indexes) write_value(writer, reader.get_values()[index]);
+        rows_hash += hash_bytes(encoded_row, spec_hash);
+        writer.write_fixed(submission.row_indexes[position++]);
+        writer.write_fixed(write.part_index);
+        layout_hash += hash_bytes(encoded_row, spec_hash);
+      }
+    }
+  }
+  // Even and not zero.
+  return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
+}
 
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
   const size_t bucket = client_id.value % (routes.bucket_offsets.size() - 1);

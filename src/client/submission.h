@@ -43,6 +43,8 @@ struct PendingWrite {
   WriteState state = WriteState::kWaiting;
   /// An attempt that gave no answer may have applied, or may still apply.
   bool is_ambiguous = false;
+  /// Of a producer: no removed tablet can have applied the write.
+  bool is_first_delivery = false;
   Timestamp first_attempt;
   uint64_t call_id = 0;
 };
@@ -63,8 +65,11 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// The greatest number of writes to one tablet.
   uint32_t part_count = 1;
   SharedBytes operations;
-  /// WriteIdentity::fingerprint.
+  /// See WriteIdentity.
   uint64_t fingerprint = 0;
+  uint64_t legacy_fingerprint = 0;
+  /// No earlier submission of the sequence can have reached the tablets of `routes`.
+  bool has_new_binding = false;
   /// The unfinished write that binds a producer's sequence number to the fingerprint.
   std::shared_ptr<Submission> binding;
   /// The writes are in no queue yet, because this binding or an earlier one is unfinished.
@@ -79,6 +84,10 @@ struct Submission : std::enable_shared_from_this<Submission> {
   WriteCallback on_result;
   Timer timeout_timer;
 };
+
+/// Returns WriteIdentity::fingerprint of an encoded submission. It depends neither on the division
+/// into batches nor on the order of columns.
+uint64_t compute_fingerprint(const Submission& submission);
 
 /// Returns the tablet that holds the producer's bindings: the oldest one of its hash bucket.
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id);

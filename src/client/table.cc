@@ -61,6 +61,7 @@ void write_tablets(ByteWriter& writer, const std::vector<TabletRoute>& tablets) 
     writer.write_string(tablet.partition.range.lower);
     writer.write_string(tablet.partition.range.upper);
     writer.write_varint(tablet.creation_timestamp.value);
+    writer.write_varint(tablet.has_removed_producers);
     writer.write_varint(tablet.replicas.size());
     for (const Address& address : tablet.replicas) {
       const auto [entry, is_new] = address_indexes.try_emplace(address, address_indexes.size());
@@ -80,6 +81,7 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
     tablet.partition.range.lower = reader.read_string();
     tablet.partition.range.upper = reader.read_string();
     tablet.creation_timestamp = {reader.read_varint()};
+    tablet.has_removed_producers = reader.read_varint() != 0;
     for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
       const uint64_t index = reader.read_varint();
       if (index == addresses.size()) addresses.push_back(reader.read_string());
@@ -179,6 +181,7 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
     TabletRoute& tablet = table.tablets.emplace_back(TabletId{location.tablet_id()},
                                                      convert_from_message(location.partition()));
     tablet.creation_timestamp = {location.creation_timestamp()};
+    tablet.has_removed_producers = location.has_removed_producers();
     if (location.replicas().empty()) {
       return make_error(ErrorCode::kUnavailable, "tablet {} of table {} is not placed yet",
                         tablet.id, table.name);

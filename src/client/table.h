@@ -22,6 +22,8 @@ struct TabletRoute {
   std::vector<Address> replicas;
   /// Set if the range was added later. No snapshot up to it has a row in the tablet.
   Timestamp creation_timestamp;
+  /// Producers have written to a removed tablet that had some of this one's keys.
+  bool has_removed_producers = false;
 };
 
 struct Table {

@@ -16,9 +16,10 @@ inline constexpr uint64_t kMaxWriteSequence = (uint64_t{1} << 47) - 1;
 
 struct WriteOptions {
   /// Requires a session with a caller-supplied client ID. Must exceed the session's previous
-  /// sequence number, and defaults to the next one. A restarted producer may submit the same rows
-  /// again under the same client ID and sequence number, and they apply once. Other rows fail with
-  /// kInvalidArgument.
+  /// sequence numbers, and defaults to the next one. After an error, the session may go back to the
+  /// failed number once its later submissions have finished. A restarted producer may submit the
+  /// same rows again under the same client ID and sequence number, and they apply once. Other rows
+  /// fail with kInvalidArgument.
   std::optional<uint64_t> sequence;
   std::optional<Duration> timeout;
 };
@@ -28,6 +29,7 @@ struct WriteResult {
   std::vector<RowOutcome> outcomes;
   /// Zero for kNotApplied and kUnknown.
   std::vector<Timestamp> commit_timestamps;
+  /// Also covers the rows that were already delivered.
   Timestamp max_commit_timestamp;
   /// An earlier process applied these same rows on some tablets, which no longer have its
   /// outcomes. Those rows are kSkipped, without a commit timestamp.

@@ -91,6 +91,15 @@ void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, commit.commit_timestamp);
 }
 
+void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& delivery) {
+  WriteResult& result = write.submission->result;
+  const RowOutcome outcome =
+      delivery.outcomes.empty() ? RowOutcome::kSkipped : delivery.outcomes[0];
+  set_outcomes(write, outcome);
+  result.was_already_delivered |= outcome == RowOutcome::kSkipped;
+  result.max_commit_timestamp = std::max(result.max_commit_timestamp, delivery.commit_timestamp);
+}
+
 Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
   return refuse_affected_writes(routes.table->sql_rules, routes.table->schema,
                                 submission.checked_specs);
@@ -105,6 +114,20 @@ uint32_t choose_schema_version(const PendingWrite& write) {
   return (is_refused ? submitted : newest).table->schema.version;
 }
 
+/// Returns null unless a tablet that the write's tablet replaces may have applied it.
+RemovedWrites* find_removed_writes(const PendingWrite& write) {
+  SessionState& session = *write.submission->session;
+  if (!write.tablet->has_removed_producers || !session.binding_session || write.is_first_delivery) {
+    return nullptr;
+  }
+  return &session.removed_writes[write.submission->routes->table->id];
+}
+
+bool is_report_only(const PendingWrite& write) {
+  const RemovedWrites* removed = find_removed_writes(write);
+  return removed != nullptr && get_sequence(write) <= removed->highest_sequence;
+}
+
 TabletWrite make_tablet_write(const PendingWrite& write) {
   const Submission& submission = *write.submission;
   const SessionState& session = *submission.session;
@@ -116,7 +139,9 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
                        .first_attempt = write.first_attempt,
                        .is_restartable = session.is_restartable,
                        .is_binding = session.is_binding,
-                       .fingerprint = submission.fingerprint},
+                       .fingerprint = submission.fingerprint,
+                       .legacy_fingerprint = submission.legacy_fingerprint,
+                       .is_report_only = is_report_only(write)},
           .schema_version = choose_schema_version(write),
           // Without an owner: the request is encoded while the call holds the submission.
           .operations = SharedBytes(nullptr, submission.get_operations(write))};
@@ -124,7 +149,7 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
 
 }  // namespace
 
-void WritePipeline::WriteList::add_write(PendingWrite& write) {
+void WriteList::add_write(PendingWrite& write) {
   writes.push_back(&write);
   if (owners.empty() || owners.back().get() != write.submission) {
     owners.push_back(write.submission->shared_from_this());
@@ -159,8 +184,12 @@ Result<uint64_t> WritePipeline::choose_sequence(const SessionState& session,
     return make_error(ErrorCode::kInvalidArgument,
                       "a sequence number requires a session with a caller-supplied client ID");
   }
-  const uint64_t min_sequence = (session.next_sequence + kMaxPartCount - 1) / kMaxPartCount;
-  const uint64_t sequence = options.sequence.value_or(min_sequence);
+  const uint64_t next_sequence = (session.next_sequence + kMaxPartCount - 1) / kMaxPartCount;
+  const uint64_t sequence = options.sequence.value_or(next_sequence);
+  uint64_t min_sequence = std::min(next_sequence, session.lowest_failed_sequence / kMaxPartCount);
+  if (!session.submissions.empty()) {
+    min_sequence = std::max(min_sequence, session.submissions.rbegin()->first / kMaxPartCount + 1);
+  }
   if (sequence >= min_sequence && sequence <= kMaxWriteSequence) return sequence * kMaxPartCount;
   return make_error(ErrorCode::kInvalidArgument,
                     "the sequence number is out of range: sequence={} min={} max={}", sequence,
@@ -223,7 +252,8 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
   submission->unfinished_write_count = submission->writes.size();
   submission->result.outcomes.resize(submission->row_indexes.size());
   submission->result.commit_timestamps.resize(submission->row_indexes.size());
-  session->next_sequence = submission->first_sequence + submission->part_count;
+  session->next_sequence =
+      std::max(session->next_sequence, submission->first_sequence + submission->part_count);
   session->submissions[submission->first_sequence] = submission.get();
   ++session->unreported_count;
   submissions_[submission->id] = submission;
@@ -232,7 +262,8 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
 
 void WritePipeline::start_binding(Submission& submission) {
   SessionState& session = *submission.session;
-  submission.fingerprint = hash_bytes(submission.operations.get_view()) | 1;
+  submission.fingerprint = compute_fingerprint(submission);
+  submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
   submission.is_held = true;
   session.held_submissions[submission.first_sequence] = &submission;
 
@@ -240,6 +271,7 @@ void WritePipeline::start_binding(Submission& submission) {
   binding->routes = submission.routes;
   binding->first_sequence = submission.first_sequence;
   binding->fingerprint = submission.fingerprint;
+  binding->legacy_fingerprint = submission.legacy_fingerprint;
   binding->writes.push_back(
       {.submission = binding.get(),
        .tablet = &choose_binding_tablet(*binding->routes, session.client_id)});
@@ -255,6 +287,10 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
   // A range that is dropped takes its bindings along.
   const bool is_dropped = std::exchange(submission.binding, nullptr)->writes[0].tablet->is_deleted;
   if (result.error && !is_dropped) return abandon_held_submission(submission, *result.error);
+  // With ranges, the tablet of the bindings can be newer than the tablets of the rows.
+  submission.has_new_binding =
+      result.max_commit_timestamp && !submission.routes->table->partition_schema.range_key_index &&
+      !choose_binding_tablet(*submission.routes, submission.session->client_id).is_deleted;
   release_submissions(*submission.session);
 }
 
@@ -272,7 +308,8 @@ void WritePipeline::abandon_held_submission(Submission& submission, const Error&
   if (const auto binding = std::exchange(submission.binding, nullptr)) {
     cancel_submission(binding->id);
   }
-  const bool is_unknown = cause.code == ErrorCode::kOutcomeUnknown;
+  // An earlier submission may have applied the rows, unless the sequence is bound to others.
+  const bool is_unknown = cause.code != ErrorCode::kInvalidArgument;
   std::ranges::fill(submission.result.outcomes,
                     is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
   submission.result.error = cause;
@@ -291,6 +328,13 @@ void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
 void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now) {
   write.state = WriteState::kQueued;
   ++queue.active_count;
+  if (RemovedWrites* removed = find_removed_writes(write);
+      removed != nullptr && removed->last_tablet_id < write.tablet->id) {
+    if (removed->waiting.writes.empty()) {
+      fetch_removed_writes(write.submission->session, *write.tablet->table->routes->table);
+    }
+    return removed->waiting.add_write(write);
+  }
   RemoteServer& server = *write.tablet->leader;
   if (server.index >= outboxes_.size()) outboxes_.resize(server.index + 1);
   Outbox& outbox = outboxes_[server.index];
@@ -301,6 +345,37 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   }
   const bool is_isolated = now < write.tablet->isolation_end_time;
   (is_isolated ? outbox.isolated : outbox.healthy).add_write(write);
+}
+
+void WritePipeline::fetch_removed_writes(const std::shared_ptr<SessionState>& session,
+                                         const Table& table) {
+  pb::GetRemovedProducerRequest request;
+  request.set_table_id(table.id.value);
+  request.set_client_id(session->client_id.value);
+  auto on_response = [this, session, table_id = table.id,
+                      last_tablet_id =
+                          std::ranges::max_element(table.tablets, {}, &TabletRoute::id)->id](
+                         const Result<pb::RemovedProducer>& response) {
+    RemovedWrites& removed = session->removed_writes[table_id];
+    if (response) {
+      removed.highest_sequence = response->highest_sequence();
+      removed.last_tablet_id = last_tablet_id;
+    }
+    const WriteList waiting = std::exchange(removed.waiting, {});
+    for (PendingWrite* const write : waiting.writes) {
+      if (write->state != WriteState::kQueued) continue;
+      if (response) {
+        WriteQueue& queue = get_queue(*write);
+        --queue.active_count;
+        dispatch_write(*write, queue, context_.scheduler.get_time());
+      } else {
+        write->submission->last_transient_error = response.error();
+        retry_write(*write, kHealthyCallTimeout);
+      }
+    }
+  };
+  context_.master.send_call(kGetRemovedProducerMethod, request, kIsolatedCallTimeout,
+                            lifetime_.guard_callback(std::move(on_response)));
 }
 
 // While calls are in flight, flushes are spaced by a fraction of their latency. Submissions then
@@ -389,7 +464,8 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
     if (!is_in_call(write, call_id)) continue;
     if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
     if (response) {
-      if (response->results[index].status == WriteStatus::kExpired) {
+      if (const WriteStatus status = response->results[index].status;
+          status == WriteStatus::kExpired || status == WriteStatus::kRenewable) {
         context_.clock.reset_clock(response->server_clock);
       }
       handle_result(write, *call.server, response->results[index]);
@@ -429,30 +505,33 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       context_.clock.raise_min_timestamp(result.commit_timestamp);
       return finish_write(write);
     case WriteStatus::kAlreadyFinished:
-      set_outcomes(write, RowOutcome::kSkipped);
-      write.submission->result.was_already_delivered = true;
+      record_earlier_delivery(write, result);
       return finish_write(write);
     case WriteStatus::kSequenceReused:
-      write.is_ambiguous = false;
-      return abandon_write(
-          write, {ErrorCode::kInvalidArgument,
-                  fmt::format("the sequence number was used before for other rows: sequence={}",
-                              get_sequence(write) / kMaxPartCount)});
+      return fail_write(
+          write, RowOutcome::kNotApplied,
+          {ErrorCode::kInvalidArgument,
+           fmt::format("the sequence number was used before for other rows: sequence={}",
+                       get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kForgotten:
       write.is_ambiguous = true;
-      return abandon_write(
-          write, {ErrorCode::kOutcomeUnknown,
-                  fmt::format("the resend is older than the sequence numbers that the tablet "
-                              "remembers, and was not applied again: sequence={}",
-                              get_sequence(write) / kMaxPartCount)});
+      return abandon_write(write,
+                           {ErrorCode::kOutcomeUnknown,
+                            fmt::format("the resend was not applied again, and its earlier outcome "
+                                        "is unknown: it is too old, precedes a truncation, has its "
+                                        "rows in another order, or had rejected rows: sequence={}",
+                                        get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kFenced:
-      write.is_ambiguous = false;
-      return abandon_write(write, {ErrorCode::kConflict,
-                                   "a higher sequence number of this client ID was applied first"});
+      return fail_write(
+          write, RowOutcome::kNotApplied,
+          {ErrorCode::kConflict, "a higher sequence number of this client ID was applied first"});
     case WriteStatus::kExpired:
       if (!write.is_ambiguous) return retry_write(write, 0s);
       return abandon_write(write, {ErrorCode::kOutcomeUnknown,
                                    "the retry is older than the tablet's retry records"});
+    case WriteStatus::kRenewable:
+      write.is_ambiguous = false;
+      return retry_write(write, 0s);
     case WriteStatus::kOutOfOrder:
       return retry_write(write, 0s);
     case WriteStatus::kFailed:
@@ -469,6 +548,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
                         !write.submission->session->is_binding;
   // A write that may have preceded the truncation must not appear again after it.
   if (tablet.successor && !write.is_ambiguous) {
+    write.is_first_delivery = write.submission->has_new_binding && !is_report_only(write);
     write.tablet = tablet.successor.get();
     return retry_write(write, 0s);
   }
@@ -582,7 +662,13 @@ void WritePipeline::abandon_submission(Submission& submission, const Error& caus
 }
 
 void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
-  set_outcomes(write, write.is_ambiguous ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
+  // Only a tablet's record can show that no earlier submission has applied a producer's sequence.
+  const bool is_unknown = write.is_ambiguous || write.submission->session->is_restartable;
+  fail_write(write, is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied, cause);
+}
+
+void WritePipeline::fail_write(PendingWrite& write, RowOutcome outcome, const Error& cause) {
+  set_outcomes(write, outcome);
   std::optional<Error>& error = write.submission->result.error;
   if (!error) error = cause;
   finish_write(write);
@@ -608,7 +694,12 @@ void WritePipeline::finish_write(PendingWrite& write) {
 
 void WritePipeline::finish_submission(Submission& submission) {
   submission.timeout_timer.cancel_timer();
-  submission.session->submissions.erase(submission.first_sequence);
+  SessionState& session = *submission.session;
+  session.submissions.erase(submission.first_sequence);
+  if (submission.result.error) {
+    session.lowest_failed_sequence =
+        std::min(session.lowest_failed_sequence, submission.first_sequence);
+  }
   buffered_bytes_ -= get_buffered_bytes(submission);
   if (finished_submissions_.empty()) {
     context_.scheduler.get_loop().defer_task(

@@ -40,6 +40,23 @@ struct WriteQueue {
   MonotonicTime retry_time;
 };
 
+/// Writes, and the submissions that keep them alive even after they have finished.
+struct WriteList {
+  void add_write(PendingWrite& write);
+
+  std::vector<PendingWrite*> writes;
+  std::vector<std::shared_ptr<Submission>> owners;
+};
+
+/// What the masters know of a producer's writes to the removed tablets of one table.
+struct RemovedWrites {
+  uint64_t highest_sequence = 0;
+  /// The value covers the predecessors of the tablets through this one.
+  TabletId last_tablet_id;
+  /// Not empty while the masters are being asked.
+  WriteList waiting;
+};
+
 struct SessionState {
   ClientId client_id;
   bool is_restartable = false;
@@ -50,6 +67,9 @@ struct SessionState {
   absl::btree_map<uint64_t, Submission*> held_submissions;
   /// The lowest sequence number that the next submission may have on the wire.
   uint64_t next_sequence = 1;
+  /// The lowest that has ended with an error. A producer may continue from there.
+  uint64_t lowest_failed_sequence = UINT64_MAX;
+  std::map<TableId, RemovedWrites> removed_writes;
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
@@ -71,14 +91,6 @@ class WritePipeline {
   size_t get_submission_count() const { return submissions_.size(); }
 
  private:
-  /// Writes, and the submissions that keep them alive even after they have finished.
-  struct WriteList {
-    void add_write(PendingWrite& write);
-
-    std::vector<PendingWrite*> writes;
-    std::vector<std::shared_ptr<Submission>> owners;
-  };
-
   struct Outbox {
     RemoteServer* server = nullptr;
     WriteList healthy;
@@ -105,6 +117,8 @@ class WritePipeline {
   void abandon_held_submission(Submission& submission, const Error& cause);
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
+  /// Dispatches the RemovedWrites::waiting of `table` once the masters have answered.
+  void fetch_removed_writes(const std::shared_ptr<SessionState>& session, const Table& table);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
   void send_writes(RemoteServer& server, WriteList& list, bool is_isolated);
@@ -120,6 +134,7 @@ class WritePipeline {
   void advance_queue(const std::shared_ptr<SessionState>& session, TabletId lineage_id);
   void run_retries();
   void abandon_write(PendingWrite& write, const Error& cause);
+  void fail_write(PendingWrite& write, RowOutcome outcome, const Error& cause);
   void abandon_submission(Submission& submission, const Error& cause);
   void finish_write(PendingWrite& write);
   void finish_submission(Submission& submission);

@@ -79,6 +79,13 @@ char* encode_cell(char* output, const Column& column, size_t row) {
 
 }  // namespace
 
+std::string encode_write_spec(const WriteSpec& spec) {
+  std::string encoded;
+  ByteWriter writer(encoded);
+  write_spec(writer, spec);
+  return encoded;
+}
+
 std::string_view format_as(RowOutcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"invalid", "inserted", "updated", "deleted", "skipped", "duplicate_key", "not_found",
@@ -97,10 +104,8 @@ void append_row_key(std::string& key, const ColumnBatch& rows, size_t key_column
 
 // The rows are encoded here in row order, which reads every column sequentially. A run then copies
 // whole rows, instead of taking a cache miss per cell of the rows that belong to its tablet.
-OperationEncoder::OperationEncoder(const WriteBatch& batch) {
-  ByteWriter spec_writer(encoded_spec_);
-  write_spec(spec_writer, batch.spec);
-
+OperationEncoder::OperationEncoder(const WriteBatch& batch)
+    : encoded_spec_(encode_write_spec(batch.spec)) {
   const auto value_columns = std::span(batch.rows.columns).last(batch.spec.get_value_count());
   const size_t key_column_count = batch.rows.columns.size() - value_columns.size();
   std::vector<const Column*> bytes_columns;

@@ -76,6 +76,9 @@ struct WriteSpec {
   friend bool operator==(const WriteSpec&, const WriteSpec&) = default;
 };
 
+/// Returns the bytes with which a run of `spec` begins.
+std::string encode_write_spec(const WriteSpec& spec);
+
 /// Rows that share one WriteSpec.
 struct WriteBatch {
   WriteSpec spec;

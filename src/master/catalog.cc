@@ -6,6 +6,7 @@
 
 #include "common/limits.h"
 #include "master/definition_trimmer.h"
+#include "master/removed_producers.h"
 #include "master/sql_object_checks.h"
 #include "master/table_change.h"
 #include "protocol/ddl_entry.h"
@@ -312,6 +313,13 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return {};
     case pb::CatalogEntry::kSetProbeServers:
       return set_probe_servers(entry.set_probe_servers());
+    case pb::CatalogEntry::kSaveRemovedProducers:
+      if (const auto table = tables_.find({entry.save_removed_producers().table_id()});
+          table != tables_.end()) {
+        add_removed_producers(*table->second.mutable_removed_producers(),
+                              entry.save_removed_producers());
+      }
+      return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
       return {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/cluster_load.h"
+#include "master/removed_producers.h"
 #include "master/table_change.h"
 
 namespace nyala {
@@ -129,6 +130,8 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
       location.mutable_partition()->set_bucket(bucket);
       *location.mutable_partition()->mutable_range() = range.bounds();
       location.set_creation_timestamp(range.creation_timestamp());
+      location.set_has_removed_producers(
+          overlaps_removed_range(table.removed_producers(), range.bounds(), view.get_timestamp()));
       *location.mutable_replicas() = membership.members();
       const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
       location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());

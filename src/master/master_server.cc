@@ -8,6 +8,7 @@
 #include "master/console.h"
 #include "master/master_disk_check.h"
 #include "master/master_group.h"
+#include "master/producer_service.h"
 #include "master/server_service.h"
 #include "master/table_service.h"
 
@@ -82,11 +83,13 @@ class MasterServer final : public Server {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
         : gate(core, replica),
           master_group(core, gate, replica),
+          producer_service(gate, replica, coordinator),
           table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
 
     LeaderGate gate;
     MasterGroup master_group;
+    ProducerService producer_service;
     TableService table_service;
     ServerService server_service;
   };

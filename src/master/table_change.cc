@@ -87,10 +87,6 @@ Result<void> validate_range(const pb::TableDefinition& table, const Schema& sche
   return {};
 }
 
-bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right) {
-  return !left.upper().empty() && left.upper() <= right.lower();
-}
-
 Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds,
                           uint64_t& next_id) {
   auto& ranges = *table.mutable_ranges();
@@ -291,6 +287,10 @@ Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord&
 
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
   table.set_earliest_snapshot(std::max(table.earliest_snapshot(), timestamp + 1));
+}
+
+bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right) {
+  return !left.upper().empty() && left.upper() <= right.lower();
 }
 
 uint32_t get_schema_version(const pb::TableDefinition& table) {

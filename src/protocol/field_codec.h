@@ -29,7 +29,7 @@ void visit_fields(auto& codec, MessageOf<TabletError> auto& value) {
 }
 
 constexpr ErrorCode get_last_value(ErrorCode) { return ErrorCode::kStaleCatalog; }
-constexpr WriteStatus get_last_value(WriteStatus) { return WriteStatus::kForgotten; }
+constexpr WriteStatus get_last_value(WriteStatus) { return WriteStatus::kRenewable; }
 constexpr SnapshotMode get_last_value(SnapshotMode) { return SnapshotMode::kLatest; }
 constexpr RowOutcome get_last_value(RowOutcome) { return RowOutcome::kDatetimeOverflow; }
 

@@ -60,6 +60,10 @@ inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsRespo
     kLocateTabletsMethod{{224}, PeerRole::kServer};
 inline constexpr ProtobufMethod<pb::SetProbeServersRequest, pb::SetProbeServersResponse>
     kSetProbeServersMethod{{225}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemovedProducersResponse>
+    kSaveRemovedProducersMethod{{230}, PeerRole::kServer};
+inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::RemovedProducer>
+    kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

@@ -12,7 +12,7 @@ void visit_fields(auto& codec, MessageOf<WriteRequest> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<TabletWriteResult> auto& value) {
   codec.code_fields(value.status);
-  if (value.status == WriteStatus::kApplied) {
+  if (value.status == WriteStatus::kApplied || value.status == WriteStatus::kAlreadyFinished) {
     codec.code_fields(value.commit_timestamp, value.outcomes);
   } else if (value.status == WriteStatus::kFailed) {
     codec.code_fields(value.failure);
@@ -92,14 +92,19 @@ size_t estimate_encoded_size(const WriteRequest& request) {
 constexpr uint8_t kRestartableFlag = 1;
 constexpr uint8_t kFingerprintFlag = 2;
 constexpr uint8_t kBindingFlag = 4;
+constexpr uint8_t kLegacyFingerprintFlag = 8;
+constexpr uint8_t kReportOnlyFlag = 16;
 
 void write_identity(ByteWriter& writer, const WriteIdentity& identity) {
   writer.write_fixed(identity.client_id.value);
   writer.write_fixed(identity.first_attempt.value);
-  writer.write_fixed(static_cast<uint8_t>(identity.is_restartable * kRestartableFlag |
-                                          (identity.fingerprint != 0) * kFingerprintFlag |
-                                          identity.is_binding * kBindingFlag));
+  writer.write_fixed(static_cast<uint8_t>(
+      identity.is_restartable * kRestartableFlag | (identity.fingerprint != 0) * kFingerprintFlag |
+      identity.is_binding * kBindingFlag |
+      (identity.legacy_fingerprint != 0) * kLegacyFingerprintFlag |
+      identity.is_report_only * kReportOnlyFlag));
   if (identity.fingerprint != 0) writer.write_fixed(identity.fingerprint);
+  if (identity.legacy_fingerprint != 0) writer.write_fixed(identity.legacy_fingerprint);
   writer.write_varint(identity.sequence);
   writer.write_varint(identity.sequence - identity.lowest_unfinished_sequence);
   writer.write_varint(
@@ -114,6 +119,10 @@ WriteIdentity read_identity(ByteReader& reader) {
   identity.is_restartable = (flags & kRestartableFlag) != 0;
   identity.is_binding = (flags & kBindingFlag) != 0;
   if ((flags & kFingerprintFlag) != 0) identity.fingerprint = reader.read_fixed<uint64_t>();
+  if ((flags & kLegacyFingerprintFlag) != 0) {
+    identity.legacy_fingerprint = reader.read_fixed<uint64_t>();
+  }
+  identity.is_report_only = (flags & kReportOnlyFlag) != 0;
   identity.sequence = reader.read_varint();
   const uint64_t unfinished_distance = reader.read_varint();
   const uint64_t predecessor_distance = reader.read_varint();

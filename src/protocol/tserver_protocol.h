@@ -77,7 +77,13 @@ struct WriteIdentity {
   /// holds a producer's bindings, which detect other rows even if those go to other tablets.
   bool is_binding = false;
   /// A nonzero hash of the whole submission if is_restartable. Zero in the logs of version 0.2.0.
+  /// Its upper half depends only on the rows, and its lower half also on their order and parts.
   uint64_t fingerprint = 0;
+  /// The hash that version 0.3.0 stored for the same submission. It is odd, and `fingerprint` is
+  /// then even. Zero in the logs of earlier versions.
+  uint64_t legacy_fingerprint = 0;
+  /// A tablet that this one replaces may have applied the sequence, so this one must not.
+  bool is_report_only = false;
 
   friend bool operator==(const WriteIdentity&, const WriteIdentity&) = default;
 };
@@ -108,7 +114,8 @@ struct WriteRequest {
 enum class WriteStatus : uint8_t {
   kApplied = 1,  ///< By this attempt or an earlier one, whose timestamp and outcomes are returned.
   /// The sequence is below a lowest_unfinished_sequence of this client, so its outcomes are gone.
-  /// It was not applied again. With a fingerprint, an earlier attempt applied the same rows.
+  /// It was not applied again. With a fingerprint, an earlier attempt executed the same rows at or
+  /// below commit_timestamp, and `outcomes` has one element for all of them.
   kAlreadyFinished,
   kFenced,      ///< A higher sequence applied first. No attempt has applied or ever will.
   kOutOfOrder,  ///< The predecessor has not applied. Retry after it.
@@ -118,14 +125,17 @@ enum class WriteStatus : uint8_t {
   kFailed,          ///< See `failure`.
   kSequenceReused,  ///< The sequence has another fingerprint. Not applied.
   kForgotten,       ///< The tablet no longer knows whether the sequence applied. Not applied now.
+  /// Like kExpired, but only because time has stepped. No attempt has applied or ever will, so
+  /// resend with a new first_attempt.
+  kRenewable,
 };
 
 using RowOutcomes = absl::InlinedVector<RowOutcome, 16>;
 
 struct TabletWriteResult {
   WriteStatus status = WriteStatus::kFailed;
-  Timestamp commit_timestamp;          ///< kApplied only.
-  RowOutcomes outcomes;                ///< kApplied only: one per row, in order.
+  Timestamp commit_timestamp;          ///< kApplied and kAlreadyFinished.
+  RowOutcomes outcomes;                ///< With kApplied, one per row, in order.
   std::optional<TabletError> failure;  ///< kFailed only.
 };
 

@@ -36,6 +36,8 @@ class ClusterMemberImpl final : public ClusterMember {
     return {};
   }
 
+  MasterClient& get_master_client() override { return master_client_; }
+
   bool is_ready() const override {
     return command_executor_ && core_->get_verifier().has_finished();
   }

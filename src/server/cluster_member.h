@@ -39,6 +39,8 @@ class TabletService {
   virtual const std::vector<pb::OpenScans>& get_open_scans() const = 0;
 };
 
+class MasterClient;
+
 class ClusterMember : public Server {
  public:
   /// Locks and opens the data directory, recovers the WAL and starts listening. The rest of the
@@ -50,6 +52,7 @@ class ClusterMember : public Server {
 
   /// Reports the tablet to the master soon. Call it after applying a schema change.
   virtual void report_tablet(TabletId tablet_id) = 0;
+  virtual MasterClient& get_master_client() = 0;
   /// Final once start_service has been called.
   virtual ServerId get_server_id() const = 0;
 };

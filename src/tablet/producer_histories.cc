@@ -1,8 +1,24 @@
 #include "tablet/producer_histories.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace nyala {
+namespace {
+
+RowOutcome summarize_outcomes(std::span<const RowOutcome> outcomes) {
+  const auto is_accepted = [](RowOutcome outcome) {
+    return is_applied(outcome) || outcome == RowOutcome::kSkipped ||
+           outcome == RowOutcome::kNotFound;
+  };
+  if (!outcomes.empty() && !is_applied(outcomes.front()) &&
+      std::ranges::count(outcomes, outcomes.front()) == std::ssize(outcomes)) {
+    return outcomes.front();
+  }
+  return std::ranges::all_of(outcomes, is_accepted) ? RowOutcome::kSkipped : RowOutcome::kUnknown;
+}
+
+}  // namespace
 
 ProducerHistories::Match ProducerHistories::match_write(const WriteIdentity& identity,
                                                         uint32_t now_seconds) const {
@@ -15,14 +31,32 @@ ProducerHistories::Match ProducerHistories::match_write(const WriteIdentity& ide
   const auto entry =
       std::ranges::lower_bound(history.entries, identity.sequence, {}, &Entry::sequence);
   if (entry == history.entries.end() || entry->sequence != identity.sequence) return Match::kAbsent;
-  return entry->fingerprint == identity.fingerprint ? Match::kSameRows : Match::kOtherRows;
+  const uint64_t stored = entry->fingerprint;
+  if (stored == identity.fingerprint || stored == identity.legacy_fingerprint)
+    return Match::kSameRows;
+  // The hash of version 0.3.0 also depends on batch boundaries and on the order of columns.
+  const bool may_be_same_rows = identity.legacy_fingerprint != 0 &&
+                                (stored % 2 == 1 || stored >> 32 == identity.fingerprint >> 32);
+  return may_be_same_rows ? Match::kForgotten : Match::kOtherRows;
+}
+
+RowOutcome ProducerHistories::get_common_outcome(const WriteIdentity& identity) const {
+  const History& history = histories_.at({identity.client_id, false});
+  if (identity.sequence <= history.unrecorded_sequence) return RowOutcome::kUnknown;
+  const auto entry =
+      std::ranges::lower_bound(history.outcomes, std::pair(identity.sequence, RowOutcome{}));
+  return entry != history.outcomes.end() && entry->first == identity.sequence
+             ? entry->second
+             : RowOutcome::kSkipped;
 }
 
 void ProducerHistories::record_write(const WriteIdentity& identity, uint64_t highest_sequence,
-                                     uint32_t now_seconds, uint32_t expiry_seconds) {
+                                     uint32_t now_seconds, uint32_t expiry_seconds,
+                                     std::span<const RowOutcome> outcomes) {
   const auto [found, is_new] = histories_.try_emplace({identity.client_id, identity.is_binding});
   History& history = found->second;
-  entry_capacity_ -= history.entries.capacity();
+  binding_count_ += is_new && identity.is_binding;
+  entry_capacity_ -= history.get_capacity();
   if (is_new || now_seconds > history.expiry_seconds) {
     history = {.forgotten_sequence = highest_sequence};
   }
@@ -30,15 +64,21 @@ void ProducerHistories::record_write(const WriteIdentity& identity, uint64_t hig
   history.entries.insert(
       std::ranges::lower_bound(history.entries, identity.sequence, {}, &Entry::sequence),
       {identity.sequence, identity.fingerprint});
-  trim_history(history, identity.lowest_unfinished_sequence);
-  entry_capacity_ += history.entries.capacity();
+  if (const RowOutcome outcome = summarize_outcomes(outcomes); outcome != RowOutcome::kSkipped) {
+    history.outcomes.emplace_back(identity.sequence, outcome);
+  }
+  trim_history(history, identity);
+  entry_capacity_ += history.get_capacity();
 }
 
-void ProducerHistories::trim_history(History& history, uint64_t lowest_unfinished_sequence) {
+void ProducerHistories::trim_history(History& history, const WriteIdentity& identity) {
   std::vector<Entry>& entries = history.entries;
-  const size_t max_count = std::max(kSharedEntryCount / histories_.size(), kMinEntryCount);
+  // A binding history has every sequence of its producer, and the others only those of one tablet.
+  const size_t share_count =
+      identity.is_binding ? std::min(histories_.size(), 2 * binding_count_) : histories_.size();
+  const size_t max_count = std::max(kSharedEntryCount / share_count, kMinEntryCount);
   const size_t finished_count =
-      std::ranges::lower_bound(entries, lowest_unfinished_sequence, {}, &Entry::sequence) -
+      std::ranges::lower_bound(entries, identity.lowest_unfinished_sequence, {}, &Entry::sequence) -
       entries.begin();
   // The second term bounds the entries of a producer that never finishes a write.
   const size_t removable_count =
@@ -49,12 +89,16 @@ void ProducerHistories::trim_history(History& history, uint64_t lowest_unfinishe
   history.forgotten_sequence = first_kept[-1].sequence;
   entries.erase(entries.begin(), first_kept);
   if (entries.size() < entries.capacity() / 4) entries.shrink_to_fit();
+  std::erase_if(history.outcomes,
+                [&](const auto& entry) { return entry.first <= history.forgotten_sequence; });
+  history.outcomes.shrink_to_fit();
 }
 
 void ProducerHistories::remove_expired_histories(uint32_t now_seconds) {
   std::erase_if(histories_, [&](const auto& entry) {
     if (now_seconds <= entry.second.expiry_seconds) return false;
-    entry_capacity_ -= entry.second.entries.capacity();
+    entry_capacity_ -= entry.second.get_capacity();
+    binding_count_ -= entry.first.second;
     return true;
   });
 }
@@ -65,6 +109,14 @@ void ProducerHistories::skip_time(uint32_t start_seconds, uint32_t end_seconds) 
     history.expiry_seconds = std::min<uint64_t>(
         uint64_t{history.expiry_seconds} + (end_seconds - start_seconds), UINT32_MAX);
   }
+}
+
+std::map<ClientId, uint64_t> ProducerHistories::list_highest_sequences() const {
+  std::map<ClientId, uint64_t> sequences;
+  for (const auto& [key, history] : histories_) {
+    if (!key.second) sequences[key.first] = history.entries.back().sequence;
+  }
+  return sequences;
 }
 
 size_t ProducerHistories::get_size_bytes() const {
@@ -103,9 +155,34 @@ ProducerHistories ProducerHistories::read_histories(ByteReader& reader) {
       entry.sequence = sequence += reader.read_varint();
       entry.fingerprint = reader.read_fixed<uint64_t>();
     }
+    history.unrecorded_sequence = sequence;
     result.entry_capacity_ += history.entries.capacity();
+    result.binding_count_ += found->first.second;
   }
   return result;
+}
+
+void ProducerHistories::write_outcomes(ByteWriter& writer) const {
+  for (const History& history : histories_ | std::views::values) {
+    writer.write_varint(history.unrecorded_sequence);
+    writer.write_varint(history.outcomes.size());
+    for (const auto& [sequence, outcome] : history.outcomes) {
+      writer.write_varint(sequence);
+      writer.write_fixed(outcome);
+    }
+  }
+}
+
+void ProducerHistories::read_outcomes(ByteReader& reader) {
+  for (History& history : histories_ | std::views::values) {
+    history.unrecorded_sequence = reader.read_varint();
+    history.outcomes.resize(reader.read_count());
+    for (auto& [sequence, outcome] : history.outcomes) {
+      sequence = reader.read_varint();
+      outcome = reader.read_fixed<RowOutcome>();
+    }
+    entry_capacity_ += history.outcomes.capacity();
+  }
 }
 
 }  // namespace nyala

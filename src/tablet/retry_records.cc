@@ -14,6 +14,7 @@ constexpr Duration kProducerRecordLifetime =
 /// A client keeps this many unfinished results at any age, because their commit timestamps do not
 /// show the intervals that skip_time has excluded.
 constexpr ptrdiff_t kMinResultCount = 256;
+constexpr size_t kMaxSkippedIntervalCount = 16;
 
 uint32_t convert_to_seconds(Timestamp timestamp) {
   const auto seconds =
@@ -65,6 +66,26 @@ std::optional<TabletWriteResult> RetryRecords::ClientRecord::find_result(uint64_
 
 std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& identity,
                                                            Timestamp log_time) const {
+  std::optional<TabletWriteResult> result = check_records(identity, log_time);
+  const bool is_recorded = result && (result->status == WriteStatus::kApplied ||
+                                      result->status == WriteStatus::kAlreadyFinished ||
+                                      result->status == WriteStatus::kSequenceReused);
+  if (identity.is_report_only && !is_recorded) return TabletWriteResult{WriteStatus::kForgotten};
+  return result;
+}
+
+bool RetryRecords::has_kept_records(Timestamp first_attempt, Timestamp log_time) const {
+  const uint32_t first_seconds = convert_to_seconds(first_attempt);
+  uint64_t expiry_seconds = convert_to_seconds(add_duration(first_attempt, kRetryWindow));
+  for (const auto [start_seconds, end_seconds] : skipped_intervals_) {
+    if (end_seconds <= first_seconds || start_seconds > expiry_seconds) continue;
+    expiry_seconds += end_seconds - std::max(start_seconds, first_seconds);
+  }
+  return first_attempt < log_time && convert_to_seconds(log_time) < expiry_seconds;
+}
+
+std::optional<TabletWriteResult> RetryRecords::check_records(const WriteIdentity& identity,
+                                                             Timestamp log_time) const {
   const auto entry = records_.find(identity.client_id);
   const ClientRecord* record =
       entry == records_.end() || entry->second.is_expired(log_time) ? nullptr : &entry->second;
@@ -75,10 +96,12 @@ std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& 
   if (record != nullptr) {
     if (auto result = record->find_result(identity.sequence)) return result;
   }
-  if (!is_within_retry_window(identity.first_attempt, log_time)) {
-    return TabletWriteResult{WriteStatus::kExpired};
-  }
   const uint64_t highest_sequence = record != nullptr ? record->highest_sequence : 0;
+  if (!is_within_retry_window(identity.first_attempt, log_time)) {
+    const bool is_unapplied =
+        identity.sequence > highest_sequence && has_kept_records(identity.first_attempt, log_time);
+    return TabletWriteResult{is_unapplied ? WriteStatus::kRenewable : WriteStatus::kExpired};
+  }
   if (identity.sequence <= highest_sequence) {
     const bool is_finished = identity.sequence < record->get_lowest_unfinished_sequence();
     return TabletWriteResult{is_finished ? WriteStatus::kAlreadyFinished : WriteStatus::kFenced};
@@ -96,7 +119,8 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   const auto match = histories_.match_write(identity, convert_to_seconds(log_time));
   if (match == kOtherRows) return TabletWriteResult{WriteStatus::kSequenceReused};
   if (identity.is_binding) {
-    if (match == kSameRows) return make_applied_result(log_time, {});
+    // Only a binding that is new has a commit timestamp.
+    if (match == kSameRows) return make_applied_result({}, {});
     if (match == kForgotten) return TabletWriteResult{WriteStatus::kForgotten};
     return std::nullopt;
   }
@@ -106,9 +130,12 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   if (auto result = record->find_result(identity.sequence)) return result;
   // kAlreadyFinished attributes the rows to an earlier submission. An attempt that is outside the
   // retry window may have applied them itself, and have lost its result since.
-  return TabletWriteResult{is_within_retry_window(identity.first_attempt, log_time)
-                               ? WriteStatus::kAlreadyFinished
-                               : WriteStatus::kExpired};
+  if (!is_within_retry_window(identity.first_attempt, log_time)) {
+    return TabletWriteResult{WriteStatus::kExpired};
+  }
+  const RowOutcome outcome = histories_.get_common_outcome(identity);
+  if (outcome == RowOutcome::kUnknown) return TabletWriteResult{WriteStatus::kForgotten};
+  return TabletWriteResult{WriteStatus::kAlreadyFinished, log_time, {outcome}};
 }
 
 void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
@@ -126,7 +153,7 @@ void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_tim
   }
   if (identity.fingerprint != 0) {
     histories_.record_write(identity, record.highest_sequence, convert_to_seconds(log_time),
-                            expiry_seconds);
+                            expiry_seconds, outcomes);
   }
   if (outcomes.size() == 1 && identity.lowest_unfinished_sequence == identity.sequence) {
     remove_window(record);
@@ -203,6 +230,10 @@ void RetryRecords::skip_time(Timestamp start, Timestamp end) {
         std::min<uint64_t>(record.expiry_seconds + interval_seconds, UINT32_MAX);
   }
   histories_.skip_time(convert_to_seconds(start), convert_to_seconds(end));
+  if (skipped_intervals_.size() >= kMaxSkippedIntervalCount) {
+    skipped_intervals_.erase(skipped_intervals_.begin());
+  }
+  skipped_intervals_.push_back({convert_to_seconds(start), convert_to_seconds(end)});
 }
 
 size_t RetryRecords::get_size_bytes() const {
@@ -213,6 +244,7 @@ size_t RetryRecords::get_size_bytes() const {
 RetryRecords::Capture RetryRecords::capture_records() const {
   Capture capture;
   capture.histories_ = histories_;
+  capture.skipped_intervals_ = skipped_intervals_;
   capture.records_.reserve(records_.size());
   for (const auto& [client_id, record] : records_) {
     capture.records_.emplace_back(
@@ -251,6 +283,9 @@ void RetryRecords::Capture::write_records(ByteWriter& writer) {
       writer.write_array(std::span(result.outcomes.data(), result.outcomes.size()));
     }
   }
+  histories_.write_outcomes(writer);
+  writer.write_varint(skipped_intervals_.size());
+  for (const SkippedInterval interval : skipped_intervals_) writer.write_fixed(interval);
 }
 
 RetryRecords RetryRecords::read_records(ByteReader& reader) {
@@ -282,6 +317,14 @@ RetryRecords RetryRecords::read_records(ByteReader& reader) {
       result.outcomes.assign(outcomes, outcomes + bytes.size());
     }
     records.window_bytes_ += record.window->get_size_bytes();
+  }
+  // The states of version 0.3.0 end here.
+  if (!reader.is_at_end()) {
+    records.histories_.read_outcomes(reader);
+    records.skipped_intervals_.resize(reader.read_count());
+    for (SkippedInterval& interval : records.skipped_intervals_) {
+      interval = reader.read_fixed<SkippedInterval>();
+    }
   }
   records.has_expiring_records_ = !records.records_.empty();
   return records;

@@ -38,12 +38,14 @@ class RetryRecords {
 
   /// True if some record expires within about kRetryWindow.
   bool has_expiring_records() const { return has_expiring_records_; }
+  const ProducerHistories& get_histories() const { return histories_; }
   size_t get_client_count() const { return records_.size(); }
   size_t get_size_bytes() const;
 
   /// Returns a copy that another thread can encode, which takes ten times as long as copying.
   Capture capture_records() const;
-  /// Reads the output of Capture::write_records. Marks `reader` failed on malformed input.
+  /// Reads the output of Capture::write_records, with which the input must end. Marks `reader`
+  /// failed on malformed input.
   static RetryRecords read_records(ByteReader& reader);
 
  private:
@@ -76,6 +78,16 @@ class RetryRecords {
     std::optional<TabletWriteResult> find_result(uint64_t sequence) const;
   };
 
+  struct SkippedInterval {
+    uint32_t start_seconds = 0;
+    uint32_t end_seconds = 0;
+  };
+
+  /// check_write, without WriteIdentity::is_report_only.
+  std::optional<TabletWriteResult> check_records(const WriteIdentity& identity,
+                                                 Timestamp log_time) const;
+  /// For a `first_attempt` before the retry window. True if skip_time has kept its record, if any.
+  bool has_kept_records(Timestamp first_attempt, Timestamp log_time) const;
   /// Returns the result of a write with a fingerprint that must not apply, if its history decides.
   std::optional<TabletWriteResult> check_history(const WriteIdentity& identity,
                                                  const ClientRecord* record,
@@ -85,6 +97,8 @@ class RetryRecords {
 
   absl::flat_hash_map<ClientId, ClientRecord> records_;
   ProducerHistories histories_;
+  /// The latest calls of skip_time. They never decide whether rows apply, so replicas may differ.
+  std::vector<SkippedInterval> skipped_intervals_;
   size_t window_bytes_ = 0;
   Timestamp next_removal_time_;
   bool has_expiring_records_ = false;
@@ -99,6 +113,7 @@ class RetryRecords::Capture {
 
   std::vector<std::pair<ClientId, ClientRecord>> records_;
   ProducerHistories histories_;
+  std::vector<SkippedInterval> skipped_intervals_;
 };
 
 }  // namespace nyala

@@ -114,6 +114,61 @@ TEST_F(ProducerRecordsTest, does_not_vouch_for_a_write_without_a_fingerprint) {
   EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
 }
 
+TEST_F(ProducerRecordsTest, does_not_report_rejected_rows_as_delivered) {
+  using enum RowOutcome;
+  send_write(make_producer_identity(1, 1), {kOverflow, kOverflow});
+  send_write(make_producer_identity(2, 2), {kInserted, kDuplicateKey});
+  send_write(make_producer_identity(3, 3), {kDeleted, kNotFound});
+  send_write(make_producer_identity(4, 4));
+  reload_records();
+  EXPECT_EQ(send_write(make_producer_identity(1, 1)).outcomes, RowOutcomes{kOverflow});
+  EXPECT_EQ(send_write(make_producer_identity(2, 2)).status, WriteStatus::kForgotten);
+  EXPECT_EQ(send_write(make_producer_identity(3, 3)).outcomes, RowOutcomes{kSkipped});
+}
+
+TEST_F(ProducerRecordsTest, matches_the_records_of_version_0_3_0) {
+  for (const uint64_t sequence : {1, 3}) send_rows(sequence, sequence);
+  // That version's state lacks the last three counts, which are zero here.
+  const std::string encoded = encode_records(records_);
+  ByteReader reader(std::string_view(encoded).substr(0, encoded.size() - 3));
+  records_ = RetryRecords::read_records(reader);
+  ASSERT_FALSE(reader.has_failed());
+  const auto resend_rows = [&](uint64_t sequence, uint64_t legacy_fingerprint) {
+    WriteIdentity identity = make_producer_identity(sequence, sequence);
+    identity.fingerprint = uint64_t{1} << 40;
+    identity.legacy_fingerprint = legacy_fingerprint;
+    return send_write(identity).status;
+  };
+  EXPECT_EQ(resend_rows(3, 3), WriteStatus::kApplied);
+  EXPECT_EQ(resend_rows(3, 5), WriteStatus::kForgotten);
+  EXPECT_EQ(resend_rows(1, 1), WriteStatus::kForgotten);
+  EXPECT_EQ(apply_count_, 2);
+}
+
+TEST_F(ProducerRecordsTest, the_rows_of_other_producers_displace_no_bindings) {
+  for (uint64_t client_id = 1000; client_id < 4000; ++client_id) {
+    WriteIdentity identity = make_producer_identity(1, 1);
+    identity.client_id = {client_id};
+    send_write(identity);
+  }
+  for (uint64_t sequence = 1; sequence <= 1000; ++sequence) send_rows(sequence, sequence, true);
+  EXPECT_EQ(send_rows(1, 1, true), WriteStatus::kApplied);
+}
+
+TEST_F(RetryRecordsTest, renews_a_first_attempt_only_if_no_record_can_have_expired) {
+  const WriteIdentity applied = make_identity(1, 1);
+  const WriteIdentity lost = make_identity(2, 1);
+  send_write(applied);
+  records_.skip_time(log_time_, add_duration(log_time_, 24h));
+  advance_time(24h + kRetryWindow / 2);
+  reload_records();
+  EXPECT_EQ(send_write(applied).status, WriteStatus::kApplied);
+  EXPECT_EQ(send_write(lost).status, WriteStatus::kRenewable);
+  advance_time(kRetryWindow);
+  EXPECT_EQ(send_write(applied).status, WriteStatus::kExpired);
+  EXPECT_EQ(apply_count_, 1);
+}
+
 TEST_F(ProducerRecordsTest, skipped_time_adds_to_no_age) {
   for (const uint64_t sequence : {1, 2}) send_rows(sequence, sequence);
   records_.skip_time(log_time_, add_duration(log_time_, 24h * 30));

@@ -70,6 +70,12 @@ class Tablet final : public StateMachine {
   /// True on a leader that has applied every entry of its predecessors.
   bool has_applied_earlier_terms() const { return has_applied_earlier_terms_; }
 
+  /// Null while entries are being applied, or held work is executing.
+  const ProducerHistories* find_producer_histories() const {
+    return is_writer_busy_ || summary_.has_executable_work ? nullptr
+                                                           : &state_.get_producer_histories();
+  }
+
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.
   /// An error other than a resource error has already failed the replica.
   void start_flush(TaskPriority priority, CompletionCallback on_done);

@@ -46,7 +46,7 @@ using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, Adv
                                    TransactionCommand, CloseCommand>;
 
 /// At most this many bytes precede the operations of an encoded WriteCommand.
-inline constexpr size_t kMaxWriteHeaderBytes = 64;
+inline constexpr size_t kMaxWriteHeaderBytes = 72;
 
 void append_command(std::string& output, const TabletCommand& command);
 SharedBytes encode_command(const TabletCommand& command);

@@ -93,6 +93,7 @@ class TabletState {
   /// See TabletStore::begin_flush.
   StateFlush begin_flush();
 
+  const ProducerHistories& get_producer_histories() const { return retry_records_.get_histories(); }
   const TransactionTable& get_transactions() const { return transactions_; }
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }

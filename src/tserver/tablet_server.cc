@@ -9,6 +9,7 @@
 #include "server/cluster_member.h"
 #include "tserver/decision_service.h"
 #include "tserver/open_scans.h"
+#include "tserver/producer_handover.h"
 #include "tserver/read_service.h"
 #include "tserver/scrubber.h"
 #include "tserver/transaction_resolver.h"
@@ -104,7 +105,11 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {
-    resolver_->drain_tablet(tablet_id, std::move(on_drained));
+    resolver_->drain_tablet(
+        tablet_id, [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
+          save_removed_producers(environment_.get_loop(), registry_, member_->get_master_client(),
+                                 tablet_id, std::move(on_drained));
+        });
   }
 
   Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client_fixture.h"
+#include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
@@ -23,6 +24,17 @@ class ProducerTest : public ClientTest {
     for (size_t index = 0; index < server_count; ++index) {
       cluster_->get_tservers()[index].get_machine().set_wall_clock_offset(offset);
     }
+  }
+
+  void truncate_table() {
+    pb::TableChange change;
+    change.mutable_truncate_table();
+    change_table(change);
+  }
+
+  void reopen_table() {
+    table_ = check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->open_table("counts", on_result); }));
   }
 
   void reboot_tablet_servers() {
@@ -73,11 +85,126 @@ TEST_F(ProducerTest, a_sequence_that_timed_out_unsent_applies_after_a_restart) {
   restart_producer();
   ASSERT_FALSE(increment_key(0, 1).error);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
-  EXPECT_THAT(increment_key(0, 2).outcomes, Each(RowOutcome::kNotApplied));
+  EXPECT_THAT(increment_key(0, 2).outcomes, Each(RowOutcome::kUnknown));
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(false);
   restart_producer();
   for (const uint64_t sequence : {1, 2, 3}) EXPECT_FALSE(increment_key(0, sequence).error);
   EXPECT_EQ(read_counts(), make_counts(0, 1, 3));
+}
+
+TEST_F(ProducerTest, a_resend_that_times_out_is_unknown_and_can_be_repeated) {
+  start_cluster();
+  restart_producer();
+  ASSERT_FALSE(increment_key(0, 1).error);
+  restart_producer();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const uint64_t sequence : {1, 2}) {
+    EXPECT_THAT(increment_key(0, sequence).outcomes, Each(RowOutcome::kUnknown));
+  }
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  const WriteBatch batch = make_increments(0, 1);
+  for (const uint64_t sequence : {1, 2, 3}) {
+    ASSERT_TRUE(
+        session_->submit_write(table_, {&batch, 1}, {.sequence = sequence},
+                               [](const WriteResult& result) { EXPECT_FALSE(result.error); }));
+  }
+  EXPECT_EQ(get_error_code(session_->submit_write(table_, {&batch, 1}, {.sequence = 2}, nullptr)),
+            ErrorCode::kInvalidArgument);
+  wait_until([&] { return session_->get_unfinished_count() == 0; });
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 3));
+}
+
+TEST_F(ProducerTest, a_resend_may_divide_its_rows_into_other_batches) {
+  start_cluster();
+  restart_producer();
+  const WriteResult first = write_batches({make_increments(0, 50)}, {.sequence = 1});
+  restart_producer();
+  const WriteResult second =
+      write_batches({make_increments(0, 20), make_increments(20, 50)}, {.sequence = 1});
+  EXPECT_EQ(second.commit_timestamps, first.commit_timestamps);
+  EXPECT_EQ(read_counts(), make_counts(0, 50, 1));
+}
+
+TEST_F(ProducerTest, a_resend_with_another_row_order_or_part_size_is_unknown) {
+  start_cluster();
+  restart_producer();
+  ASSERT_FALSE(write_batches({make_increments(0, 50)}, {.sequence = 1}).error);
+  restart_producer();
+  EXPECT_THAT(
+      write_batches({make_increments(20, 50), make_increments(0, 20)}, {.sequence = 1}).outcomes,
+      Each(RowOutcome::kUnknown));
+  client_options_.max_tablet_write_bytes = 40;
+  restart_producer();
+  EXPECT_THAT(write_batches({make_increments(0, 50)}, {.sequence = 1}).outcomes,
+              Each(RowOutcome::kUnknown));
+  EXPECT_EQ(read_counts(), make_counts(0, 50, 1));
+}
+
+TEST_F(ProducerTest, a_resend_does_not_apply_again_after_truncations) {
+  start_cluster();
+  restart_producer();
+  ASSERT_FALSE(increment_key(0, 1).error);
+  for (const uint64_t sequence : {2, 3}) {
+    truncate_table();
+    // The first round has the handle of the old tablets.
+    restart_producer();
+    EXPECT_THAT(increment_key(0, 1).outcomes, Each(RowOutcome::kUnknown));
+    EXPECT_FALSE(increment_key(1, sequence).error);
+    EXPECT_EQ(read_counts(), make_counts(1, 2, 1));
+    truncate_table();
+    cluster_->get_masters()[0].get_machine().kill_process();
+    check_ok(cluster_->get_masters()[0].start_server());
+    reopen_table();
+  }
+}
+
+TEST_F(ProducerTest, a_truncation_turns_no_new_sequence_into_a_resend) {
+  start_cluster();
+  restart_producer();
+  const WriteBatch batch = make_increments(0, 50);
+  bool is_stopped = false;
+  std::function<void(const WriteResult&)> submit_next = [&](const WriteResult& result) {
+    // That is the error of an attempt whose tablet was deleted before it answered.
+    EXPECT_TRUE(!result.error || result.error->code == ErrorCode::kSchemaMismatch);
+    if (!is_stopped) check_ok(session_->submit_write(table_, {&batch, 1}, {}, submit_next));
+  };
+  for (int index = 0; index < 3; ++index) submit_next({});
+  for (int round = 0; round < 3; ++round) truncate_table();
+  is_stopped = true;
+  wait_until([&] { return session_->get_unfinished_count() == 0; });
+}
+
+TEST_F(ProducerTest, a_resend_does_not_apply_again_in_a_range_that_was_added_again) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 10), make_range(10, 20)};
+  start_cluster(definition);
+  restart_producer();
+  ASSERT_FALSE(increment_key(15, 1).error);
+  ASSERT_FALSE(increment_key(5, 3).error);
+  pb::TableChange change;
+  *change.mutable_drop_range() = convert_to_message(make_range(0, 10));
+  change_table(change);
+  *change.mutable_add_range() = convert_to_message(make_range(3, 8));
+  change_table(change);
+  reopen_table();
+  restart_producer();
+  for (const uint64_t sequence : {1, 2}) EXPECT_FALSE(increment_key(15, sequence).error);
+  EXPECT_THAT(increment_key(5, 3).outcomes, Each(RowOutcome::kUnknown));
+  EXPECT_FALSE(increment_key(6, 4).error);
+  EXPECT_EQ(read_counts(), (Counts{{6, 1}, {15, 2}}));
+}
+
+TEST_F(ProducerTest, a_write_in_flight_survives_a_step_of_time) {
+  start_cluster();
+  increment_rows(0, 50);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
+  get_simulation().schedule_task(100ms, [this] {
+    set_clock_offsets(192h, cluster_->get_tservers().size());
+    reboot_tablet_servers();
+  });
+  increment_rows(0, 50);
+  EXPECT_EQ(read_counts(), make_counts(0, 50, 2));
 }
 
 struct ClockJump {
