@@ -28,8 +28,7 @@ void ClientHost::start_process() {
     return;
   }
   writers_.emplace_back(*process_, nullptr);
-  // A truncation discards the retry records with the rows, so a resent write would apply again.
-  writers_.emplace_back(*process_, workload_.scenario.has_truncation ? nullptr : &producer_log_);
+  writers_.emplace_back(*process_, &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
   if (!workload_.ledger.is_enabled) return;

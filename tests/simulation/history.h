@@ -56,6 +56,12 @@ struct ReadRecord {
   std::optional<AggregateResult> aggregate;
 };
 
+/// A result of get_latest_snapshot for the whole table.
+struct SnapshotRecord {
+  Timestamp timestamp;
+  MonotonicTime end_time;
+};
+
 /// An interval in which no tablet server could reach another.
 struct Outage {
   MonotonicTime start_time;
@@ -68,8 +74,10 @@ struct History {
   std::deque<WriteRecord> writes;
   std::deque<ReadRecord> reads;
   std::vector<Outage> outages;
-  /// If set, the table was truncated directly before this timestamp.
+  std::vector<SnapshotRecord> snapshots;
+  /// If set, the keys below truncated_key_count were removed directly before this timestamp.
   Timestamp truncation_timestamp;
+  size_t truncated_key_count = key_count;
 };
 
 }  // namespace nyala::simulation

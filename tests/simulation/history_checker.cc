@@ -59,7 +59,9 @@ std::vector<Timeline> build_timelines(const History& history) {
   if (history.truncation_timestamp) {
     const Event truncation{history.truncation_timestamp, MonotonicTime::min(),
                            MonotonicTime::max()};
-    for (Timeline& timeline : timelines) timeline.events.push_back(truncation);
+    for (Timeline& timeline : timelines | std::views::take(history.truncated_key_count)) {
+      timeline.events.push_back(truncation);
+    }
   }
   for (size_t index = 0; index < history.writes.size(); ++index) {
     const WriteRecord& write = history.writes[index];
@@ -72,10 +74,12 @@ std::vector<Timeline> build_timelines(const History& history) {
   }
   for (size_t index = 0; index < history.reads.size(); ++index) {
     const ReadRecord& read = history.reads[index];
+    // A table without tablets has lost its only range, and a read of it has no timestamp.
+    const Timestamp timestamp = read.timestamp ? read.timestamp : history.truncation_timestamp;
     for (const RowKey key : read.keys) {
       if (!read.is_complete && !read.rows.contains(key)) continue;
       timelines[key].events.push_back(
-          {read.timestamp, read.start_time, read.end_time, index, nullptr, &read});
+          {timestamp, read.start_time, read.end_time, index, nullptr, &read});
     }
   }
   // Writes precede the reads of their timestamp, and keep their submission order.
@@ -300,6 +304,20 @@ Result<void> check_aggregate(const ReadRecord& read, const AggregateBounds& boun
                     actual.counter_sum, bounds.min.counter_sum, bounds.max.counter_sum);
 }
 
+Result<void> check_snapshot(const History& history, const SnapshotRecord& snapshot) {
+  for (const WriteRecord& write : history.writes) {
+    if (write.commit_timestamp && write.commit_timestamp <= snapshot.timestamp &&
+        write.start_time > snapshot.end_time) {
+      return make_error(ErrorCode::kInternal,
+                        "R4: a snapshot includes a write that began after it was taken: T={} at "
+                        "{:.6f}, write at {:.6f}: {}",
+                        snapshot.timestamp, get_seconds(snapshot.end_time),
+                        get_seconds(write.start_time), describe_write(write));
+    }
+  }
+  return {};
+}
+
 Result<void> check_outage(const History& history, const Outage& outage) {
   for (const WriteRecord& write : history.writes) {
     if (write.commit_timestamp && write.start_time > outage.start_time &&
@@ -316,6 +334,9 @@ Result<void> check_outage(const History& history, const Outage& outage) {
 
 Result<void> check_history(const History& history) {
   for (const Outage& outage : history.outages) RETURN_IF_ERROR(check_outage(history, outage));
+  for (const SnapshotRecord& snapshot : history.snapshots) {
+    RETURN_IF_ERROR(check_snapshot(history, snapshot));
+  }
   std::vector<AggregateBounds> bounds(history.reads.size());
   RowKey key = 0;
   for (Timeline& timeline : build_timelines(history)) {

@@ -44,7 +44,9 @@ LedgerClient::LedgerClient(ClientProcess& process, ClientOptions options)
       workload_(process.workload),
       ledger_(workload_.ledger),
       random_(process.get_random()),
-      client_(process.environment, adjust_options(std::move(options), workload_)),
+      client_(process.environment, adjust_options(options, workload_)),
+      follow_up_client_(process.environment, adjust_options(std::move(options), workload_)),
+      follow_up_session_(follow_up_client_.create_session()),
       session_(client_.create_session()),
       transaction_(client_.create_transaction()) {
   schedule_operation();
@@ -60,7 +62,7 @@ void LedgerClient::run_operation() {
   const double choice = random_.draw_fraction();
   if (choice < 0.35) return read_randomly();
   if (choice < 0.45) return compare_and_set(draw_key(), 3);
-  if (choice < 0.55) return write_natively();
+  if (choice < 0.55) return write_natively(*session_, draw_key());
   if (choice < 0.58 && ledger_.changes_catalog) return commit_with_catalog_change();
   if (choice < 0.60 && ledger_.changes_catalog) return change_scratch_table();
   LedgerTransaction& record = begin_transaction();
@@ -121,6 +123,11 @@ void LedgerClient::read_randomly() {
   read.keys = {draw_element(random_, writes).key};
   if (random_.draw_bool(0.3)) read.keys.push_back(draw_key());
   read_rows(std::move(read), [this, key = draw_element(random_, writes).key](const LedgerRead&) {
+    // The writer is another client, which does not know the timestamp of the read.
+    if (workload_.scenario.max_clock_skew > 0s && key.key < kFirstClaimKey &&
+        !workload_.is_stopped && random_.draw_bool(0.5)) {
+      return write_natively(*follow_up_session_, key);
+    }
     read_rows({.keys = {key}}, [this](const LedgerRead&) { schedule_operation(); });
   });
 }
@@ -148,7 +155,8 @@ void LedgerClient::compare_and_set(LedgerKey key, int remaining_retry_count) {
 
 LedgerTransaction& LedgerClient::begin_transaction() {
   batches_.clear();
-  return ledger_.history.transactions.emplace_back();
+  return ledger_.history.transactions.emplace_back(
+      LedgerTransaction{.start_time = workload_.simulation.get_time()});
 }
 
 void LedgerClient::add_write(LedgerTransaction& record, const LedgerWrite& write) {
@@ -182,25 +190,25 @@ void LedgerClient::add_marker(LedgerTransaction& record) {
 }
 
 // Two rows of one tablet are one log entry, and so commit together.
-void LedgerClient::write_natively() {
+void LedgerClient::write_natively(WriteSession& session, LedgerKey key) {
   LedgerTransaction& record = begin_transaction();
-  add_write(record, {draw_element(random_, {Kind::kAdd, Kind::kRaiseVersion}), draw_key(),
+  add_write(record, {draw_element(random_, {Kind::kAdd, Kind::kRaiseVersion}), key,
                      static_cast<int64_t>(random_.draw_below(1 << 30))});
   add_marker(record);
   const std::vector<WriteBatch> batches{batches_[0].rows, batches_[1].rows};
-  check_ok(session_->submit_write(batches_[0].table, batches, {},
-                                  [this, &record](const WriteResult& result) {
-                                    if (result.error) {
-                                      workload_.check_error("ledger_write", *result.error);
-                                      if (result.outcomes[0] == RowOutcome::kNotApplied)
-                                        record.outcome = Outcome::kNotApplied;
-                                    } else {
-                                      record.outcome = Outcome::kCommitted;
-                                      record.commit_timestamp = result.max_commit_timestamp;
-                                      record.acknowledgement_time = workload_.simulation.get_time();
-                                    }
-                                    schedule_operation();
-                                  }));
+  check_ok(session.submit_write(batches_[0].table, batches, {},
+                                [this, &record](const WriteResult& result) {
+                                  if (result.error) {
+                                    workload_.check_error("ledger_write", *result.error);
+                                    if (result.outcomes[0] == RowOutcome::kNotApplied)
+                                      record.outcome = Outcome::kNotApplied;
+                                  } else {
+                                    record.outcome = Outcome::kCommitted;
+                                    record.commit_timestamp = result.max_commit_timestamp;
+                                    record.acknowledgement_time = workload_.simulation.get_time();
+                                  }
+                                  schedule_operation();
+                                }));
 }
 
 void LedgerClient::change_scratch_table() {

@@ -34,7 +34,7 @@ class LedgerClient {
   void add_random_writes(LedgerTransaction& record, size_t count);
   /// The marker is in the tablet of the first write, so that some transactions have only one.
   void add_marker(LedgerTransaction& record);
-  void write_natively();
+  void write_natively(WriteSession& session, LedgerKey key);
   void commit_with_catalog_change();
   void change_scratch_table();
   /// `on_rejected` replaces the next operation if a row is rejected.
@@ -47,6 +47,8 @@ class LedgerClient {
   Ledger& ledger_;
   Random& random_;
   Client client_;
+  Client follow_up_client_;
+  const std::unique_ptr<WriteSession> follow_up_session_;
   std::unique_ptr<WriteSession> session_;
   std::unique_ptr<Transaction> transaction_;
   std::deque<Batch> batches_;

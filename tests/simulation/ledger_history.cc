@@ -76,9 +76,10 @@ Result<void> check_rows(const LedgerRead& read, const WritesByKey& writes_by_key
 }
 
 /// Once a client knows of a commit, from its acknowledgement or by reading one of its rows, every
-/// later read of any of its rows must include it.
+/// later read of any of its rows must include it, and every later write of one must follow it.
 Result<void> check_real_time_order(const LedgerTransaction& transaction,
-                                   const std::vector<LedgerRead>& reads) {
+                                   const std::vector<LedgerRead>& reads,
+                                   const WritesByKey& writes_by_key) {
   const auto reads_transaction = [&](const LedgerRead& read) {
     return std::ranges::any_of(
         transaction.writes, [&](const LedgerWrite& write) { return read.covers_key(write.key); });
@@ -99,6 +100,18 @@ Result<void> check_real_time_order(const LedgerTransaction& transaction,
           read.timestamp, transaction.commit_timestamp, transaction.writes.back().key.key);
     }
   }
+  for (const LedgerWrite& write : transaction.writes) {
+    for (const auto [other, other_write] : writes_by_key.at(write.key)) {
+      if (other->start_time <= known_time || other->commit_timestamp > transaction.commit_timestamp)
+        continue;
+      return make_error(ErrorCode::kInternal,
+                        "P2: a write precedes a commit that was known before it began: {} "
+                        "marker={} known_marker={}{}",
+                        describe_key(write.key), other->writes.back().key.key,
+                        transaction.writes.back().key.key,
+                        describe_writes(writes_by_key.at(write.key)));
+    }
+  }
   return {};
 }
 
@@ -115,7 +128,6 @@ Result<void> check_ledger(const LedgerHistory& history) {
     for (const LedgerWrite& write : transaction.writes) {
       writes_by_key[write.key].push_back({&transaction, &write});
     }
-    RETURN_IF_ERROR(check_real_time_order(transaction, history.reads));
   }
   for (auto& [key, writes] : writes_by_key) {
     std::ranges::stable_sort(writes, {}, [](const CommittedWrite& committed) {
@@ -127,6 +139,9 @@ Result<void> check_ledger(const LedgerHistory& history) {
     }
   }
   for (const LedgerTransaction& transaction : history.transactions) {
+    if (transaction.commit_timestamp) {
+      RETURN_IF_ERROR(check_real_time_order(transaction, history.reads, writes_by_key));
+    }
     if (transaction.rejected_claim && !writes_by_key.contains(*transaction.rejected_claim)) {
       return make_error(ErrorCode::kInternal, "P6: an insert of an absent key was rejected: {}",
                         describe_key(*transaction.rejected_claim));

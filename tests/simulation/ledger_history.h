@@ -56,6 +56,7 @@ struct LedgerTransaction {
   Timestamp commit_timestamp;
   std::optional<MonotonicTime> acknowledgement_time;
   std::optional<LedgerKey> rejected_claim;
+  MonotonicTime start_time;
 };
 
 struct LedgerRead {

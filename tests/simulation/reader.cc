@@ -212,6 +212,7 @@ void Reader::start_transaction() {
       workload_.check_error("snapshot", snapshot.error());
       return schedule_step();
     }
+    workload_.history.snapshots.push_back({snapshot->timestamp, workload_.simulation.get_time()});
     auto on_lease = [this, start_time,
                      snapshot = *snapshot](Result<std::unique_ptr<SnapshotLease>> lease) {
       if (!lease) {

@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kMaxClockSkew = 90ms;
+
 void draw_servers(Random& random, Scenario& scenario) {
   scenario.simulation.max_network_delay = draw_element<Duration>(random, {100us, 500us, 5ms, 20ms});
   scenario.simulation.max_disk_delay = draw_element<Duration>(random, {200us, 2ms, 20ms});
@@ -94,6 +96,27 @@ LastingLink draw_lasting_link(Random& random, const Scenario& scenario) {
   return link;
 }
 
+/// Removes the faults that a table with one replica is not promised to survive.
+void use_sole_voters(Scenario& scenario) {
+  using enum FaultKind;
+  scenario.replication_factor = 1;
+  std::erase_if(scenario.faults, [](FaultKind kind) {
+    return kind == kWipedDisk || kind == kRestoredDisk || kind == kCorruption ||
+           kind == kFileErrors || kind == kOutage;
+  });
+  scenario.faults.push_back(kServerMode);
+  scenario.fault_phase_duration = std::max<Duration>(scenario.fault_phase_duration, 16s);
+  // These servers exchange no frames, which would hide the differences between their clocks.
+  scenario.max_clock_skew = kMaxClockSkew;
+}
+
+void draw_variants(Random& random, Scenario& scenario) {
+  if (random.draw_bool(0.4)) scenario.max_clock_skew = kMaxClockSkew;
+  if (random.draw_bool(0.3) && scenario.range_count > 0)
+    scenario.has_truncation = scenario.drops_range = true;
+  if (random.draw_bool(0.15)) use_sole_voters(scenario);
+}
+
 std::string describe_link(const LastingLink& link) {
   return fmt::format("{}{}{}", link.source.empty() ? "clients" : link.source,
                      link.is_one_way ? "->" : "<->", link.target);
@@ -149,6 +172,9 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_bool(0.04)) stretch_time(random, scenario);
   if (Random link_random(hash_bytes("lasting link", seed)); link_random.draw_bool(0.3)) {
     scenario.lasting_link = draw_lasting_link(link_random, scenario);
+  } else {
+    Random variant_random(hash_bytes("variants", seed));
+    draw_variants(variant_random, scenario);
   }
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
                               Random(hash_bytes("final repair", seed)).draw_bool(0.25);
@@ -161,13 +187,16 @@ std::string describe_scenario(const Scenario& scenario) {
   using std::chrono::milliseconds;
   return fmt::format(
       "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
-      "schema_changes={} truncation={} network_delay={} disk_delay={} segment_bytes={} "
+      "schema_changes={} truncation={} drops_range={} clock_skew={} network_delay={} disk_delay={} "
+      "segment_bytes={} "
       "flush_threshold_bytes={} "
       "injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
       duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
-      scenario.has_truncation, duration_cast<microseconds>(scenario.simulation.max_network_delay),
+      scenario.has_truncation, scenario.drops_range,
+      duration_cast<milliseconds>(scenario.max_clock_skew),
+      duration_cast<microseconds>(scenario.simulation.max_network_delay),
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
       scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,

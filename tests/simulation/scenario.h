@@ -74,6 +74,8 @@ struct Scenario {
   bool has_schema_changes = false;
   /// One of the schema changes truncates the table.
   bool has_truncation = false;
+  /// The truncation is instead a drop of the first range, which is later added again.
+  bool drops_range = false;
 
   size_t client_count = 1;
   ClientOptions client;
@@ -90,6 +92,8 @@ struct Scenario {
   /// After the checks, every tablet server reboots, and then one stays down until it is replaced.
   bool has_final_repair = false;
   Duration fault_interval{};
+  /// Each tablet server's wall clock is up to this far ahead.
+  Duration max_clock_skew{};
   Duration fault_phase_duration{};
   /// Multiplies the intervals above and the duration of faults. A few seeds use it to outlast the
   /// retry window and the other long timeouts.

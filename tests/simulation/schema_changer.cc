@@ -24,10 +24,12 @@ void SchemaChanger::schedule_change() {
     process_.client.get_master_client().send_call(
         kChangeCatalogMethod, request, 3s,
         [this](const Result<pb::ChangeCatalogResponse>& response) {
-          // An earlier change that timed out may have left another column name.
+          // An earlier change that timed out may have left another column name, or the range.
           if (response) {
             ++process_.workload.statistics["schema_change"];
-          } else if (response.error().code != ErrorCode::kNotFound) {
+          } else if (response.error().code != ErrorCode::kNotFound &&
+                     (response.error().code != ErrorCode::kAlreadyExists ||
+                      !process_.workload.scenario.drops_range)) {
             process_.workload.check_error("schema_change", response.error());
           }
           is_busy_ = false;
@@ -46,7 +48,14 @@ pb::TableChange SchemaChanger::draw_change() {
     *change.mutable_add_range() = convert_to_message(make_range(scenario, range_count_++));
   } else if (scenario.has_truncation && !has_truncated_ && random.draw_bool(0.4)) {
     has_truncated_ = true;
-    change.mutable_truncate_table();
+    if (scenario.drops_range) {
+      *change.mutable_drop_range() = convert_to_message(make_range(scenario, 0));
+      lacks_first_range_ = true;
+    } else {
+      change.mutable_truncate_table();
+    }
+  } else if (std::exchange(lacks_first_range_, false)) {
+    *change.mutable_add_range() = convert_to_message(make_range(scenario, 0));
   } else if (column_names_.empty() || random.draw_bool(0.5)) {
     const ColumnSchema column{.type = draw_type(random)};
     pb::AddColumn& addition = *change.mutable_add_column();

@@ -22,6 +22,7 @@ class SchemaChanger {
   ClientProcess& process_;
   bool is_busy_ = false;
   bool has_truncated_ = false;
+  bool lacks_first_range_ = false;
   uint32_t range_count_ = 1;
   uint32_t last_name_index_ = 0;
   /// The columns that may have been added and not dropped.

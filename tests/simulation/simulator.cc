@@ -13,6 +13,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/schema_changer.h"
+#include "simulation/sole_voter_mover.h"
 #include "simulation/test_table.h"
 
 namespace nyala::simulation {
@@ -99,6 +100,7 @@ class Simulator {
 
  private:
   Result<void> run_checked_phases() {
+    skew_clocks();
     RETURN_IF_ERROR(create_table());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
       clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
@@ -110,10 +112,12 @@ class Simulator {
     injector_->break_lasting_link(clients_ | std::views::transform(&ClientHost::get_host_name) |
                                   std::ranges::to<std::vector>());
     injector_->start_faults();
+    if (scenario_.replication_factor == 1) sole_voter_mover_.emplace(*process_, cluster_);
     if (simulation_.run_until([&] { return workload_.violation.has_value(); },
                               scenario_.fault_phase_duration)) {
       return {};
     }
+    sole_voter_mover_.reset();
     injector_->stop_faults();
     simulation_.run_for(500ms);
     workload_.is_stopped = true;
@@ -124,6 +128,9 @@ class Simulator {
         wait_for_convergence().and_then([&] { return verify_service(); });
     if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
+    if (scenario_.drops_range) {
+      workload_.history.truncated_key_count = scenario_.key_count / scenario_.range_count;
+    }
     RETURN_IF_ERROR(check_history(workload_.history));
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
     RETURN_IF_ERROR(verify_repair());
@@ -131,7 +138,7 @@ class Simulator {
   }
 
   Result<void> verify_repair() {
-    if (!scenario_.has_final_repair) return {};
+    if (!scenario_.has_final_repair || scenario_.replication_factor == 1) return {};
     is_operator_present_ = false;
     // Until the last change of membership is durable everywhere, a reboot needs the removed voter.
     simulation_.run_for(1s);
@@ -148,6 +155,14 @@ class Simulator {
     RETURN_IF_ERROR(wait_for_convergence());
     RETURN_IF_ERROR(verify_service());
     return check_history(workload_.history);
+  }
+
+  void skew_clocks() {
+    if (scenario_.max_clock_skew == 0s) return;
+    Random random(hash_bytes("clock skew", scenario_.simulation.seed));
+    for (const SimulatedNode& node : cluster_.get_tservers()) {
+      node.get_machine().set_wall_clock_offset(draw_duration(random, scenario_.max_clock_skew / 2));
+    }
   }
 
   Result<void> verify_ledger() {
@@ -318,6 +333,7 @@ class Simulator {
   std::optional<FaultInjector> injector_;
   size_t running_server_count_ = scenario_.tablet_server_count;
   bool is_operator_present_ = true;
+  std::optional<SoleVoterMover> sole_voter_mover_;
 };
 
 }  // namespace

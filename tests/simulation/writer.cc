@@ -165,9 +165,24 @@ void Writer::submit_batches(RecordedSubmission& submission, std::optional<uint64
   }
 }
 
+// A tablet does not remember which rows of a finished write it has rejected.
+bool Writer::is_resend_of_rejected_rows(const RecordedSubmission& submission,
+                                        const Error& error) const {
+  if (!error.message.starts_with("the resend was not applied again")) return false;
+  for (size_t row = 0; row < submission.has_uncertain_attempt.size(); ++row) {
+    const RowOutcome outcome = workload_.history.writes[submission.first_record + row].outcome;
+    if (submission.has_uncertain_attempt[row] || outcome == RowOutcome::kDuplicateKey ||
+        outcome == RowOutcome::kConflict)
+      return true;
+  }
+  return false;
+}
+
 void Writer::record_result(RecordedSubmission& submission, const WriteResult& result) {
   submission.has_reported = true;
-  if (result.error) workload_.check_error("write", *result.error);
+  if (result.error && !is_resend_of_rejected_rows(submission, *result.error)) {
+    workload_.check_error(producer_log_ ? "producer_write" : "write", *result.error);
+  }
   for (size_t row = 0; row < result.outcomes.size(); ++row) {
     WriteRecord& record = workload_.history.writes[submission.first_record + row];
     const RowOutcome outcome = result.outcomes[row];

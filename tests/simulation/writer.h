@@ -39,6 +39,7 @@ class Writer {
   void add_batch(RecordedSubmission& submission);
   void submit_batches(RecordedSubmission& submission, std::optional<uint64_t> sequence,
                       std::shared_ptr<RecordedSubmission> owner);
+  bool is_resend_of_rejected_rows(const RecordedSubmission& submission, const Error& error) const;
   void record_result(RecordedSubmission& submission, const WriteResult& result);
 
   ClientProcess& process_;
