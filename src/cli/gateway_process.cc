@@ -420,7 +420,7 @@ Result<pid_t> start_gateway(const GatewayOptions& options) {
     return wait_until_ready(options.directory);
   });
   if (pid) return pid;
-  constexpr size_t kLogTailBytes = 600;
+  constexpr size_t kLogTailBytes = 2000;
   const fs::path log_file = options.directory / kLogFileName;
   const std::string log = read_whole_file(log_file);
   return make_error(pid.error().code, "cannot start the gateway: {}\nEnd of {}:\n{}",

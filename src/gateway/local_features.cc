@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "gateway/postgres.h"
+#include "gateway/shared_state.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
@@ -24,7 +24,12 @@ object_access_hook_type previous_object_access_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
 
 void require_primary_gateway(const char* feature) {
-  if (is_primary_gateway) return;
+  if (get_registration().is_primary) return;
+  if (is_primary_gateway) {
+    ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+            errmsg("%s is not available until the previous primary gateway is fenced", feature),
+            errhint("Retry. Every tablet needs a majority of its replicas for that."));
+  }
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("%s is supported only on the primary gateway", feature),
           errdetail("Its state is local to one gateway."),
@@ -99,6 +104,8 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
 }
 
 }  // namespace
+
+bool requests_primary() { return is_primary_gateway; }
 
 void check_notification_queue() {
   if (notifying_transaction_id != MyProc->vxid.lxid) return;

@@ -8,6 +8,9 @@
 
 namespace nyala {
 
+/// The value of nyala.is_primary_gateway. The masters decide whether the gateway is the primary.
+bool requests_primary();
+
 /// Defines nyala.is_primary_gateway and installs the hooks. Requires PostgreSQL mode.
 void install_local_feature_checks();
 

@@ -39,6 +39,8 @@ struct Registration {
   /// The latest definitions that were committed locally. A crash can lose them.
   std::atomic<uint64_t> definition_position;
   AppliedCommits applied_commits;
+  /// The masters have made this gateway the primary.
+  std::atomic<bool> is_primary;
   /// Some tables with tablets, or 0, through which a statement can confirm the generation.
   std::array<std::atomic<uint64_t>, 17> probe_table_ids;
 };

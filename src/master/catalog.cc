@@ -386,6 +386,14 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
   if (gateways_.fenced_eviction_count() == gateways_.eviction_count()) {
     gateways_.clear_unfenced_gateways();
   }
+  if (!update.has_primary()) return;
+  pb::GatewayRecords::Primary& primary = *gateways_.mutable_primary();
+  if (primary.primary_id() == update.primary().primary_id()) {
+    primary.set_reader_id(update.primary().reader_id());
+  } else if (!std::ranges::contains(gateways, primary.reader_id(), &Gateway::reader_id)) {
+    primary = update.primary();
+    primary.set_eviction_count(gateways_.eviction_count());
+  }
 }
 
 Result<void> Catalog::set_probe_servers(const pb::SetProbeServersRequest& request) {

@@ -115,7 +115,11 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
   }
   progress.generation = std::max(progress.generation, request.gateway_generation());
   progress.contact_time = loop_.get_monotonic_time();
-  if (find_gateway(request.reader_id()) != nullptr) return on_done({});
+  progress.request_time = progress.contact_time;
+  if (request.primary_id() != 0) claim_primary(request, update);
+  if (find_gateway(request.reader_id()) != nullptr) {
+    return update.has_primary() ? propose_update(update, std::move(on_done)) : on_done({});
+  }
   if (get_records().gateways_size() >= kMaxGatewayCount) {
     progress_.erase(request.reader_id());
     return on_done(make_error(ErrorCode::kResourceExhausted, "{} gateways are registered already",
@@ -124,6 +128,43 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
   progress.stall_start_time.reset();
   update.set_registered_id(request.reader_id());
   propose_update(update, std::move(on_done));
+}
+
+void GatewayRegistry::claim_primary(const pb::ReadDdlLogRequest& request,
+                                    pb::UpdateGateways& update) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  std::optional<MonotonicTime>& claim_time = get_progress(request.reader_id()).claim_time;
+  if (!claim_time) claim_time = now;
+  const pb::GatewayRecords::Primary& primary = get_records().primary();
+  if (primary.reader_id() == request.reader_id()) return;
+  if (primary.primary_id() != 0 && primary.primary_id() != request.primary_id()) {
+    if (request.was_primary()) return;
+    if (find_gateway(primary.reader_id()) != nullptr) {
+      if (now - get_progress(primary.reader_id()).contact_time <= kSilenceTimeout) return;
+      spdlog::warn("replacing the silent primary gateway: reader_id={:016x}", primary.reader_id());
+      update.add_removed_ids(primary.reader_id());
+      update.set_is_eviction(true);
+    }
+  }
+  update.mutable_primary()->set_primary_id(request.primary_id());
+  update.mutable_primary()->set_reader_id(request.reader_id());
+}
+
+void GatewayRegistry::describe_primary(const pb::ReadDdlLogRequest& request,
+                                       pb::ReadDdlLogResponse& response) {
+  const pb::GatewayRecords::Primary& primary = get_records().primary();
+  if (request.primary_id() == 0 || primary.primary_id() == 0 ||
+      find_gateway(request.reader_id()) == nullptr) {
+    return;
+  }
+  if (primary.primary_id() == request.primary_id()) {
+    return response.set_is_primary(get_records().fenced_eviction_count() >=
+                                   primary.eviction_count());
+  }
+  const std::optional<MonotonicTime> claim_time = get_progress(request.reader_id()).claim_time;
+  const bool is_running = claim_time && find_gateway(primary.reader_id()) != nullptr &&
+                          get_progress(primary.reader_id()).request_time > *claim_time;
+  response.set_has_other_primary(request.was_primary() || is_running);
 }
 
 bool GatewayRegistry::is_generation_outdated(const pb::ReadDdlLogRequest& request) const {

@@ -25,6 +25,7 @@ class GatewayRegistry {
   /// True if the gateway must be told of a new generation.
   bool is_generation_outdated(const pb::ReadDdlLogRequest& request) const;
   void describe_registration(uint64_t reader_id, pb::ReadDdlLogResponse& response);
+  void describe_primary(const pb::ReadDdlLogRequest& request, pb::ReadDdlLogResponse& response);
 
   /// Evicts the gateways that do not apply `position` in time.
   void require_position(uint64_t position);
@@ -38,6 +39,9 @@ class GatewayRegistry {
     uint64_t generation = 0;
     /// Of the last request or response.
     MonotonicTime contact_time;
+    MonotonicTime request_time;
+    /// When it first asked to be the primary.
+    std::optional<MonotonicTime> claim_time;
     /// Since when it has been behind without advancing.
     std::optional<MonotonicTime> stall_start_time;
   };
@@ -48,6 +52,9 @@ class GatewayRegistry {
   /// Forgets what was heard in an earlier term.
   void check_term();
   Progress& get_progress(uint64_t reader_id);
+
+  /// Leaves `update` as it is unless the gateway can become the primary now.
+  void claim_primary(const pb::ReadDdlLogRequest& request, pb::UpdateGateways& update);
 
   void handle_tick();
   void evict_late_gateways(pb::UpdateGateways& update);

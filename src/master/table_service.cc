@@ -292,6 +292,7 @@ void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
   pb::ReadDdlLogResponse response;
   response.set_last_position(ddl_log.size());
   gateways_.describe_registration(request.reader_id(), response);
+  gateways_.describe_primary(request, response);
   size_t size_bytes = 0;
   for (uint64_t index = request.after_position();
        index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {

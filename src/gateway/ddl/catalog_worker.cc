@@ -17,6 +17,7 @@
 #include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
+#include "gateway/primary_claim.h"
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/relation_size.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -187,7 +188,8 @@ void leave_cluster(int, Datum) {
       if (!are_sql_rules_reconciled) {
         are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
       }
-      if (refresher.refresh_all_tables() && !is_ready && get_shared_state().is_serving) {
+      if (refresher.refresh_all_tables() && !is_ready && get_shared_state().is_serving &&
+          !wait_for_primary_decision()) {
         std::ofstream marker(gateway_files::kReadyMarker);
       }
     }

@@ -5,6 +5,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/primary_claim.h"
 #include "gateway/shared_state.h"
 #include "protocol/ddl_entry.h"
 
@@ -59,9 +60,11 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   request.set_after_position(shared_state.applied_position);
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
+  add_primary_claim(request);
   ASSIGN_OR_RETURN(
       const pb::ReadDdlLogResponse response,
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
+  handle_primary_response(response);
   received_generation_ = response.gateway_generation();
   if (last_outcome_ == ReplayOutcome::kApplied) {
     report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
