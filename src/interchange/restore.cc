@@ -243,6 +243,7 @@ class Restoration {
   pb::ChangeCatalogRequest make_publication() const {
     pb::ChangeCatalogRequest request;
     pb::DdlEntry& replacement = *request.add_restored_entries();
+    replacement.set_removes_leftover_objects(restores_ddl_log_);
     for (const RestoredTable& table : tables_) {
       pb::TableChange& rename = *request.add_changes();
       rename.set_table_id(table.table_id);

@@ -28,6 +28,16 @@ extern "C" {
 namespace nyala {
 namespace {
 
+constexpr char kLeftoverRemovalSql[] = R"(
+DO $$ DECLARE statement text; BEGIN
+  FOREACH statement IN ARRAY ARRAY(
+    SELECT format('DROP SEQUENCE %s', oid::regclass) FROM pg_class
+    WHERE relkind = 'S' AND relpersistence <> 't'
+    UNION ALL SELECT format('DROP SCHEMA %I', nspname) FROM pg_namespace
+    WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'nyala', 'public'))
+  LOOP EXECUTE statement; END LOOP;
+END $$)";
+
 /// Unlike PostgreSQL, refuses a long name instead of truncating it.
 std::string quote_name(const std::string& name) {
   if (name.size() >= NAMEDATALEN) {
@@ -239,6 +249,7 @@ void drop_mismatched_relations(const pb::DdlEntry& entry) {
 
 void apply_native_changes(const pb::DdlEntry& entry) {
   run_with_rule_settings([&] { apply_table_changes(entry); });
+  if (entry.removes_leftover_objects()) execute_sql(kLeftoverRemovalSql);
 }
 
 }  // namespace nyala
