@@ -10,6 +10,7 @@
 
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "cli/postgres_runtime.h"
 #include "cli/progress_bar.h"
 #include "interchange/backup.h"
 #include "interchange/table_export.h"
@@ -104,6 +105,8 @@ void add_parsing_options(CLI::App& command, ImportOptions& options) {
         }
       },
       "The CSV delimiter (default: detected among , ; | and tab)");
+  add_choice_option(command, "--quoting", options.csv.has_quoting, {{"csv", true}, {"none", false}},
+                    "Whether quotes enclose values (default: csv, unless that may merge rows)");
   command.add_option("--encoding", options.encoding,
                      "The encoding of text files, such as windows-1252 or utf-16 (default: UTF-8)");
   command.add_option("--null", options.csv.null_values, "An unquoted CSV value that means NULL")
@@ -221,6 +224,8 @@ void add_restore_command(CLI::App& app) {
 }  // namespace nyala
 
 int main(int argc, char** argv) {
+  // Abseil must read the time zone data that the gateways use.
+  setenv("TZDIR", (nyala::find_postgres_prefix() / "share/zoneinfo").c_str(), 1);
   CLI::App app("Moves data into and out of a Nyala cluster", "nyala");
   app.require_subcommand(1);
   nyala::add_import_command(app);

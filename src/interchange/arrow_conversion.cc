@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <arrow/api.h>
+#include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 #include <arrow/extension/uuid.h>
 #include <arrow/util/bitmap_generate.h>
@@ -241,8 +242,12 @@ std::optional<int64_t> find_out_of_range_row(const arrow::Array& source, const C
              !is_zero_or_infinite(numbers.Value(row));
     });
   }
-  if (type.kind == TypeKind::kDate && source.type_id() == arrow::Type::TIMESTAMP &&
-      static_cast<const arrow::TimestampType&>(*source.type()).unit() <= arrow::TimeUnit::MILLI) {
+  if (type.kind == TypeKind::kDate && source.type_id() == arrow::Type::TIMESTAMP) {
+    if (static_cast<const arrow::TimestampType&>(*source.type()).unit() > arrow::TimeUnit::MILLI) {
+      const auto* values = source.data()->GetValues<int64_t>(1);
+      return find_row(
+          [&](int64_t row) { return values[row] == INT64_MAX || values[row] <= -INT64_MAX; });
+    }
     const auto target = get_arrow_type(*source_type);
     if (arrow::compute::Cast(source, target).ok()) return std::nullopt;
     return find_first_uncastable_row(source, target);
@@ -400,10 +405,22 @@ Result<std::shared_ptr<arrow::RecordBatch>> convert_to_arrow(
   return record_batch;
 }
 
+arrow::Result<std::shared_ptr<arrow::Array>> decode_array(std::shared_ptr<arrow::Array> array) {
+  if (const auto* encoded = dynamic_cast<const arrow::DictionaryArray*>(array.get())) {
+    ARROW_ASSIGN_OR_RAISE(const auto values, decode_array(encoded->dictionary()));
+    return arrow::compute::Take(*values, *encoded->indices());
+  }
+  if (array->type_id() == arrow::Type::STRING_VIEW)
+    return arrow::compute::Cast(*array, arrow::large_utf8());
+  if (array->type_id() == arrow::Type::BINARY_VIEW)
+    return arrow::compute::Cast(*array, arrow::large_binary());
+  return array;
+}
+
 std::expected<Column, ConversionError> convert_from_arrow(
     const std::shared_ptr<arrow::Array>& array, Type type, bool rounds_timestamps) {
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get())) {
-    return convert_from_arrow(extension->storage(), type);
+    return convert_from_arrow(extension->storage(), type, rounds_timestamps);
   }
   if (array->type_id() == arrow::Type::TIMESTAMP &&
       (type.kind == TypeKind::kTimestamp || type.kind == TypeKind::kTimestampTz)) {

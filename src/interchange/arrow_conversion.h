@@ -42,6 +42,9 @@ Result<Schema> make_table_schema(const arrow::Schema& fields,
 Result<std::shared_ptr<arrow::RecordBatch>> convert_to_arrow(ColumnBatch batch,
                                                              std::shared_ptr<arrow::Schema> fields);
 
+/// Returns the values of `array` without dictionary encoding and without the view layout.
+arrow::Result<std::shared_ptr<arrow::Array>> decode_array(std::shared_ptr<arrow::Array> array);
+
 /// A value that its column cannot hold.
 struct ConversionError {
   /// The index in the input array.

@@ -9,6 +9,12 @@
 
 namespace nyala {
 
+std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column) {
+  const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
+  if (column.type.kind != TypeKind::kText || rule == rules.column_types.end()) return std::nullopt;
+  return parse_sql_type(rule->type_name);
+}
+
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
                                                      const ColumnSchema& column,
                                                      const SqlRules& rules) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/sql_rules.h"
+#include "client/sql_type_text.h"
 #include "interchange/arrow_conversion.h"
 
 namespace nyala {
@@ -18,6 +19,9 @@ struct ArrowWriteOptions {
   /// These are added to the stored values.
   std::vector<std::string> increment_columns;
 };
+
+/// Returns the SQL type of `column` if it is stored as text, as jsonb and time are.
+std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column);
 
 /// Checks NOT NULL, and applies normalize_sql_column.
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,

@@ -1,6 +1,7 @@
 // open_csv_file of input_file.h.
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <arrow/api.h>
 #include <fmt/ranges.h>
@@ -17,9 +18,13 @@ constexpr std::string_view kNullMarker = "\\N";
 
 struct CsvHeader {
   char delimiter = ',';
+  bool has_quoting = true;
   std::vector<std::string> names;
-  /// The row as it is in the file, with its line break.
-  std::string text;
+  std::vector<std::string> normalized_names;
+  std::vector<bool> is_name_quoted;
+  /// For each column, whether the start of the file has quoted values and no others, as in an
+  /// export.
+  std::vector<bool> is_always_quoted;
   /// True for "a, b, c", in which the spaces belong to the delimiter and not to the values.
   bool has_padding = false;
   int64_t line_number = 1;
@@ -27,27 +32,31 @@ struct CsvHeader {
   size_t end_offset = 0;
 };
 
-std::optional<CsvHeader> find_header(std::string_view text, char delimiter,
+std::optional<CsvHeader> find_header(std::string_view text, char delimiter, bool has_quoting,
                                      std::span<const std::string> key_names) {
   std::vector<CsvField> fields;
   std::string buffer;
   std::string_view rest = text;
   for (int row_number = 1; row_number <= kMaxHeaderRowNumber && !rest.empty(); ++row_number) {
     const size_t offset = text.size() - rest.size();
-    if (!consume_csv_row(rest, delimiter, fields)) {
+    if (!consume_csv_row(rest, delimiter, fields, has_quoting)) {
       // A title may have any quotes.
       rest = text.substr(std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1);
       continue;
     }
     CsvHeader header{.delimiter = delimiter,
+                     .has_quoting = has_quoting,
                      .line_number = 1 + count_line_breaks(text.substr(0, offset)),
                      .end_offset = text.size() - rest.size()};
-    for (const CsvField& field : fields) header.names.emplace_back(get_field_value(field, buffer));
+    for (const CsvField& field : fields) {
+      header.names.emplace_back(get_field_value(field, buffer));
+      header.normalized_names.push_back(normalize_name(field.text));
+      header.is_name_quoted.push_back(field.is_quoted);
+    }
     const auto has_name = [&](const std::string& name) {
-      return std::ranges::contains(header.names, normalize_name(name), normalize_name);
+      return std::ranges::contains(header.normalized_names, normalize_name(name));
     };
     if (!std::ranges::all_of(key_names, has_name)) continue;
-    header.text = text.substr(offset, header.end_offset - offset);
     const auto is_padded = [](const CsvField& field) {
       return field.is_quoted ? *(field.text.data() - 2) == ' ' : field.text.starts_with(' ');
     };
@@ -62,14 +71,45 @@ bool is_blank(const CsvField& field) {
   return !field.is_quoted && absl::StripAsciiWhitespace(field.text).empty();
 }
 
+/// True if `row` has several lines, each of which is a complete row unless quotes enclose values.
+/// Files that are separated by commas or semicolons always have quoting.
+bool has_ambiguous_quotes(std::string_view row, const CsvHeader& header) {
+  if (header.delimiter == ',' || header.delimiter == ';' || !row.contains('"')) return false;
+  size_t line_count = 0;
+  for (const std::string_view line :
+       absl::StrSplit(row, absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
+    if (std::ranges::count(line, header.delimiter) + 1 != std::ssize(header.names)) return false;
+    ++line_count;
+  }
+  return line_count > 1;
+}
+
+/// Returns CsvHeader::is_always_quoted. `text` follows the header, and may end inside a row.
+std::vector<bool> find_quoted_columns(std::string_view text, const CsvHeader& header) {
+  std::vector<bool> is_always_quoted(header.names.size());
+  std::vector<bool> has_unquoted_value(header.names.size());
+  std::vector<CsvField> fields;
+  for (std::string_view rest = text;
+       !rest.empty() && consume_csv_row(rest, header.delimiter, fields, header.has_quoting);
+       text = rest) {
+    if (fields.size() != header.names.size() ||
+        has_ambiguous_quotes(text.substr(0, text.size() - rest.size()), header)) {
+      continue;
+    }
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (has_unquoted_value[index] || is_blank(fields[index])) continue;
+      is_always_quoted[index] = fields[index].is_quoted;
+      has_unquoted_value[index] = !fields[index].is_quoted;
+    }
+  }
+  return is_always_quoted;
+}
+
 /// Parses one chunk into text columns, without its empty rows.
 class CsvChunkDecoder {
  public:
   CsvChunkDecoder(const CsvHeader& header, const CsvOptions& options)
-      : header_(header), options_(options), builders_(header.names.size()) {
-    std::string_view text = header.text;
-    std::ignore = consume_csv_row(text, header.delimiter, header_fields_);
-  }
+      : header_(header), options_(options), builders_(header.names.size()) {}
 
   Result<InputBatch> decode_rows(const TextChunk& chunk,
                                  const std::shared_ptr<arrow::Schema>& schema) {
@@ -78,7 +118,7 @@ class CsvChunkDecoder {
     int64_t line_number = chunk.first_line_number;
     for (std::string_view text = chunk.text; !text.empty();) {
       const char* row_start = text.data();
-      Result<void> status = consume_csv_row(text, header_.delimiter, fields);
+      Result<void> status = consume_csv_row(text, header_.delimiter, fields, header_.has_quoting);
       const std::string_view row(row_start, text.data());
       if (status && !std::ranges::all_of(fields, is_blank)) {
         status = append_row(row, fields);
@@ -96,6 +136,25 @@ class CsvChunkDecoder {
   }
 
  private:
+  bool is_repeated_header(std::span<const CsvField> fields) const {
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const bool is_quoted_as_value = fields[index].is_quoted && header_.is_always_quoted[index] &&
+                                      !header_.is_name_quoted[index];
+      if (is_quoted_as_value ||
+          normalize_name(fields[index].text) != header_.normalized_names[index])
+        return false;
+    }
+    return true;
+  }
+
+  bool may_merge_rows(std::string_view row, std::span<const CsvField> fields) const {
+    if (options_.has_quoting.has_value() || !has_ambiguous_quotes(row, header_)) return false;
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (fields[index].is_quoted && !header_.is_always_quoted[index]) return true;
+    }
+    return false;
+  }
+
   Result<void> append_row(std::string_view row, std::span<const CsvField> fields) {
     if (fields.size() != builders_.size()) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -104,10 +163,17 @@ class CsvChunkDecoder {
                         fields.size(), builders_.size(),
                         quote_excerpt(absl::StripTrailingAsciiWhitespace(row)), header_.delimiter);
     }
-    if (std::ranges::equal(fields, header_fields_) || row.starts_with(kByteOrderMark)) {
+    if (is_repeated_header(fields) || row.starts_with(kByteOrderMark)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the row repeats the header or the byte order mark, as in concatenated "
-                        "files; remove it, or pass the files separately");
+                        "files; remove it, or pass the files separately. If it is data, quote "
+                        "every value and no name");
+    }
+    if (may_merge_rows(row, fields)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is one row if quotes enclose values, and several rows otherwise; pass "
+                        "--quoting csv or --quoting none",
+                        quote_excerpt(row));
     }
     for (size_t index = 0; index < fields.size(); ++index)
       RETURN_IF_ERROR(append_field(fields[index], index));
@@ -148,14 +214,19 @@ Result<CsvHeader> read_header(const TextSource& source, const CsvOptions& option
   std::optional<CsvHeader> best_header;
   for (const char delimiter :
        options.delimiter ? std::string_view(&*options.delimiter, 1) : delimiters) {
-    std::optional<CsvHeader> header = find_header(text, delimiter, key_names);
+    std::optional<CsvHeader> header =
+        find_header(text, delimiter, options.has_quoting.value_or(true), key_names);
     if (header && (!best_header || header->line_number < best_header->line_number ||
                    (header->line_number == best_header->line_number &&
                     header->names.size() > best_header->names.size()))) {
       best_header = std::move(header);
     }
   }
-  if (best_header) return *std::move(best_header);
+  if (best_header) {
+    best_header->is_always_quoted =
+        find_quoted_columns(text.substr(best_header->end_offset), *best_header);
+    return *std::move(best_header);
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "none of the first {} rows is a header with the key columns {}; line 1 is "
                     "{}. --encoding selects an encoding other than UTF-8, and --delimiter an "
@@ -183,7 +254,8 @@ Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& opti
     ASSIGN_OR_RETURN(const std::string_view text, reader.peek_text());
     reader.skip_bytes(std::min(header.end_offset, text.size()));
     return std::move(reader).make_block_reader(
-        std::bind_back(find_csv_rows_end, header.delimiter), [=](const TextChunk& chunk) {
+        std::bind_back(find_csv_rows_end, header.delimiter, header.has_quoting),
+        [=](const TextChunk& chunk) {
           return CsvChunkDecoder(header, options).decode_rows(chunk, fields);
         });
   };

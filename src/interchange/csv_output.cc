@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "interchange/number_text.h"
+#include "interchange/text_chunk_reader.h"
 #include "interchange/text_conversion.h"
 
 namespace nyala {
@@ -67,9 +68,9 @@ void append_cell(const Column& column, size_t row, std::string& output) {
 std::string format_csv_header(const Schema& schema, char delimiter) {
   std::string output;
   for (const ColumnSchema& column : schema.columns) {
-    const bool is_plain = std::ranges::all_of(column.name, [](char character) {
-      return absl::ascii_isalnum(character) || character == '_';
-    });
+    const bool is_plain = column.name.find_first_of(",;|\t\r\n\"\\") == std::string::npos &&
+                          absl::StripAsciiWhitespace(column.name) == column.name &&
+                          !column.name.starts_with(kByteOrderMark);
     is_plain ? void(output += column.name) : append_quoted(column.name, output);
     output += delimiter;
   }

@@ -8,7 +8,7 @@
 
 namespace nyala {
 
-/// Quotes a name only if necessary, so that no row of quoted values equals the header.
+/// Quotes a name only if necessary, so that a row of quoted values differs from the header.
 std::string format_csv_header(const Schema& schema, char delimiter);
 /// Quotes all text, which distinguishes an empty string from NULL.
 std::string format_csv_rows(const ColumnBatch& batch, char delimiter);

@@ -35,22 +35,23 @@ bool is_opening_quote(std::string_view text, size_t offset, char delimiter) {
 
 }  // namespace
 
-Result<void> consume_csv_row(std::string_view& text, char delimiter,
-                             std::vector<CsvField>& fields) {
+Result<void> consume_csv_row(std::string_view& text, char delimiter, std::vector<CsvField>& fields,
+                             bool has_quoting) {
   fields.clear();
   do {
     size_t end = skip_padding(text, 0, delimiter);
-    if (end < text.size() && text[end] == '"') {
+    if (has_quoting && end < text.size() && text[end] == '"') {
       const size_t closing_offset = find_closing_quote(text, end);
       if (closing_offset == kAbsent)
         return make_error(ErrorCode::kInvalidArgument, "a quote is not closed");
       fields.push_back({text.substr(end + 1, closing_offset - end - 1), true});
       end = skip_padding(text, closing_offset + 1, delimiter);
       if (end < text.size() && !is_field_end(text[end], delimiter)) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the quoted value {} is followed by {:?} instead of {:?}; close every "
-                          "quote, and write a quote inside a quoted value as two quotes",
-                          quote_excerpt(fields.back().text), text[end], delimiter);
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the quoted value {} is followed by {:?} instead of {:?}; close every "
+            "quote, and write a quote inside a quoted value as two quotes, or pass --quoting none",
+            quote_excerpt(fields.back().text), text[end], delimiter);
       }
     } else {
       while (end < text.size() && !is_field_end(text[end], delimiter)) ++end;
@@ -63,7 +64,8 @@ Result<void> consume_csv_row(std::string_view& text, char delimiter,
   return {};
 }
 
-size_t find_csv_rows_end(std::string_view text, char delimiter) {
+size_t find_csv_rows_end(std::string_view text, char delimiter, bool has_quoting) {
+  if (!has_quoting) return text.find_last_of("\r\n") + 1;
   size_t rows_end = 0;
   for (size_t offset = 0; offset < text.size();) {
     const size_t quote_offset = std::min(text.find('"', offset), text.size());

@@ -14,6 +14,7 @@ namespace {
 
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr int kFractionDigitCount = 6;
+constexpr int64_t kMaxOffsetSeconds = 16 * 3600 - 1;
 constexpr absl::CivilSecond kEpoch(1970, 1, 1);
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
@@ -30,6 +31,8 @@ struct DatetimeFields {
   int64_t second = 0;
   std::string_view fraction;
   std::optional<int64_t> offset_seconds;
+  bool has_zone_name = false;
+  bool has_year_zero = false;
 };
 
 class DatetimeScanner {
@@ -41,6 +44,7 @@ class DatetimeScanner {
     skip_characters(", Tt");
     if (!text_.empty() && absl::ascii_isdigit(text_[0]) && !(scan_time() && scan_offset()))
       return std::nullopt;
+    fields_.has_year_zero = fields_.year == 0;
     if (consume_word("BC")) fields_.year = 1 - fields_.year;
     return text_.empty() ? std::optional(fields_) : std::nullopt;
   }
@@ -140,7 +144,8 @@ class DatetimeScanner {
   }
 
   bool scan_offset() {
-    if (consume_word("Z") || consume_word("UTC") || consume_word("GMT")) fields_.offset_seconds = 0;
+    fields_.has_zone_name = consume_word("Z") || consume_word("UTC") || consume_word("GMT");
+    if (fields_.has_zone_name) fields_.offset_seconds = 0;
     const bool is_negative = consume_word("-");
     if (!is_negative && !consume_word("+")) return true;
     const Token token = scan_digits();
@@ -159,6 +164,15 @@ class DatetimeScanner {
 };
 
 Result<absl::CivilSecond> make_civil_time(DatetimeFields fields, DateOrder order) {
+  if (fields.has_year_zero) return make_error(ErrorCode::kInvalidArgument, "there is no year 0");
+  const int64_t offset_seconds = fields.offset_seconds.value_or(0);
+  if (std::abs(offset_seconds) > kMaxOffsetSeconds)
+    return make_error(ErrorCode::kInvalidArgument, "a UTC offset must be less than 16 hours");
+  if (fields.has_zone_name && offset_seconds != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an offset after a zone name has two readings, since UTC+3 is west of "
+                      "Greenwich in SQL; remove the name");
+  }
   if (fields.needs_date_order) {
     if (order == DateOrder::kUnknown && fields.day != fields.month &&
         std::max(fields.day, fields.month) <= 12) {
@@ -197,6 +211,13 @@ Result<int64_t> apply_time_zone(absl::CivilSecond time, std::optional<int64_t> o
 
 bool has_submicrosecond_digits(std::string_view fraction) {
   return fraction.find_first_not_of('0', kFractionDigitCount) != std::string_view::npos;
+}
+
+/// True for a text that ends as "2024-03-04 08:00-12:00" does.
+bool may_be_time_range(std::string_view text, const DatetimeFields& fields) {
+  return std::ranges::count(text, ':') == 2 && text.rfind('-') < text.rfind(':') &&
+         !text.contains('T') &&
+         -fields.offset_seconds.value_or(0) > (fields.hour * 60 + fields.minute) * 60;
 }
 
 int64_t get_infinity(Type type, bool is_negative) {
@@ -239,7 +260,7 @@ Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat
 
 std::optional<TypeKind> classify_datetime(std::string_view text) {
   const std::optional<DatetimeFields> fields = DatetimeScanner(text).scan_fields();
-  if (!fields || has_submicrosecond_digits(fields->fraction) ||
+  if (!fields || has_submicrosecond_digits(fields->fraction) || may_be_time_range(text, *fields) ||
       !(make_civil_time(*fields, DateOrder::kDayFirst) ||
         make_civil_time(*fields, DateOrder::kMonthFirst))) {
     return std::nullopt;

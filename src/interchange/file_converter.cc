@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <utf8_validity.h>
 
+#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "interchange/text_conversion.h"
@@ -34,6 +35,16 @@ bool is_common_null_spelling(std::string_view text) {
                                absl::AsciiStrToLower(text));
 }
 
+/// Makes a JSON document of each value that the file has as a string. Requires valid UTF-8.
+Column quote_json_strings(const Column& values, const std::vector<bool>& is_string) {
+  Column documents(values.get_type());
+  for (size_t row = 0; row < values.get_row_count(); ++row) {
+    is_string[row] ? documents.append_bytes(nlohmann::json(values.get_bytes(row)).dump())
+                   : documents.append_value(values.get_value(row));
+  }
+  return documents;
+}
+
 }  // namespace
 
 std::vector<KeyRange> list_ranges(const Table& table) {
@@ -43,6 +54,18 @@ std::vector<KeyRange> list_ranges(const Table& table) {
       ranges.push_back(tablet.partition.range);
   }
   return ranges;
+}
+
+std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
+                                              const Column& values) {
+  std::string encoded_value;
+  for (size_t row = 0; row < values.get_row_count(); ++row) {
+    encoded_value.clear();
+    append_key_column(encoded_value, values.get_value(row));
+    const auto successor = std::ranges::upper_bound(ranges, encoded_value, {}, &KeyRange::lower);
+    if (successor == ranges.begin() || !(successor - 1)->contains_key(encoded_value)) return row;
+  }
+  return std::nullopt;
 }
 
 Result<FileConverter> FileConverter::create_converter(const InputFile& file, const Table& table,
@@ -114,10 +137,8 @@ Result<void> FileConverter::detect_formats(const InputFile& file) {
                      .time_zone = options_.time_zone,
                      .rounds_timestamps = !schema_.is_key_column(id)};
     if (file.format != FileFormat::kCsv) continue;
-    // Locales that use the decimal comma separate fields with something else.
     source.format.number_style =
-        options_.number_style.value_or(detector.find_number_style().value_or(
-            file.delimiter == ',' ? NumberStyle::kPlain : NumberStyle::kUnknown));
+        options_.number_style.value_or(detector.choose_number_style(file.delimiter));
   }
   return {};
 }
@@ -128,6 +149,10 @@ std::expected<Column, ConversionError> FileConverter::convert_column(
   auto values =
       convert_input_column(batch.rows->column(source.field_index), column.type, source.format);
   if (!values || options_.is_restore) return values;
+  if (const auto type = find_text_stored_type(sql_rules_, column);
+      type && type->name.starts_with("json") && !batch.is_json_string.empty()) {
+    values = quote_json_strings(*values, batch.is_json_string[source.field_index]);
+  }
   if (!batch.presence.empty() && !column.is_nullable && !schema_.is_key_column(column.id)) {
     // A row without the field is valid only if the column has a default. The value is never sent.
     Column completed(column.type);
@@ -215,16 +240,11 @@ Result<void> FileConverter::check_unnamed_fields(const InputBatch& batch) const 
 Result<void> FileConverter::check_ranges(const InputBatch& batch, const WriteBatch& write) const {
   if (!partition_schema_.range_key_index) return {};
   const uint32_t key_index = *partition_schema_.range_key_index;
-  std::string encoded_value;
-  for (size_t row = 0; row < write.rows.row_count; ++row) {
-    encoded_value.clear();
-    append_key_column(encoded_value, write.rows.columns[key_index].get_value(row));
-    const auto successor = std::ranges::upper_bound(ranges_, encoded_value, {}, &KeyRange::lower);
-    if (successor != ranges_.begin() && (successor - 1)->contains_key(encoded_value)) continue;
+  if (const auto row = find_row_outside_ranges(ranges_, write.rows.columns[key_index])) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}, column \"{}\": no range partition holds the value; add one with "
                       "nyala.add_range_partition",
-                      batch.describe_position(row),
+                      batch.describe_position(*row),
                       schema_.find_column(schema_.key_columns[key_index])->name);
   }
   return {};

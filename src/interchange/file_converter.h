@@ -13,6 +13,9 @@ namespace nyala {
 
 /// Returns the range partitions of `table` in ascending order.
 std::vector<KeyRange> list_ranges(const Table& table);
+/// Returns the first of `values` that none of the ascending `ranges` holds.
+std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
+                                              const Column& values);
 
 struct ConversionOptions {
   /// If absent, each column's values in the first block of a file decide these two for that column.

@@ -37,6 +37,8 @@ struct InputBatch {
   std::vector<int64_t> line_numbers;
   /// For each field, whether each row has it. Empty unless a JSON object lacks a key.
   std::vector<std::vector<bool>> presence;
+  /// For each field, whether each row has a JSON string. Empty for other formats.
+  std::vector<std::vector<bool>> is_json_string;
 };
 
 /// A few MiB of a file.
@@ -66,6 +68,11 @@ struct InputFile {
   std::function<Result<BlockReader>()> open_reader;
 };
 
+/// Calls `open_file`, and makes every pass over its result fail once `path` has been replaced or
+/// modified since before that call.
+Result<InputFile> open_with_change_check(const std::string& path,
+                                         const std::function<Result<InputFile>()>& open_file);
+
 struct TextSource {
   std::string path;
   /// A name that iconv knows. Empty for UTF-8.
@@ -75,6 +82,9 @@ struct TextSource {
 struct CsvOptions {
   /// Detected if absent.
   std::optional<char> delimiter;
+  /// Whether quotes enclose values. If absent they do, but a row of a file such as TSV is refused
+  /// if its lines are also complete rows.
+  std::optional<bool> has_quoting;
   /// Unquoted values that are NULL, besides the empty one.
   std::vector<std::string> null_values;
 };

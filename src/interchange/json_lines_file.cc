@@ -135,7 +135,10 @@ class ColumnBuilders {
       RETURN_IF_ERROR(convert_result(column.pad_rows(row_count_)));
       RETURN_IF_ERROR(convert_result(member.text ? column.values.Append(*member.text)
                                                  : column.values.AppendNull()));
-      column.has_string |= member.is_string;
+      if (member.is_string) {
+        column.is_string.resize(row_count_);
+        column.is_string.push_back(true);
+      }
       column.presence.resize(row_count_);
       column.presence.push_back(true);
     }
@@ -151,9 +154,10 @@ class ColumnBuilders {
     for (ColumnBuilder& column : columns_) {
       ARROW_RETURN_NOT_OK(column.pad_rows(row_count_));
       ARROW_RETURN_NOT_OK(column.values.Finish(&arrays.emplace_back()));
-      fields.push_back(arrow::field(
-          column.name, arrow::utf8(),
-          column.has_string ? arrow::key_value_metadata({"json_type"}, {"string"}) : nullptr));
+      fields.push_back(arrow::field(column.name, arrow::utf8(),
+                                    !column.is_string.empty()
+                                        ? arrow::key_value_metadata({"json_type"}, {"string"})
+                                        : nullptr));
     }
     return arrow::RecordBatch::Make(arrow::schema(fields), row_count_, std::move(arrays));
   }
@@ -165,6 +169,14 @@ class ColumnBuilders {
     for (ColumnBuilder& column : columns_)
       presence.emplace_back(std::move(column.presence)).resize(row_count_);
     return presence;
+  }
+
+  /// Returns InputBatch::is_json_string.
+  std::vector<std::vector<bool>> take_string_flags() {
+    std::vector<std::vector<bool>> flags;
+    for (ColumnBuilder& column : columns_)
+      flags.emplace_back(std::move(column.is_string)).resize(row_count_);
+    return flags;
   }
 
   static Result<void> check_field_count(size_t field_count) {
@@ -182,7 +194,8 @@ class ColumnBuilders {
 
     std::string name;
     arrow::StringBuilder values;
-    bool has_string = false;
+    /// Ends at the last string.
+    std::vector<bool> is_string;
     std::vector<bool> presence;
   };
 
@@ -215,6 +228,7 @@ Result<InputBatch> decode_chunk(const TextChunk& chunk, const arrow::FieldVector
   }
   ASSIGN_OR_RETURN(batch.rows, convert_result(columns.finish_batch()));
   batch.presence = columns.take_presence();
+  batch.is_json_string = columns.take_string_flags();
   return batch;
 }
 

@@ -40,6 +40,17 @@ std::optional<Number> parse_standard_form(std::string_view text) {
 }
 
 Result<DecimalNumber> read_number(std::string_view text, NumberStyle style) {
+  if (style == NumberStyle::kSql) {
+    if (text.find_first_not_of("0123456789.+-eE") != std::string_view::npos)
+      return make_error(ErrorCode::kInvalidArgument, "expected a number");
+    style = NumberStyle::kDecimalPoint;
+  } else if (style == NumberStyle::kDetectedPoint) {
+    style = text.contains(',') && is_ambiguous_number(text) ? NumberStyle::kUnknown
+                                                            : NumberStyle::kDecimalPoint;
+  } else if (style == NumberStyle::kDetectedComma) {
+    style = text.contains('.') && is_ambiguous_number(text) ? NumberStyle::kUnknown
+                                                            : NumberStyle::kDecimalComma;
+  }
   const bool has_known_style =
       style == NumberStyle::kDecimalPoint || style == NumberStyle::kDecimalComma;
   const char separator = style == NumberStyle::kDecimalComma ? ',' : '.';
@@ -64,7 +75,9 @@ Result<DecimalNumber> read_number(std::string_view text, NumberStyle style) {
 
 template <class Float>
 Result<double> parse_float(std::string_view text, Type type, NumberStyle style) {
-  const bool is_point_decimal = style == NumberStyle::kPlain || style == NumberStyle::kDecimalPoint;
+  const bool is_point_decimal = style == NumberStyle::kPlain ||
+                                style == NumberStyle::kDecimalPoint ||
+                                style == NumberStyle::kDetectedPoint;
   if (is_point_decimal || !text.contains('.')) {
     if (const auto value = parse_standard_form<Float>(text)) return *value;
   }
@@ -138,7 +151,9 @@ Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle 
   if (type.kind != TypeKind::kDecimal) {
     if (const auto value = parse_standard_form<int64_t>(text)) return *value;
     // A program that writes an integer as 1.000 is rarer than one that means a thousand.
-    if (style == NumberStyle::kPlain) style = NumberStyle::kUnknown;
+    if (style == NumberStyle::kPlain || style == NumberStyle::kDetectedPoint ||
+        style == NumberStyle::kDetectedComma)
+      style = NumberStyle::kUnknown;
   }
   ASSIGN_OR_RETURN(const DecimalNumber number, read_number(text, style));
   if (type.kind != TypeKind::kDecimal && text.find_first_of("eE") != std::string_view::npos) {

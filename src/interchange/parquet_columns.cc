@@ -7,6 +7,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "interchange/arrow_text.h"
+
 namespace nyala {
 namespace {
 
@@ -28,8 +30,9 @@ arrow::Result<std::string> format_scalar(const std::shared_ptr<arrow::Scalar>& s
     const bool is_text = arrow::is_string(id) || id == arrow::Type::STRING_VIEW;
     return is_text ? std::string(bytes->view()) : "\\x" + absl::BytesToHexString(bytes->view());
   }
-  ARROW_ASSIGN_OR_RAISE(const arrow::Datum text, arrow::compute::Cast(scalar, arrow::utf8()));
-  return text.scalar()->ToString();
+  ARROW_ASSIGN_OR_RAISE(const auto values, arrow::MakeArrayFromScalar(*scalar, 1));
+  ARROW_ASSIGN_OR_RAISE(const auto texts, format_array(*values));
+  return static_cast<const arrow::StringArray&>(*texts).GetString(0);
 }
 
 arrow::Status append_json(const std::shared_ptr<arrow::Scalar>& scalar, std::string& output);
@@ -102,11 +105,8 @@ arrow::Result<std::shared_ptr<arrow::Array>> format_json_array(const arrow::Arra
 }  // namespace
 
 arrow::Result<std::shared_ptr<arrow::Array>> flatten_array(std::shared_ptr<arrow::Array> array) {
+  ARROW_ASSIGN_OR_RAISE(array, decode_array(std::move(array)));
   const auto type = array->type();
-  if (const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(type.get())) {
-    ARROW_ASSIGN_OR_RAISE(auto values, arrow::compute::Cast(*array, dictionary->value_type()));
-    return flatten_array(std::move(values));
-  }
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get());
       extension != nullptr && !type->Equals(get_arrow_type({TypeKind::kUuid}))) {
     return flatten_array(extension->storage());

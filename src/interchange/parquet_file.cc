@@ -38,6 +38,21 @@ int64_t find_max_dictionary_value_bytes(parquet::RowGroupReader& group, int colu
   return max_bytes;
 }
 
+/// Calls `visit_value` with each value of a column chunk that is not NULL.
+template <class Reader>
+void visit_values(parquet::RowGroupReader& group, int column_index, const auto& visit_value) {
+  constexpr int kReadValueCount = 8;
+  const auto reader = std::static_pointer_cast<Reader>(group.Column(column_index));
+  std::array<typename Reader::T, kReadValueCount> values{};
+  std::array<int16_t, kReadValueCount> definition_levels{};
+  std::array<int16_t, kReadValueCount> repetition_levels{};
+  for (int64_t value_count = 0;
+       reader->ReadBatch(kReadValueCount, definition_levels.data(), repetition_levels.data(),
+                         values.data(), &value_count) > 0;) {
+    std::ranges::for_each(std::span(values).first(value_count), visit_value);
+  }
+}
+
 /// Returns the size of the longest value of a column chunk with DELTA_BYTE_ARRAY pages, or 0.
 int64_t find_max_delta_value_bytes(parquet::RowGroupReader& group, int column_index) {
   const auto chunk = group.metadata()->ColumnChunk(column_index);
@@ -45,20 +60,40 @@ int64_t find_max_delta_value_bytes(parquet::RowGroupReader& group, int column_in
       !std::ranges::contains(chunk->encodings(), parquet::Encoding::DELTA_BYTE_ARRAY)) {
     return 0;
   }
-  constexpr int kReadValueCount = 8;
-  const auto reader =
-      std::static_pointer_cast<parquet::ByteArrayReader>(group.Column(column_index));
-  std::array<parquet::ByteArray, kReadValueCount> values;
-  std::array<int16_t, kReadValueCount> definition_levels{};
-  std::array<int16_t, kReadValueCount> repetition_levels{};
   int64_t max_bytes = 0;
-  for (int64_t value_count = 0;
-       reader->ReadBatch(kReadValueCount, definition_levels.data(), repetition_levels.data(),
-                         values.data(), &value_count) > 0;) {
-    for (const parquet::ByteArray& value : std::span(values).first(value_count))
-      max_bytes = std::max<int64_t>(max_bytes, value.len);
-  }
+  visit_values<parquet::ByteArrayReader>(group, column_index, [&](const parquet::ByteArray& value) {
+    max_bytes = std::max<int64_t>(max_bytes, value.len);
+  });
   return max_bytes;
+}
+
+/// Returns the unit in which 64 bits hold every INT96 timestamp of `file`. Arrow's reader would
+/// truncate a value, or let it wrap around.
+arrow::Result<arrow::TimeUnit::type> choose_int96_unit(parquet::ParquetFileReader& file) {
+  const parquet::SchemaDescriptor& schema = *file.metadata()->schema();
+  const parquet::ColumnDescriptor* precise_column = nullptr;
+  const parquet::ColumnDescriptor* overflowing_column = nullptr;
+  for (int column = 0; column < schema.num_columns(); ++column) {
+    if (schema.Column(column)->physical_type() != parquet::Type::INT96) continue;
+    const auto examine_value = [&](const parquet::Int96& value) {
+      const auto nanoseconds_of_day =
+          static_cast<int64_t>(uint64_t{value.value[1]} << 32 | value.value[0]);
+      const Int128 nanoseconds =
+          (Int128{value.value[2]} - parquet::kJulianToUnixEpochDays) * parquet::kNanosecondsPerDay +
+          nanoseconds_of_day;
+      if (nanoseconds_of_day % 1000 != 0) precise_column = schema.Column(column);
+      if (nanoseconds >= INT64_MAX || nanoseconds <= -INT64_MAX)
+        overflowing_column = schema.Column(column);
+    };
+    for (int group = 0; group < file.metadata()->num_row_groups(); ++group)
+      visit_values<parquet::Int96Reader>(*file.RowGroup(group), column, examine_value);
+  }
+  if (precise_column == nullptr) return arrow::TimeUnit::MICRO;
+  if (overflowing_column == nullptr) return arrow::TimeUnit::NANO;
+  return arrow::Status::Invalid(fmt::format(
+      "INT96 column {:?} has fractions of a microsecond, and column {:?} has a time outside the "
+      "years 1677 to 2262; write the file with INT64 timestamps",
+      precise_column->path()->ToDotString(), overflowing_column->path()->ToDotString()));
 }
 
 /// Returns the rows to decode at once. The metadata has only encoded sizes, in which a long value
@@ -111,12 +146,25 @@ arrow::Result<std::optional<RangeIndex>> find_range_index(const parquet::FileMet
   return std::nullopt;
 }
 
+/// The settings that depend on the values of a file.
+struct ReadSettings {
+  int64_t row_count = 0;
+  arrow::TimeUnit::type int96_unit = arrow::TimeUnit::MICRO;
+};
+
+arrow::Result<ReadSettings> choose_read_settings(parquet::ParquetFileReader& file) {
+  BEGIN_PARQUET_CATCH_EXCEPTIONS
+  ARROW_ASSIGN_OR_RAISE(const auto int96_unit, choose_int96_unit(file));
+  return ReadSettings{choose_read_row_count(file), int96_unit};
+  END_PARQUET_CATCH_EXCEPTIONS
+}
+
 /// Reads a file in blocks of flat columns.
 class ParquetBlockReader {
  public:
-  /// `read_row_count` is chosen if it is absent.
+  /// `settings` are chosen if they are absent.
   static arrow::Result<ParquetBlockReader> open_file(const std::string& path,
-                                                     std::optional<int64_t> read_row_count) {
+                                                     std::optional<ReadSettings> settings) {
     // Buffered streams without prefetching keep memory independent of the size of a row group.
     parquet::ReaderProperties properties;
     properties.enable_buffered_stream();
@@ -124,24 +172,26 @@ class ParquetBlockReader {
     properties.set_page_checksum_verification(true);
     parquet::arrow::FileReaderBuilder builder;
     ARROW_RETURN_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, properties));
-    if (!read_row_count) {
-      PARQUET_CATCH_NOT_OK(read_row_count = choose_read_row_count(*builder.raw_reader()));
+    if (!settings) {
+      ARROW_ASSIGN_OR_RAISE(settings, choose_read_settings(*builder.raw_reader()));
     }
     ParquetBlockReader reader;
     ARROW_ASSIGN_OR_RAISE(reader.range_index_, find_range_index(*builder.raw_reader()->metadata()));
 
-    parquet::ArrowReaderProperties arrow_properties(*read_row_count >= kMinParallelRowCount);
+    parquet::ArrowReaderProperties arrow_properties(settings->row_count >= kMinParallelRowCount);
     arrow_properties.set_pre_buffer(false);
     arrow_properties.set_arrow_extensions_enabled(true);
-    arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
-    arrow_properties.set_batch_size(*read_row_count);
+    arrow_properties.set_coerce_int96_timestamp_unit(settings->int96_unit);
+    arrow_properties.set_batch_size(settings->row_count);
     ARROW_ASSIGN_OR_RAISE(reader.file_, builder.properties(arrow_properties)->Build());
     ARROW_ASSIGN_OR_RAISE(reader.batches_, reader.file_->GetRecordBatchReader());
     return reader;
   }
 
   int64_t get_total_row_count() const { return file_->parquet_reader()->metadata()->num_rows(); }
-  int64_t get_read_row_count() const { return file_->properties().batch_size(); }
+  ReadSettings get_settings() const {
+    return {file_->properties().batch_size(), file_->properties().coerce_int96_timestamp_unit()};
+  }
 
   arrow::Result<std::shared_ptr<arrow::Schema>> make_fields() const {
     ARROW_ASSIGN_OR_RAISE(const auto no_rows, arrow::RecordBatch::MakeEmpty(batches_->schema()));
@@ -206,9 +256,9 @@ Result<InputFile> open_parquet_file(const std::string& path) {
   InputFile file{.path = path, .format = FileFormat::kParquet};
   ASSIGN_OR_RETURN(file.fields, convert_result(first_reader.make_fields()));
   file.row_count = first_reader.get_total_row_count();
-  file.open_reader = [path, row_count = first_reader.get_read_row_count()] -> Result<BlockReader> {
+  file.open_reader = [path, settings = first_reader.get_settings()] -> Result<BlockReader> {
     ASSIGN_OR_RETURN(ParquetBlockReader reader,
-                     convert_result(ParquetBlockReader::open_file(path, row_count)));
+                     convert_result(ParquetBlockReader::open_file(path, settings)));
     return [reader = std::move(reader)] mutable { return convert_result(reader.read_block()); };
   };
   return file;

@@ -103,7 +103,8 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
 
   InputSize declared_size;
   for (const std::string& path : options.paths) {
-    Result<InputFile> file = open_input_file(path, options, key_names, observer);
+    Result<InputFile> file = open_with_change_check(
+        path, [&] { return open_input_file(path, options, key_names, observer); });
     if (!file) return add_context(file.error(), path);
     declared_size.row_count += file->row_count;
     RETURN_IF_ERROR(check_atomic_size(options, declared_size));

@@ -38,6 +38,8 @@ Result<arrow::io::TransformInputStream::TransformFunc> make_decoder(const std::s
       return arrow::Status::Invalid(fmt::format("the file is not {} text: it has the bytes {}",
                                                 encoding, quote_excerpt({source, source_bytes})));
     }
+    // Some decoders keep a letter until they know that no combining mark follows.
+    if (input->size() == 0) iconv(decoder.get(), nullptr, nullptr, &target, &target_bytes);
     pending.erase(0, source - pending.data());
     output.resize(target - output.data());
     return arrow::Buffer::FromString(std::move(output));

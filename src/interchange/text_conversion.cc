@@ -5,8 +5,8 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <arrow/api.h>
-#include <arrow/compute/cast.h>
 
+#include "interchange/arrow_text.h"
 #include "interchange/datetime_text.h"
 #include "interchange/number_text.h"
 
@@ -53,9 +53,12 @@ bool has_exact_cast(const arrow::DataType& source, Type type) {
 /// True if Arrow's safe cast accepts some value and changes it by more than the type's precision
 /// requires.
 bool has_lossy_cast(const arrow::DataType& source, Type type) {
-  if (const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(&source))
-    return has_lossy_cast(*dictionary->value_type(), type);
+  if (source.id() == arrow::Type::DURATION) return true;
   switch (type.kind) {
+    case TypeKind::kText:
+    case TypeKind::kVarchar:
+    case TypeKind::kUuid:
+      return !has_exact_cast(source, type);
     case TypeKind::kBoolean:
       return arrow::is_numeric(source.id());
     case TypeKind::kFloat32:
@@ -66,21 +69,36 @@ bool has_lossy_cast(const arrow::DataType& source, Type type) {
       return !has_exact_cast(source, type);
     default:
       return (type.kind == TypeKind::kDate && source.id() == arrow::Type::TIMESTAMP) ||
-             source.id() == arrow::Type::DURATION ||
              (is_numeric(type) &&
               (arrow::is_temporal(source.id()) || arrow::is_decimal(source.id())));
   }
 }
 
 std::expected<Column, ConversionError> convert_arrow_values(
-    const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format) {
-  if (!has_lossy_cast(*array->type(), type)) return convert_from_arrow(array, type);
-  std::expected<Column, ConversionError> column = convert_input_column(array, type, format);
+    const std::shared_ptr<arrow::Array>& encoded_array, Type type, bool is_assignment) {
+  const auto decoded_array = decode_array(encoded_array);
+  if (!decoded_array.ok())
+    return std::unexpected(ConversionError{0, convert_status(decoded_array.status())});
+  const std::shared_ptr<arrow::Array>& array = *decoded_array;
+  const arrow::Type::type id = array->type_id();
+  const bool is_date = type.kind == TypeKind::kDate;
+  if (is_date && arrow::is_integer(id) && array->null_count() < array->length()) {
+    return std::unexpected(
+        ConversionError{0, {ErrorCode::kInvalidArgument, "expected a date, not an integer"}});
+  }
+  if (!has_lossy_cast(*array->type(), type) ||
+      (is_assignment && is_date && id == arrow::Type::TIMESTAMP))
+    return convert_from_arrow(array, type, is_assignment);
+  // Arrow would round the binary value of a float, which is below the tie for 2.675.
+  std::expected<Column, ConversionError> column =
+      convert_input_column(array, type,
+                           {.number_style = NumberStyle::kSql,
+                            .rounds_decimals = is_assignment && arrow::is_floating(id)});
   // Only in a file does blank text mean NULL.
   for (int64_t row = 0; column && column->has_nulls() && row < array->length(); ++row) {
     if (!column->is_null(row) || array->IsNull(row)) continue;
-    return std::unexpected(
-        ConversionError{row, {ErrorCode::kInvalidArgument, "expected a number"}});
+    return std::unexpected(ConversionError{
+        row, {ErrorCode::kInvalidArgument, fmt::format("blank text is not a valid {}", type)}});
   }
   return column;
 }
@@ -164,7 +182,7 @@ std::expected<Column, ConversionError> convert_input_column(
         {ErrorCode::kInvalidArgument, "a duration would lose its unit; convert it to a number"}});
   }
 
-  const auto cast_array = arrow::compute::Cast(*array, arrow::utf8());
+  const auto cast_array = is_text ? format_array_as_sql(*array) : format_array(*array);
   if (!cast_array.ok())
     return std::unexpected(ConversionError{0, convert_status(cast_array.status())});
   const auto& strings = static_cast<const arrow::StringArray&>(**cast_array);
@@ -183,15 +201,12 @@ std::expected<Column, ConversionError> convert_input_column(
 
 std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type) {
-  return convert_arrow_values(array, type, {});
+  return convert_arrow_values(array, type, /*is_assignment=*/false);
 }
 
 std::expected<Column, ConversionError> convert_assigned_values(
     const std::shared_ptr<arrow::Array>& array, Type type) {
-  if (type.kind == TypeKind::kDate) return convert_from_arrow(array, type);
-  // Arrow would round the binary value of a float, which is below the tie for 2.675.
-  return convert_arrow_values(array, type,
-                              {.rounds_decimals = arrow::is_floating(array->type_id())});
+  return convert_arrow_values(array, type, /*is_assignment=*/true);
 }
 
 void FormatDetector::observe_values(const arrow::Array& array, Type type) {
@@ -200,10 +215,11 @@ void FormatDetector::observe_values(const arrow::Array& array, Type type) {
     const std::string_view text = absl::StripAsciiWhitespace(value.value_or(""));
     if (text.empty()) continue;
     if (is_numeric(type)) {
-      const bool allows_point = scan_number(text, '.').has_value();
-      const bool allows_comma = scan_number(text, ',').has_value();
-      needs_decimal_point_ |= allows_point && !allows_comma;
-      needs_decimal_comma_ |= allows_comma && !allows_point;
+      const std::optional<DecimalNumber> with_point = scan_number(text, '.');
+      const std::optional<DecimalNumber> with_comma = scan_number(text, ',');
+      decimal_point_count_ += with_point && !with_comma;
+      decimal_comma_count_ += with_comma && !with_point;
+      ambiguous_number_count_ += with_point && with_comma && with_point != with_comma;
     } else {
       const auto allows_order = [&](DateOrder order) {
         return parse_datetime(text, {TypeKind::kTimestampTz}, {.date_order = order}).has_value();
@@ -216,9 +232,17 @@ void FormatDetector::observe_values(const arrow::Array& array, Type type) {
   }
 }
 
-std::optional<NumberStyle> FormatDetector::find_number_style() const {
-  if (needs_decimal_point_ == needs_decimal_comma_) return std::nullopt;
-  return needs_decimal_point_ ? NumberStyle::kDecimalPoint : NumberStyle::kDecimalComma;
+NumberStyle FormatDetector::choose_number_style(char delimiter) const {
+  // Locales that use the decimal comma separate fields with something else.
+  if (delimiter == ',' && decimal_comma_count_ == 0)
+    return decimal_point_count_ > 0 ? NumberStyle::kDetectedPoint : NumberStyle::kPlain;
+  if (decimal_comma_count_ == 0 && decimal_point_count_ > ambiguous_number_count_)
+    return NumberStyle::kDetectedPoint;
+  if (delimiter == ',')
+    return decimal_point_count_ > 0 ? NumberStyle::kPlain : NumberStyle::kUnknown;
+  return decimal_point_count_ == 0 && decimal_comma_count_ > ambiguous_number_count_
+             ? NumberStyle::kDetectedComma
+             : NumberStyle::kUnknown;
 }
 
 std::optional<DateOrder> FormatDetector::find_date_order() const {

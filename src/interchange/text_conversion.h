@@ -36,7 +36,8 @@ std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type);
 
 /// As convert_without_rounding, except that it converts as a SQL assignment does: it rounds a float
-/// to the scale of a decimal, and truncates a timestamp to its date.
+/// to the scale of a decimal and a timestamp to microseconds, and truncates a timestamp to its
+/// date.
 std::expected<Column, ConversionError> convert_assigned_values(
     const std::shared_ptr<arrow::Array>& array, Type type);
 
@@ -45,13 +46,15 @@ class FormatDetector {
  public:
   /// Ignores an array that is not text.
   void observe_values(const arrow::Array& array, Type type);
-  /// Each returns nothing unless some values need one convention and none needs the other.
-  std::optional<NumberStyle> find_number_style() const;
+  /// Returns the style of the column in a CSV file with `delimiter`.
+  NumberStyle choose_number_style(char delimiter) const;
+  /// Returns nothing unless some values need one order and none needs the other.
   std::optional<DateOrder> find_date_order() const;
 
  private:
-  bool needs_decimal_point_ = false;
-  bool needs_decimal_comma_ = false;
+  size_t decimal_point_count_ = 0;
+  size_t decimal_comma_count_ = 0;
+  size_t ambiguous_number_count_ = 0;
   bool needs_day_first_ = false;
   bool needs_month_first_ = false;
 };

@@ -9,10 +9,13 @@
 namespace nyala {
 
 enum class NumberStyle : uint8_t {
-  kPlain,         ///< 1234.5. A comma is refused.
-  kDecimalPoint,  ///< 1,234.5
-  kDecimalComma,  ///< 1.234,5
-  kUnknown,       ///< Either of the last two. A value that has two readings is refused.
+  kPlain,          ///< 1234.5. A comma is refused.
+  kDecimalPoint,   ///< 1,234.5
+  kDecimalComma,   ///< 1.234,5
+  kUnknown,        ///< Either of the last two. A value that has two readings is refused.
+  kDetectedPoint,  ///< As kDecimalPoint, except that 1,234 is refused.
+  kDetectedComma,  ///< As kDecimalComma, except that 1.234 is refused.
+  kSql,            ///< 1234.5, without digit groups or accounting parentheses.
 };
 
 /// The order in a date such as 01/02/2024. kUnknown refuses a value that has two readings.
