@@ -1,4 +1,9 @@
 // nyala._native: the bindings under the Python package. Rows cross as Arrow C streams in capsules.
+#include <cxxabi.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <absl/cleanup/cleanup.h>
 #include <arrow/api.h>
 #include <arrow/c/bridge.h>
 #include <nanobind/nanobind.h>
@@ -23,15 +28,29 @@ namespace nb = nanobind;
 using FilterArguments = std::vector<std::tuple<std::string, std::string, nb::object>>;
 using Names = std::vector<std::string>;
 
+/// During finalization, Python ends a daemon thread that takes the GIL with pthread_exit. Unwinding
+/// further would abort the process, so the thread waits for the exit instead.
+template <class Function>
+auto block_if_finalizing(Function function) {
+  try {
+    return function();
+  } catch (const abi::__forced_unwind&) {
+    while (true) pause();
+  }
+}
+
 /// Raises a pending KeyboardInterrupt, or nyala.Error. Requires the GIL.
 template <class T>
 T get_or_raise(Result<T> result) {
   if (PyErr_Occurred() != nullptr) throw nb::python_error();
   if (!result) {
-    const nb::object error_class = nb::module_::import_("nyala.errors").attr("Error");
-    PyErr_SetObject(error_class.ptr(), error_class(std::string(get_error_name(result.error().code)),
-                                                   result.error().message)
-                                           .ptr());
+    block_if_finalizing([&] {
+      const nb::object error_class = nb::module_::import_("nyala.errors").attr("Error");
+      PyErr_SetObject(
+          error_class.ptr(),
+          error_class(std::string(get_error_name(result.error().code)), result.error().message)
+              .ptr());
+    });
     throw nb::python_error();
   }
   if constexpr (!std::is_void_v<T>) return *std::move(result);
@@ -40,7 +59,9 @@ T get_or_raise(Result<T> result) {
 template <class Function>
 auto run_without_gil(Function function) {
   return get_or_raise([&] {
-    const nb::gil_scoped_release release;
+    const absl::Cleanup take_gil = [state = PyEval_SaveThread()] {
+      block_if_finalizing([&] { PyEval_RestoreThread(state); });
+    };
     return function();
   }());
 }
@@ -55,7 +76,8 @@ bool check_signals() {
   // The client polls often, and another thread may hold the GIL for milliseconds.
   thread_local std::chrono::steady_clock::time_point next_check_time;
   const auto now = std::chrono::steady_clock::now();
-  if (now < next_check_time) return false;
+  // Only the main thread runs signal handlers.
+  if (now < next_check_time || syscall(SYS_gettid) != getpid()) return false;
   const nb::gil_scoped_acquire acquire;
   if (PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0) return true;
   next_check_time = now + std::chrono::milliseconds(100);
@@ -63,7 +85,8 @@ bool check_signals() {
 }
 
 std::shared_ptr<arrow::Table> import_table(const nb::object& table) {
-  const auto capsule = nb::cast<nb::capsule>(table.attr("__arrow_c_stream__")());
+  const auto capsule = nb::cast<nb::capsule>(
+      block_if_finalizing([&] { return table.attr("__arrow_c_stream__")(); }));
   const auto reader = get_or_raise(convert_result(
       arrow::ImportRecordBatchReader(static_cast<ArrowArrayStream*>(capsule.data()))));
   return run_without_gil([&] { return convert_result(reader->ToTable()); });
@@ -154,7 +177,7 @@ struct NativeTable {
           get_or_raise(convert_result(import_table(operands)->CombineChunksToBatch()));
       filters.push_back({column, operator_name, batch->column(0)});
     }
-    return get_or_raise(make_scan_plan(table->schema, columns, filters));
+    return get_or_raise(make_scan_plan(*table, columns, filters));
   }
 
   NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
@@ -229,8 +252,11 @@ struct NativeTransaction {
         run_without_gil([&] { return convert_rows(*target.table, *rows, options); });
     table_names[target.table->id] = target.table->name;
     call_client(*client, [&](BlockingClient& blocking) -> Result<void> {
-      for (const WriteBatch& batch : batches)
-        RETURN_IF_ERROR(blocking.add_writes(*transaction, target.table, batch));
+      for (size_t index = 0; index < batches.size(); ++index) {
+        if (auto added = blocking.add_writes(*transaction, target.table, batches[index]); !added)
+          return std::unexpected(
+              describe_batch_error(blocking, target.table, batches, index, added.error()));
+      }
       return {};
     });
   }

@@ -1,17 +1,20 @@
 #include "shared_client.h"
 
+#include <absl/strings/ascii.h>
 #include <arrow/api.h>
 #include <arrow/util/parallel.h>
 
 #include <map>
 
 #include "exec/expression_builder.h"
+#include "interchange/file_converter.h"
 #include "interchange/text_conversion.h"
 
 namespace nyala {
 namespace {
 
 constexpr int64_t kRowsPerBatch = 16'384;
+constexpr auto kInterruptInterval = std::chrono::milliseconds(20);
 
 void append_result(WriteResult& total, WriteResult part) {
   total.outcomes.append_range(part.outcomes);
@@ -19,19 +22,72 @@ void append_result(WriteResult& total, WriteResult part) {
   if (!total.error) total.error = std::move(part.error);
 }
 
-Result<Expression> make_condition(const Schema& schema, const ScanFilter& filter) {
+bool has_json_number(std::string_view document) {
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < document.size(); offset += document[offset] == '\\' ? 2 : 1) {
+    is_in_string ^= document[offset] == '"';
+    if (!is_in_string && absl::ascii_isdigit(document[offset])) return true;
+  }
+  return false;
+}
+
+bool is_padded_type(const SqlType& type) {
+  return type.name == "character" || type.name == "bpchar";
+}
+
+/// Returns the text whose bytes compare with a stored value, without padding, as `text` does in
+/// SQL.
+Result<std::string> make_comparable_text(const SqlType& type, std::string_view text,
+                                         std::string_view operator_name) {
+  if (is_padded_type(type)) return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
+  const bool needs_order = operator_name.starts_with('<') || operator_name.starts_with('>');
+  const bool has_text_order = type.name == "time without time zone" || type.name == "macaddr";
+  if (type.name == "json" || (needs_order && !has_text_order)) {
+    return make_error(ErrorCode::kUnsupported, "a scan cannot apply \"{}\" to type {}; use SQL",
+                      operator_name, type.name);
+  }
+  // Without the modifier, the operand is not rounded to the column's precision.
+  ASSIGN_OR_RETURN(std::string canonical_text, make_canonical_text({type.name}, text));
+  if (type.name == "jsonb" && has_json_number(canonical_text)) {
+    return make_error(ErrorCode::kUnsupported,
+                      "a scan cannot compare jsonb numbers, since 1 and 1.0 are stored as "
+                      "different text; use SQL");
+  }
+  return canonical_text;
+}
+
+Result<std::vector<Value>> convert_operands(const ScanFilter& filter, Type type,
+                                            const std::optional<SqlType>& sql_type) {
+  const auto operands = convert_without_rounding(filter.operands, type);
+  if (!operands) return std::unexpected(operands.error().error);
+  std::vector<Value> values;
+  for (size_t row = 0; row < operands->get_row_count(); ++row) {
+    if (sql_type && !operands->is_null(row)) {
+      ASSIGN_OR_RETURN(
+          values.emplace_back(),
+          make_comparable_text(*sql_type, operands->get_bytes(row), filter.operator_name));
+    } else {
+      values.push_back(copy_value(operands->get_value(row)));
+    }
+  }
+  return values;
+}
+
+Result<Expression> make_condition(const Table& table, const ScanFilter& filter) {
   static const std::map<std::string, ExpressionKind> comparisons = {
       {"==", ExpressionKind::kEqual},  {"!=", ExpressionKind::kNotEqual},
       {"<", ExpressionKind::kLess},    {"<=", ExpressionKind::kLessOrEqual},
       {">", ExpressionKind::kGreater}, {">=", ExpressionKind::kGreaterOrEqual}};
-  ASSIGN_OR_RETURN(const auto columns, find_columns(schema, {&filter.column, 1}));
-  Expression column = make_column_reference(*schema.find_column(columns[0]));
-  const auto operands = convert_without_rounding(filter.operands, column.type);
+  ASSIGN_OR_RETURN(const auto columns, find_columns(table.schema, {&filter.column, 1}));
+  const ColumnSchema& column_schema = *table.schema.find_column(columns[0]);
+  const std::optional<SqlType> sql_type = find_text_stored_type(table.sql_rules, column_schema);
+  Expression column = make_column_reference(column_schema);
+  if (sql_type && is_padded_type(*sql_type))
+    column = make_operation(ExpressionKind::kTrimSpaces, column_schema.type, {std::move(column)});
+  auto operands = convert_operands(filter, column_schema.type, sql_type);
   if (!operands)
-    return add_context(operands.error().error, fmt::format("filter on \"{}\"", filter.column));
-  std::vector<Value> values;
-  for (size_t row = 0; row < operands->get_row_count(); ++row)
-    values.push_back(copy_value(operands->get_value(row)));
+    return add_context(operands.error(), fmt::format("filter on \"{}\"", filter.column));
+  std::vector<Value>& values = *operands;
 
   if (filter.operator_name == "in")
     return make_predicate(ExpressionKind::kIn, {std::move(column)}, std::move(values));
@@ -75,6 +131,31 @@ Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Ta
   return batches;
 }
 
+Error describe_batch_error(BlockingClient& client, const TableHandle& table,
+                           std::span<const WriteBatch> batches, size_t index, Error error) {
+  const std::optional<uint32_t> key_index = table->partition_schema.range_key_index;
+  if (index == 0 || error.code != ErrorCode::kNotFound || !key_index) return error;
+  std::optional<size_t> row =
+      find_row_outside_ranges(list_ranges(*client.get_async_client().get_current_routes(table)),
+                              batches[index].rows.columns[*key_index]);
+  if (!row) return error;
+  for (const WriteBatch& batch : batches.first(index)) *row += batch.rows.row_count;
+  return {error.code,
+          fmt::format("no range partition of table {} covers row {}", table->name, *row)};
+}
+
+Result<std::unique_lock<std::recursive_timed_mutex>> SharedClient::lock_client() {
+  if (is_inherited())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the client was created before fork(); call nyala.connect in this process");
+  std::unique_lock lock(mutex_, std::defer_lock);
+  while (!lock.try_lock_for(kInterruptInterval)) {
+    if (client_->get_options().is_interrupted())
+      return make_error(ErrorCode::kCancelled, "interrupted");
+  }
+  return lock;
+}
+
 Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableHandle& table,
                                              const arrow::Table& rows,
                                              const ArrowWriteOptions& options,
@@ -89,7 +170,8 @@ Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableH
         const auto submitted = client.submit_write(
             session, table, {&batches[index], 1}, {},
             [&part = parts[index]](WriteResult result) { part = std::move(result); });
-        if (!submitted) submit_error = submitted.error();
+        if (!submitted)
+          submit_error = describe_batch_error(client, table, batches, index, submitted.error());
       }
       if (submit_error) {
         parts[index] = {
@@ -116,13 +198,13 @@ Result<std::vector<ColumnId>> find_columns(const Schema& schema,
   return ids;
 }
 
-Result<ScanPlan> make_scan_plan(const Schema& schema, std::span<const std::string> column_names,
+Result<ScanPlan> make_scan_plan(const Table& table, std::span<const std::string> column_names,
                                 std::span<const ScanFilter> filters) {
-  ASSIGN_OR_RETURN(const auto columns, find_columns(schema, column_names));
-  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(schema, columns));
+  ASSIGN_OR_RETURN(const auto columns, find_columns(table.schema, column_names));
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table.schema, columns));
   std::vector<Expression> conditions;
   for (const ScanFilter& filter : filters) {
-    ASSIGN_OR_RETURN(conditions.emplace_back(), make_condition(schema, filter));
+    ASSIGN_OR_RETURN(conditions.emplace_back(), make_condition(table, filter));
   }
   if (!conditions.empty())
     plan.filter = make_predicate(ExpressionKind::kAnd, std::move(conditions));

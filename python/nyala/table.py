@@ -1,24 +1,30 @@
 """Tables and snapshots."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, Self
 
 import pyarrow as pa
 
 from nyala import _native
-from nyala._arrow import Names, RowData, make_array, make_arrow_table, make_name_list
+from nyala._arrow import ColumnTypes, Names, RowData, make_arrow_table, make_name_list
+from nyala._columns import make_array
 from nyala.scan import ScanReader
 from nyala.writer import Writer
 
 type Filter = tuple[str, Literal["==", "!=", "<", "<=", ">", ">=", "in"], Any]
 
 
-def _convert_filters(filters: Sequence[Filter]) -> list[tuple[str, str, pa.Table]]:
+def _convert_filters(
+    filters: Sequence[Filter], column_types: ColumnTypes
+) -> list[tuple[str, str, pa.Table]]:
     converted = []
     for column, operator, operand in filters:
         if operator == "in" and isinstance(operand, str | bytes):
             raise TypeError(f'the "in" filter on {column} needs a collection, not one string')
-        operands = make_array(list(operand) if operator == "in" else [operand])
+        values = operand if operator == "in" else [operand]
+        if isinstance(values, Mapping | set | frozenset):
+            values = list(values)
+        operands = make_array(column, values, column_types.get(column))
         converted.append((column, str(operator), pa.table({"operand": operands})))
     return converted
 
@@ -26,8 +32,9 @@ def _convert_filters(filters: Sequence[Filter]) -> list[tuple[str, str, pa.Table
 class Snapshot:
     """A timestamp of one table that stays readable until the `with` block ends."""
 
-    def __init__(self, table: _native.Table) -> None:
+    def __init__(self, table: _native.Table, column_types: ColumnTypes) -> None:
         self._table = table
+        self._column_types = column_types
         self.timestamp, lease = table.lease_latest_snapshot()
         self._lease: _native.Lease | None = lease
 
@@ -44,7 +51,10 @@ class Snapshot:
         if part_count < 1:
             raise ValueError(f"part_count must be at least 1, not {part_count}")
         return self._table.split_rows(
-            make_name_list(columns), _convert_filters(filters), self.timestamp, part_count
+            make_name_list(columns),
+            _convert_filters(filters, self._column_types),
+            self.timestamp,
+            part_count,
         )
 
 
@@ -54,7 +64,7 @@ class Table(Writer):
     def __init__(self, client: _native.Client, table: _native.Table) -> None:
         super().__init__(client, table, 0)
         self._client = client
-        self.schema: pa.Schema = pa.table(table.get_empty_rows()).schema
+        self.schema: pa.Schema = self._schema
         self.primary_key = table.get_primary_key()
 
     def create_writer(self, client_id: int) -> Writer:
@@ -66,7 +76,7 @@ class Table(Writer):
     def get_rows(self, keys: RowData, columns: Names = ()) -> pa.Table:
         """Returns the latest rows with these keys, in any order and without the absent ones."""
         names = make_name_list(columns)
-        key_table = make_arrow_table(keys)
+        key_table = make_arrow_table(keys, self._column_types)
         if key_table.num_rows == 0:
             key_table = self.schema.empty_table()
         return pa.table(self._table.get_rows(key_table, names or self.schema.names))
@@ -76,8 +86,10 @@ class Table(Writer):
     ) -> ScanReader:
         """Streams the rows that match every filter, in any order, at `timestamp` or the latest."""
         return ScanReader(
-            self._table.scan_rows(make_name_list(columns), _convert_filters(filters), timestamp)
+            self._table.scan_rows(
+                make_name_list(columns), _convert_filters(filters, self._column_types), timestamp
+            )
         )
 
     def hold_snapshot(self) -> Snapshot:
-        return Snapshot(self._table)
+        return Snapshot(self._table, self._column_types)

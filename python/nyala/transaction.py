@@ -83,7 +83,7 @@ class Transaction:
     ) -> None:
         transaction = self._take_transaction()
         self._has_failed = True
-        arrow_table = make_arrow_table(rows)
+        arrow_table = make_arrow_table(rows, table._column_types)
         if arrow_table.num_rows > 0:
             transaction.add_writes(
                 table._table, arrow_table, kind, guard, make_name_list(increment)

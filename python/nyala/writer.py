@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from enum import IntEnum
 
+import pyarrow as pa
+
 from nyala import _native
 from nyala._arrow import Names, RowData, make_arrow_table, make_name_list
 from nyala.errors import Error
@@ -69,6 +71,8 @@ class Writer:
 
     def __init__(self, client: _native.Client, table: _native.Table, client_id: int) -> None:
         self._table = table
+        self._schema = pa.table(table.get_empty_rows()).schema
+        self._column_types = {column.name: column.type for column in self._schema}
         self._session = client.create_session(client_id)
         self._has_client_id = client_id != 0
 
@@ -111,7 +115,7 @@ class Writer:
     ) -> WriteResult:
         if self._has_client_id != (sequence is not None):
             raise ValueError("pass sequence if and only if the writer has a client_id")
-        table = make_arrow_table(rows)
+        table = make_arrow_table(rows, self._column_types)
         if table.num_rows == 0:
             return WriteResult(b"", {}, 0, False)
         outcomes, timestamp, was_delivered, error = self._table.write_rows(

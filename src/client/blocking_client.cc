@@ -1,5 +1,7 @@
 #include "client/blocking_client.h"
 
+#include <unistd.h>
+
 #include "client/context.h"
 #include "client/lease_thread.h"
 #include "client/table_scanner.h"
@@ -45,12 +47,14 @@ class BlockingClient::Impl {
 
   const ConnectOptions& get_options() const { return options_; }
   Client& get_client() { return client_; }
+  bool is_inherited() const { return getpid() != process_id_; }
 
   bool run_loop(const std::function<bool()>& is_done, bool is_interruptible) {
     const bool polls_interrupts = is_interruptible && options_.is_interrupted;
-    get_context().scheduler.resume_time();
     bool has_finished = false;
     do {
+      // is_interrupted may have made a call, which ended by suspending the time.
+      get_context().scheduler.resume_time();
       has_finished =
           environment_->get_loop().run_until(is_done, polls_interrupts ? kInterruptInterval : 1h);
     } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
@@ -101,6 +105,7 @@ class BlockingClient::Impl {
     return lease_thread_->start_lease(std::move(lease));
   }
 
+  const pid_t process_id_ = getpid();
   ConnectOptions options_;
   std::unique_ptr<Environment> environment_;
   /// Outlives the client, whose operations may hold leases.
@@ -121,7 +126,10 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create_client(ConnectOpt
 
 BlockingClient::BlockingClient(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-BlockingClient::~BlockingClient() = default;
+BlockingClient::~BlockingClient() {
+  // A forked child lacks the threads, and shares the descriptors with its parent.
+  if (impl_->is_inherited()) std::ignore = impl_.release();
+}
 
 const ConnectOptions& BlockingClient::get_options() const { return impl_->get_options(); }
 

@@ -1,0 +1,113 @@
+"""Conversion of one column to Arrow, without the silent changes of pyarrow's type inference."""
+
+import datetime
+import math
+import sys
+import uuid
+from collections.abc import Mapping
+from typing import Any
+
+import pyarrow as pa
+
+from nyala.errors import Error
+
+type ArrowColumn = pa.Array | pa.ChunkedArray
+
+
+def is_instance_of(value: Any, module_name: str, class_name: str) -> bool:
+    """Does not import the module, which is optional."""
+    return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
+
+
+def _remove_unit_multiple(values: Any) -> Any:
+    """pyarrow reads NumPy's datetime64[10s] as datetime64[s]."""
+    unit, multiple = sys.modules["numpy"].datetime_data(values.dtype)
+    return values if multiple == 1 else values.astype(f"{values.dtype.kind}8[{unit}]")
+
+
+def _convert_object(value: Any, column_type: pa.DataType | None) -> Any:
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and (value is pandas.NaT or value is pandas.NA):
+        return None
+    if is_instance_of(value, "numpy", "generic"):
+        return _remove_unit_multiple(value) if value.dtype.kind in "mM" else value.item()
+    if isinstance(value, datetime.time):
+        return value.isoformat()  # pyarrow drops the offset.
+    if isinstance(value, uuid.UUID) and column_type != pa.binary():
+        return str(value)
+    if isinstance(value, bytes) and len(value) == 16 and column_type == pa.uuid():
+        return value.hex()  # pyarrow would make bytes of the strings in other rows.
+    if isinstance(value, datetime.datetime) and column_type == pa.date32():
+        return value.replace(tzinfo=None)  # pyarrow gives every value the zone of the first.
+    return value
+
+
+def _convert_datetime(value: Any) -> Any:
+    if value is None or isinstance(value, datetime.datetime):
+        return value
+    if isinstance(value, datetime.date):
+        return datetime.datetime.combine(value, datetime.time())
+    raise TypeError(f"a column of dates or datetimes has the value {value!r}")
+
+
+def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
+    types = set(map(type, values)) - {type(None)}
+    is_uniform_numpy = len(types) == 1 and is_instance_of(values[0], "numpy", "floating")
+    if not (types <= {bool, int, float, str} or is_uniform_numpy):
+        values = [_convert_object(value, column_type) for value in values]
+        types = set(map(type, values)) - {type(None)}
+    if column_type == pa.string() and types != {str}:
+        for row, value in enumerate(values):
+            if isinstance(value, float) and math.isnan(value):
+                raise ValueError(f"row {row} has the float NaN; pass None for missing text")
+    if not any(issubclass(value_type, datetime.date) for value_type in types):
+        return pa.array(values)
+    # pyarrow gives all values the type of the first, and truncates a pandas Timestamp.
+    if len(types) > 1:
+        values = [_convert_datetime(value) for value in values]
+    array = pa.array(values)
+    if any(getattr(value, "nanosecond", 0) for value in values):
+        return pa.array(values, pa.timestamp("ns", array.type.tz))
+    return array
+
+
+def _convert_column(values: Any, column_type: pa.DataType | None) -> ArrowColumn:
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        return values
+    if (
+        isinstance(values, str | bytes | bytearray | Mapping | set | frozenset)
+        or getattr(values, "ndim", 1) != 1
+    ):
+        raise TypeError(f"expected a sequence with one value per row, not {type(values).__name__}")
+    if is_instance_of(values, "polars", "Series"):
+        # Polars exports the addresses of objects.
+        is_object = values.dtype == sys.modules["polars"].Object
+        return _convert_objects(values.to_list(), column_type) if is_object else values.to_arrow()
+    if is_instance_of(values, "numpy", "ndarray"):
+        # pyarrow ends a string of fixed width at its first zero.
+        if values.dtype.kind in "OSU":
+            return _convert_objects(values.tolist(), column_type)
+        return pa.array(_remove_unit_multiple(values) if values.dtype.kind in "mM" else values)
+    if not hasattr(values, "dtype"):
+        is_arrow = hasattr(values, "__arrow_c_array__") or hasattr(values, "__arrow_array__")
+        return pa.array(values) if is_arrow else _convert_objects(list(values), column_type)
+    value_dtype = getattr(values.dtype, "categories", values).dtype
+    if not str(value_dtype).startswith(("object", "period", "|S")):
+        return pa.array(values)
+    if hasattr(values, "isna"):
+        pairs = zip(values, values.isna(), strict=True)
+        values = [None if is_missing else value for value, is_missing in pairs]
+    return _convert_objects(list(values), column_type)
+
+
+def make_array(name: str, values: Any, column_type: pa.DataType | None) -> ArrowColumn:
+    """`column_type` is the type of the table's column `name`, or None if it has no such column."""
+    try:
+        array = _convert_column(values, column_type)
+        value_type = getattr(array.type, "value_type", array.type)
+        if column_type == pa.date32() and getattr(value_type, "tz", None) not in (None, "UTC"):
+            # Arrow's cast has other zone data than Python, and no daylight saving time after 2037.
+            return _convert_objects(array.to_pylist(), column_type)
+        return array
+    except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
+        raise Error("INVALID_ARGUMENT", f'column "{name}": {error}') from error
