@@ -143,6 +143,12 @@ class Catalog::Transaction {
     return {};
   }
 
+  void raise_earliest_snapshots(uint64_t timestamp) {
+    for (auto& [table_id, table] : changed_tables_) {
+      if (table) refuse_snapshots_through(*table->mutable_definition(), timestamp - 1);
+    }
+  }
+
   void commit_changes() {
     catalog_.next_id_ = next_id_;
     for (const TableId staged_id : attachments_ | std::views::keys) {
@@ -240,7 +246,7 @@ Catalog::Catalog(const pb::CatalogState& state)
   }
   for (const pb::TabletRecord& tablet : state.tablets()) {
     tablets_[{tablet.tablet_id()}] = tablet;
-    if (tablet.is_dropped()) ++unfenced_counts_[{tablet.table_id()}];
+    if (tablet.is_dropped() && !tablet.is_fenced()) ++unfenced_counts_[{tablet.table_id()}];
   }
   for (const pb::ServerRecord& server : state.servers()) {
     servers_[{server.claim().server_id()}] = server;
@@ -436,6 +442,9 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
     RETURN_IF_ERROR(transaction.stage_tables(request, ddl_entry));
   }
   RETURN_IF_ERROR(transaction.attach_staged_tables());
+  if (!request.restored_entries().empty() && request.min_timestamp() != 0) {
+    transaction.raise_earliest_snapshots(request.min_timestamp());
+  }
   transaction.commit_changes();
   if (checked_objects) sql_objects_ = *std::move(checked_objects);
   if (request.has_sql_objects()) sql_objects_ = request.sql_objects();
@@ -607,7 +616,10 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
   undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
   for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
-    remove_fenced_tablet({tablet_id}, entry.timestamp());
+    if (fence_tablet({tablet_id}, entry.timestamp())) tablets_.erase({tablet_id});
+  }
+  for (const uint64_t tablet_id : entry.closed_tablet_ids()) {
+    fence_tablet({tablet_id}, entry.timestamp());
   }
   for (const auto& placement : entry.placements()) place_range(placement);
 }
@@ -630,16 +642,19 @@ void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement) {
   }
 }
 
-void Catalog::remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp) {
-  const auto tablet = tablets_.find(tablet_id);
-  if (tablet == tablets_.end() || !tablet->second.is_dropped()) return;
-  const TableId table_id{tablet->second.table_id()};
-  const bool is_closed_by_commit = tablet->second.is_closed_by_commit();
-  tablets_.erase(tablet);
+bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
+  const auto entry = tablets_.find(tablet_id);
+  if (entry == tablets_.end() || !entry->second.is_dropped()) return false;
+  pb::TabletRecord& tablet = entry->second;
+  if (tablet.is_fenced()) return true;
+  tablet.set_is_fenced(true);
+  const TableId table_id{tablet.table_id()};
   if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
-  if (const auto table = tables_.find(table_id); table != tables_.end() && !is_closed_by_commit) {
+  const auto table = tables_.find(table_id);
+  if (table != tables_.end() && !tablet.is_closed_by_commit()) {
     refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
   }
+  return true;
 }
 
 Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) {

@@ -96,7 +96,8 @@ class Catalog {
   Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
   void place_range(const pb::CatalogEntry::PlaceRange& placement);
-  void remove_fenced_tablet(TabletId tablet_id, uint64_t timestamp);
+  /// Returns false unless the tablet has a record and is dropped.
+  bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
   Result<void> register_server(const pb::RegisterServerRequest& request);
   Result<void> set_server_mode(const pb::SetServerModeRequest& request);
   void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);

@@ -139,7 +139,8 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .last_term = {report.last_term()},
                       .is_leader = report.is_leader(),
                       .schema_version = report.schema_version(),
-                      .is_waiting = report.is_waiting()};
+                      .is_waiting = report.is_waiting(),
+                      .is_closed = report.is_closed()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];
   if (!report.membership().members().empty()) {

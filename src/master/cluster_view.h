@@ -25,6 +25,7 @@ struct ReplicaView {
   uint32_t schema_version = 0;
   std::vector<ServerId> caught_up_ids;
   bool is_waiting = false;
+  bool is_closed = false;
 };
 
 struct TabletView {

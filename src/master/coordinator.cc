@@ -29,7 +29,8 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
   return !update.positions().empty() || !update.witnessed_positions().empty() ||
          !update.memberships().empty() || !update.placements().empty() ||
          !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty() ||
-         !update.undrained_tablet_ids().empty() || update.has_listed_gateways();
+         !update.closed_tablet_ids().empty() || !update.undrained_tablet_ids().empty() ||
+         update.has_listed_gateways();
 }
 
 pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {

@@ -256,6 +256,9 @@ class ReconciliationPass {
     }
     if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
       plan_.update.add_fenced_tablet_ids(tablet_id.value);
+    } else if (!tablet.is_fenced() &&
+               std::ranges::any_of(tablet_view.replicas, &ReplicaView::is_closed)) {
+      plan_.update.add_closed_tablet_ids(tablet_id.value);
     }
   }
 

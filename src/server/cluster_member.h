@@ -15,6 +15,8 @@ struct TabletSummary {
   uint32_t schema_version = 0;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
+  /// See pb::TabletReport.
+  bool is_closed = false;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.

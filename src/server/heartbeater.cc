@@ -132,7 +132,9 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
     if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
   }
   if (Replica* replica = core_.get_host().find_replica(status.tablet_id)) {
-    report.set_schema_version(service_.get_tablet_summary(*replica).schema_version);
+    const TabletSummary summary = service_.get_tablet_summary(*replica);
+    report.set_schema_version(summary.schema_version);
+    report.set_is_closed(summary.is_closed);
   }
   spdlog::debug(
       "replica: tablet_id={} state={} term={} is_leader={} last_index={} applied_index={} "

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/machine_resources.h"
 #include "protocol/master_conversion.h"
@@ -19,6 +20,8 @@ namespace nyala {
 namespace {
 
 constexpr int kIdlePollFactor = 4;
+/// DDL waits this long for the deletion of a closed tablet, which frees its space.
+constexpr Duration kDrainTimeout = std::chrono::seconds(2);
 /// While memory use changes, one sample per poll would miss its peaks.
 constexpr Duration kMemorySampleInterval = std::chrono::milliseconds(20);
 
@@ -109,7 +112,9 @@ class TabletServer final : public Server, public TabletService {
         tablet_id, [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
           save_removed_producers(environment_.get_loop(), registry_, member_->get_master_client(),
                                  tablet_id, std::move(on_drained));
+          closed_ids_.erase(tablet_id);
         });
+    report_closed_tablet(tablet_id);
   }
 
   Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
@@ -136,12 +141,29 @@ class TabletServer final : public Server, public TabletService {
   TabletSummary get_tablet_summary(Replica& replica) override {
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
-    return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes};
+    return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes,
+            closed_ids_.contains(tablet.get_tablet_id())};
   }
 
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:
+  /// Lets DDL finish although the deletion of the tablet waits for other tablets.
+  void report_closed_tablet(TabletId tablet_id) {
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr || closed_ids_.contains(tablet_id)) return;
+    const StateSummary& summary = tablet->get_summary();
+    if (summary.first_undecided_time != kMaxTimestamp || summary.unforgotten_count == 0 ||
+        summary.close_time > add_duration(host_->read_clock(), -kDrainTimeout)) {
+      return;
+    }
+    save_removed_producers(environment_.get_loop(), registry_, member_->get_master_client(),
+                           tablet_id, [this, tablet_id] {
+                             closed_ids_.insert(tablet_id);
+                             member_->report_tablet(tablet_id);
+                           });
+  }
+
   void poll_tablets() {
     write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
     resolver_->poll_commits();
@@ -254,6 +276,8 @@ class TabletServer final : public Server, public TabletService {
   TabletRegistry registry_;
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;
+  /// See pb::TabletReport::is_closed.
+  std::set<TabletId> closed_ids_;
   uint64_t last_activity_count_ = 0;
   /// As of the last poll.
   std::vector<pb::OpenScans> open_scans_;

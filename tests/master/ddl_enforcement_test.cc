@@ -46,7 +46,7 @@ class DdlEnforcementTest : public MasterTest {
   }
 
   /// Commits concurrent transactions, each of which leaves a record on every tablet.
-  void commit_transactions(const TableHandle& table) {
+  void commit_transactions(const std::vector<TableHandle>& tables) {
     constexpr int64_t kRowCount = 100;
     std::vector<std::unique_ptr<Transaction>> transactions;
     size_t commit_count = 0;
@@ -55,7 +55,7 @@ class DdlEnforcementTest : public MasterTest {
       for (int64_t row = 0; row < kRowCount; ++row)
         batch.rows.columns[0].append_int64(index * kRowCount + row);
       Transaction& transaction = *transactions.emplace_back(client_->create_transaction());
-      check_ok(transaction.add_writes(table, batch));
+      for (const TableHandle& table : tables) check_ok(transaction.add_writes(table, batch));
       transaction.commit_writes({}, [&](Result<CommitResult> result) {
         check_ok(std::move(result));
         ++commit_count;
@@ -136,7 +136,7 @@ TEST_F(DdlEnforcementTest, a_truncation_finishes_after_all_replicas_have_moved) 
   start_cluster(1, 9);
   for (size_t index = 3; index < 9; ++index)
     set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
-  commit_transactions(create_table("events", 12));
+  commit_transactions({create_table("events", 12)});
   for (size_t index = 3; index < 9; ++index)
     set_server_mode(get_tserver(index), pb::SERVER_MODE_ACTIVE);
   for (size_t index = 0; index < 3; ++index)
@@ -150,6 +150,31 @@ TEST_F(DdlEnforcementTest, a_truncation_finishes_after_all_replicas_have_moved) 
   EXPECT_EQ(count_rows(open_table("events")), 0);
 }
 
+TEST_F(DdlEnforcementTest, a_truncation_does_not_wait_for_the_other_tables_of_earlier_commits) {
+  start_cluster(1, 4);
+  const TableHandle events = create_table("events", 1);
+  pb::TableChange creation = make_create_table("scratch", 1);
+  creation.mutable_create_table()->set_replication_factor(1);
+  check_ok(change_table(creation));
+  const TableHandle scratch = open_table("scratch");
+  commit_transactions({events, scratch});
+  SimulatedNode& node = *std::ranges::find(
+      cluster_->get_tservers(), scratch->tablets[0].replicas[0], &SimulatedNode::get_address);
+  node.get_machine().kill_process();
+  ASSERT_TRUE(change_table(truncation_, 20s));
+  check_ok(insert_rows(open_table("events"), 0, 1));
+  EXPECT_EQ(count_rows(events), 1);
+
+  pb::LocateTabletsRequest request;
+  request.add_tablet_ids(events->tablets[0].id.value);
+  EXPECT_EQ(check_ok(run_call(kLocateTabletsMethod, request)).tablets_size(), 1);
+  check_ok(node.start_server());
+  run_for(30s);
+  EXPECT_EQ(count_rows(scratch), 1200);
+  EXPECT_EQ(check_ok(run_call(kLocateTabletsMethod, request)).tablets_size(), 0);
+  EXPECT_EQ(count_rows(events), 1);
+}
+
 TEST_F(DdlEnforcementTest, a_truncation_finishes_with_a_broken_link) {
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 6);
@@ -157,7 +182,7 @@ TEST_F(DdlEnforcementTest, a_truncation_finishes_with_a_broken_link) {
   cluster_->get_simulation().set_link_blocked("tserver0", "tserver1", true);
   cluster_->get_simulation().set_link_blocked("tserver1", "tserver0", true);
   run_for(5s);
-  commit_transactions(table);
+  commit_transactions({table});
   ASSERT_TRUE(change_table(truncation_, 10s));
   EXPECT_EQ(count_rows(open_table("events")), 0);
 }

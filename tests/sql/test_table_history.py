@@ -1,0 +1,49 @@
+"""A table serves exactly the snapshots from the commit that gave it its tablets."""
+
+from bisect import bisect_left
+
+import pytest
+from sql.statements import execute_statements, try_statement
+from sql.write_comparison import fetch_value
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "TRUNCATE t; INSERT INTO t VALUES (2)",
+        """
+        CREATE TABLE next (id bigint PRIMARY KEY); INSERT INTO next SELECT id + 1 FROM t;
+        DROP TABLE t; ALTER TABLE next RENAME TO t
+        """,
+    ],
+)
+def test_reloaded_table_begins_at_its_commit_timestamp(session, reload):
+    execute_statements(
+        session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)", reload
+    )
+    commit_timestamp = int(fetch_value(session, "SHOW nyala.last_commit_timestamp"))
+    session.execute("INSERT INTO t SELECT generate_series(3, 30)")
+    session.execute(f"SET nyala.snapshot_timestamp = {commit_timestamp}")
+    assert try_statement(session, "TABLE t") == [(2,)]
+    session.execute(f"SET nyala.snapshot_timestamp = {commit_timestamp - 1}")
+    assert try_statement(session, "TABLE t") == "72000"
+
+
+def test_restored_table_refuses_the_snapshots_of_its_load(cluster, session, schema_name, tmp_path):
+    execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    cluster.run_command("backup", tmp_path / "backup", f"{schema_name}.t")
+    first_timestamp = int(fetch_value(session, "SHOW nyala.last_commit_timestamp"))
+    session.execute("DROP TABLE t")
+    cluster.run_command("restore", tmp_path / "backup", f"{schema_name}.t")
+    assert try_statement(session, "TABLE t") == [(1,)]
+    last_timestamp = int(fetch_value(session, "SHOW nyala.last_snapshot_timestamp"))
+
+    def read_table(timestamp):
+        session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
+        return try_statement(session, "TABLE t")
+
+    timestamps = range(first_timestamp, last_timestamp + 1)
+    first_index = bisect_left(
+        timestamps, True, key=lambda timestamp: read_table(timestamp) != "72000"
+    )
+    assert read_table(timestamps[first_index]) == [(1,)]
