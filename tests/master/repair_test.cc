@@ -68,10 +68,15 @@ TEST_F(RepairTest, a_check_passes_while_replicas_move) {
   add_rows();
   ASSERT_TRUE(wait_until_healthy());
   Environment& environment = cluster_->create_client_environment("checker");
-  // The replicas move between the listing and the requests for checksums.
-  cluster_->get_simulation().set_send_delay("checker", 50ms, 1.0);
-  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
-  while (get_server_status(get_tserver(0)).replica_count() > 0) {
+  // Some replicas move between the listing and the requests for their checksums.
+  cluster_->get_simulation().set_send_delay("checker", 200ms, 1.0);
+  for (size_t round = 0; round < 40; ++round) {
+    pb::SetServerModeRequest request;
+    request.set_address(get_tserver(round / 2 % 4).get_address());
+    request.set_mode(round % 2 == 0 ? pb::SERVER_MODE_DECOMMISSIONING : pb::SERVER_MODE_ACTIVE);
+    cluster_->get_simulation().schedule_task(round * 20ms, [this, request] {
+      client_->get_master_client().send_call(kSetServerModeMethod, request, 5s, [](const auto&) {});
+    });
     const auto checks = check_ok(
         check_cluster(environment, {.master_addresses = cluster_->get_master_addresses()}));
     ASSERT_EQ(checks.at(0).problems, std::vector<std::string>());

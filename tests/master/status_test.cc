@@ -30,9 +30,12 @@ class StatusTest : public DiskTest {
 
 TEST_F(StatusTest, a_new_leading_master_lists_no_running_server_as_down) {
   start_with_rows(1);
+  cluster_->get_simulation().set_send_delay(get_tserver(2).get_host_name(), 400ms, 1.0);
+  run_for(10s);
+  const Problems problems = list_problems();
   for (int restart_count = 0; restart_count < 5; ++restart_count) {
     restart_leading_master();
-    EXPECT_EQ(list_problems(), Problems());
+    EXPECT_EQ(list_problems(), problems);
   }
 }
 

@@ -139,7 +139,6 @@ class Simulator {
 
   Result<void> verify_repair() {
     if (!scenario_.has_final_repair || scenario_.replication_factor == 1) return {};
-    is_operator_present_ = false;
     // Until the last change of membership is durable everywhere, a reboot needs the removed voter.
     simulation_.run_for(1s);
     for (SimulatedNode& node : cluster_.get_tservers()) node.get_machine().cut_power();
@@ -147,6 +146,7 @@ class Simulator {
     RETURN_IF_ERROR(wait_for_convergence());
     SimulatedNode& node =
         cluster_.get_tservers()[scenario_.simulation.seed % running_server_count_];
+    is_operator_present_ = false;
     injector_->remove_node(node);
     --running_server_count_;
     RETURN_IF_ERROR(wait_for_convergence());
