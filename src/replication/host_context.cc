@@ -23,7 +23,8 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
                         .max_segment_bytes = round_to_blocks(context->options.max_segment_bytes),
                         .on_durable = std::bind_front(&HostContext::handle_wal_write, &*context),
                         .max_commit_delay = context->options.max_commit_delay,
-                        .max_batch_bytes = context->options.max_peer_queue_bytes},
+                        .max_batch_bytes = context->options.max_peer_queue_bytes,
+                        .reserve_bytes = context->options.wal_reserve_bytes},
                        std::bind_front(&WalReplay::replay_record, &replay)));
   RETURN_IF_ERROR(context->retired_tablets.load_ranges());
   replay.forget_dropped_replicas(context->retired_tablets);

@@ -16,6 +16,7 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
+constexpr size_t kMaxBlockedTicks = 4 * kTicksPerFailureTimeout;
 /// A follower applies when this much has accumulated, and at these intervals.
 constexpr size_t kApplyBatchBytes = 32 << 10;
 constexpr uint64_t kTicksPerApply = 3;
@@ -116,19 +117,38 @@ VoterState HostedReplica::get_voter_state() const {
                                    std::min(last_barrier_index_, log.get_last_index())};
 }
 
+bool HostedReplica::has_free_disk_space(uint64_t size_bytes) const {
+  const Configuration& configuration = group_.get_configuration();
+  const size_t count = std::ranges::count_if(configuration.members, [&](const Member& member) {
+    return member.is_voter &&
+           context_.transport->get_free_disk_bytes(member.server_id) >= size_bytes;
+  });
+  return 2 * count > configuration.count_voters();
+}
+
 Result<void> HostedReplica::check_leadership() const {
   if (is_running() && is_leader() && !group_.get_transfer_target()) return {};
   return make_error(ErrorCode::kNotLeader, "this replica of tablet_id={} does not lead: term={}",
                     tablet_id_, get_term());
 }
 
-Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class) const {
+Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class,
+                                                    size_t size_bytes) const {
   if (proposal_class == ProposalClass::kReserved) return {};
   if (context_.is_disk_full() || needs_full_voters()) {
+    const auto is_reserve_low = [&](const Progress& progress) {
+      return context_.transport->is_wal_reserve_low(progress.server_id);
+    };
+    if (proposal_class == ProposalClass::kIgnoresBacklog &&
+        context_.wal->has_reserve_after(size_bytes) &&
+        std::ranges::none_of(group_.get_progress(), is_reserve_low)) {
+      return {};
+    }
     return make_error(ErrorCode::kDiskFull,
                       "the disk of server={} or of the followers of tablet_id={} is full",
                       context_.options.address, tablet_id_);
   }
+  RETURN_IF_ERROR(context_.wal->request_space(size_bytes + kReservedWalBytes));
   if (proposal_class == ProposalClass::kIgnoresBacklog) return {};
   return get_applier()->check_proposal_capacity();
 }
@@ -141,7 +161,7 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
     return make_error(ErrorCode::kLimitExceeded, "log entry has {} bytes; the limit is {}",
                       size_bytes, kMaxEntryBytes);
   }
-  if (Result<void> capacity = check_proposal_capacity(proposal_class); !capacity) {
+  if (Result<void> capacity = check_proposal_capacity(proposal_class, size_bytes); !capacity) {
     // No lease can be renewed meanwhile, so this time is excluded from their age as a step is.
     if (capacity.error().code == ErrorCode::kDiskFull &&
         proposal_class == ProposalClass::kIgnoresBacklog) {
@@ -195,14 +215,15 @@ void HostedReplica::report_applied(LogIndex index) {
 }
 
 bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
-  if (!context_.wal->is_disk_full() || append.term != get_term()) return true;
+  if (append.term != get_term()) return true;
   size_t size_bytes = 0;
   for (const LogEntry& entry : append.entries) size_bytes += get_charged_bytes(entry);
   // A later append would be rejected, and the leader would send the dropped one again at once.
   const bool follows_gap = dropped_append_ && dropped_append_->term == append.term;
   if (!follows_gap &&
       (size_bytes <= kMaxReservedAppendBytes ||
-       size_bytes + kReservedWalBytes <= context_.wal->get_allocated_free_bytes())) {
+       (context_.wal->is_disk_full() && context_.wal->has_reserve_after(size_bytes)) ||
+       context_.wal->request_space(size_bytes + kReservedWalBytes))) {
     return true;
   }
   dropped_append_ = {
@@ -359,7 +380,9 @@ void HostedReplica::handle_leader_tick() {
   const bool yields_leadership = context_.transport->is_saturated() &&
                                  context_.tick_count >= next_transfer_tick_ && has_fast_majority();
   if (yields_leadership) next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
-  if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership) {
+  const bool is_blocked = is_blocked_by_full_voters();
+  if (is_blocked) next_campaign_tick_ = context_.tick_count + kMaxBlockedTicks;
+  if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership || is_blocked) {
     group_.step_down();
     return context_.schedule_worker(*this);
   }
@@ -429,7 +452,9 @@ bool HostedReplica::is_record_durable() const {
 
 void HostedReplica::start_campaign() {
   // While the last vote is being synced, a new term would only void an election that is slow.
-  if (!is_record_durable() || !context_.transport->is_started()) return;
+  if (!is_record_durable() || context_.tick_count < next_campaign_tick_ ||
+      !context_.transport->is_started())
+    return;
   // Any other candidate takes the time of a running cluster from the frames that elect it.
   if (group_.get_configuration().count_voters() == 1 && context_.transport->awaits_peer_clock())
     return;
@@ -501,6 +526,20 @@ bool HostedReplica::needs_full_voters() const {
              !context_.transport->is_peer_disk_full(server_id)));
   });
   return 2 * count <= group_.get_configuration().count_voters();
+}
+
+bool HostedReplica::is_blocked_by_full_voters() {
+  const LogIndex commit_index = group_.get_commit_index();
+  if (std::exchange(blocked_commit_index_, commit_index) != commit_index) blocked_tick_count_ = 0;
+  if (commit_index >= group_.get_durable_index() || !needs_full_voters()) return false;
+  // A voter without WAL space cannot vote, and this leader at least serves the older snapshots.
+  const size_t up_count =
+      std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
+        return progress.is_voter && is_peer_up(progress.server_id) &&
+               !context_.transport->is_wal_reserve_low(progress.server_id);
+      });
+  return 2 * up_count > group_.get_configuration().count_voters() &&
+         ++blocked_tick_count_ % kMaxBlockedTicks == 0;
 }
 
 bool HostedReplica::has_majority_without(ServerId server_id) const {

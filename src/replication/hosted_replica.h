@@ -25,6 +25,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool is_leader() const override { return group_.is_leader(); }
   LeaderHint get_leader_hint() const override;
   ReplicaStatus get_status() const override;
+  bool has_free_disk_space(uint64_t size_bytes) const override;
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
                                     ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
@@ -145,12 +146,15 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool admit_append(ServerId sender, const RaftMessage& append);
   /// True if this leader has a majority only with followers whose disks are full.
   bool needs_full_voters() const;
+  /// Call it at each tick of a leader. True once entries have long been waiting for full followers,
+  /// which can elect a leader without those entries.
+  bool is_blocked_by_full_voters();
   /// True if the other voters that replicate form a majority with this leader.
   bool has_majority_without(ServerId server_id) const;
   /// True if the followers that are not slow can elect a leader without this one.
   bool has_fast_majority() const;
   Result<void> check_leadership() const;
-  Result<void> check_proposal_capacity(ProposalClass proposal_class) const;
+  Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;
   void start_campaign();
   void handle_leader_tick();
   void handle_verification_tick();
@@ -213,6 +217,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool is_membership_settled_ = false;
   uint64_t reported_leader_epoch_ = 0;
   size_t quorumless_tick_count_ = 0;
+  /// The ticks at which full followers have kept the commit index at blocked_commit_index_.
+  size_t blocked_tick_count_ = 0;
+  LogIndex blocked_commit_index_;
+  uint64_t next_campaign_tick_ = 0;
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;
   /// That of the clock at the last proposal.

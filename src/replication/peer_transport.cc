@@ -22,6 +22,7 @@ constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 constexpr size_t kProbesPerTick = 8;
+constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
 /// A response time below ReplicaHostOptions::failure_timeout over this is never an outlier.
 constexpr int kOutlierMarginDivisor = 100;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
@@ -53,6 +54,8 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint8_t format_version;
   uint8_t flags;
   uint8_t write_pressure_percent;
+  uint8_t is_wal_reserve_low;
+  uint32_t free_disk_mib;
   uint16_t link_delay;
   uint16_t round_trip;
   uint16_t wal_write;
@@ -180,6 +183,9 @@ void PeerTransport::send_frame(Peer& peer) {
           health_.is_congested * kCongested | is_ping * kPing |
           clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
       .write_pressure_percent = health_.write_pressure_percent,
+      .is_wal_reserve_low = health_.is_wal_reserve_low,
+      .free_disk_mib = static_cast<uint32_t>(
+          std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
       .link_delay = encode_delay(peer.round_trip),
       .round_trip = encode_delay(slow_detector_.get_times().round_trip),
       .wal_write = encode_delay(slow_detector_.get_times().wal_write),
@@ -267,7 +273,9 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
                  .is_disk_full = (header.flags & kDiskFull) != 0,
                  .is_congested = (header.flags & kCongested) != 0,
-                 .write_pressure_percent = header.write_pressure_percent};
+                 .write_pressure_percent = header.write_pressure_percent,
+                 .is_wal_reserve_low = header.is_wal_reserve_low != 0};
+  peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
   peer.timing = {peer.server_id,
                  decode_delay(header.link_delay),
                  {decode_delay(header.round_trip), decode_delay(header.wal_write)},
@@ -340,6 +348,7 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
 }
 
 void PeerTransport::handle_tick() {
+  measured_position_.reset();
   // After a pause of this server, its peers have been waiting for longer than the ticks say.
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   const Duration tick_period = options_.failure_timeout / kTicksPerFailureTimeout;
@@ -475,6 +484,26 @@ bool PeerTransport::has_send_capacity(ServerId server_id) {
 bool PeerTransport::is_peer_disk_full(ServerId server_id) const {
   const Peer* peer = find_peer(server_id);
   return peer != nullptr && peer->health.is_disk_full;
+}
+
+bool PeerTransport::is_wal_reserve_low(ServerId server_id) const {
+  if (server_id == options_.server_id) return health_.is_wal_reserve_low;
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_up && peer->health.is_wal_reserve_low;
+}
+
+uint64_t PeerTransport::get_free_disk_bytes(ServerId server_id) {
+  if (server_id != options_.server_id) {
+    const Peer* peer = find_peer(server_id);
+    return peer == nullptr ? UINT64_MAX : peer->free_disk_bytes;
+  }
+  const WalPosition position = wal_.get_durable_position();
+  if (!measured_position_ || position - *measured_position_ > kWalBytesPerSpaceMeasurement) {
+    measured_position_ = position;
+    free_disk_bytes_ =
+        environment_.get_file_system().get_free_bytes(options_.directory).value_or(UINT64_MAX);
+  }
+  return free_disk_bytes_;
 }
 
 uint8_t PeerTransport::get_peer_write_pressure() const {

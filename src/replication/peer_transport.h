@@ -27,6 +27,8 @@ struct ServerHealth {
   bool is_congested = false;
   /// The argument of ReplicaHost::set_write_pressure.
   uint8_t write_pressure_percent = 0;
+  /// The rest of its WAL is needed for elections and deletions.
+  bool is_wal_reserve_low = false;
 
   bool operator==(const ServerHealth&) const = default;
 };
@@ -76,6 +78,9 @@ class PeerTransport {
   bool has_send_capacity(ServerId server_id);
   bool has_full_peer() const { return full_peer_count_ > 0; }
   bool is_peer_disk_full(ServerId server_id) const;
+  /// These two also accept this server's own ID. The free space is UINT64_MAX if it is unknown.
+  bool is_wal_reserve_low(ServerId server_id) const;
+  uint64_t get_free_disk_bytes(ServerId server_id);
   void record_wal_write(Duration write_time) { slow_detector_.record_wal_write(write_time); }
   /// Returns the server's own verdict. `server_id` may be this server.
   bool is_server_slow(ServerId server_id) const;
@@ -146,6 +151,7 @@ class PeerTransport {
     /// Empty, or space for a header and then the queued messages.
     std::string frame;
     size_t ticks_since_send = 0;
+    uint64_t free_disk_bytes = UINT64_MAX;
     /// That of its last frame, if ReplicaHostOptions::admit_lineage has found it durable.
     std::optional<uint64_t> durable_lineage;
     /// An upper bound on RpcClient::get_queued_bytes.
@@ -176,6 +182,9 @@ class PeerTransport {
   const WriteAheadLog& wal_;
   Handler& handler_;
   RpcClient rpc_client_;
+  uint64_t free_disk_bytes_ = UINT64_MAX;
+  /// The WAL's position when free_disk_bytes_ was measured. Each tick resets it.
+  std::optional<WalPosition> measured_position_;
   /// Set by start_transport. Every frame passes on its fence.
   RpcServer* rpc_server_ = nullptr;
   const uint64_t boot_id_;

@@ -370,7 +370,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
             .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,
-            .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_};
+            .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_,
+            .is_wal_reserve_low = wal.is_disk_full() && !wal.has_reserve_after(0)};
   }
 
   void prepare_frames() {

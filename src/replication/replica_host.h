@@ -72,6 +72,7 @@ struct ReplicaStatus {
 enum class ProposalClass : uint8_t {
   kNormal,
   /// A small entry that is not refused for lack of memory, so the proposer must bound their number.
+  /// On full disks it may use half of ReplicaHostOptions::wal_reserve_bytes.
   kIgnoresBacklog,
   /// A small entry that reads or other entries wait for. It is never refused for lack of memory or
   /// disk space, so the proposer must bound the number of these.
@@ -90,6 +91,8 @@ class Replica {
   /// Names the target while leadership is being transferred.
   virtual LeaderHint get_leader_hint() const = 0;
   virtual ReplicaStatus get_status() const = 0;
+  /// False if so many voters have reported less free disk space that the others are no majority.
+  virtual bool has_free_disk_space(uint64_t size_bytes) const = 0;
 
   /// Stamps `payload` and appends it as a kCommand entry. The entry that apply_entries later
   /// delivers is this one if and only if term and index equal the returned position.
@@ -221,6 +224,8 @@ struct ReplicaHostOptions {
 
   /// Segments start small and grow to this size.
   uint64_t max_segment_bytes = 64 << 20;
+  /// Preallocated for the starts, elections, leases and deletions on a full disk.
+  uint64_t wal_reserve_bytes = 256 << 10;
   /// Above this size, flushes are requested and the oldest segments are freed.
   uint64_t wal_target_bytes = 1 << 30;
   /// Bounds the payloads that are cached for lagging followers after they were applied.

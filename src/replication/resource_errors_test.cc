@@ -97,8 +97,8 @@ TEST_F(ResourceErrors, hosts_restart_on_full_disks_and_serve_reads) {
 }
 
 TEST_F(ResourceErrors, reads_continue_while_an_entry_waits_for_a_larger_segment) {
-  set_disks_full(true);
   check_ok(cluster_.start_write(cluster_.get_host(0), kTabletId, 1 << 20));
+  set_disks_full(true);
   for (size_t read_count = 0; read_count < 60; ++read_count) {
     cluster_.get_simulation().run_for(1s);
     ASSERT_TRUE(can_read()) << "read_count=" << read_count;

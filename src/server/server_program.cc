@@ -166,6 +166,8 @@ int run_server_main(int argc, char** argv, const ServerProgram& program) {
   CLI11_PARSE(app, argc, argv);
   options.server.open_boot_record =
       std::bind_front(map_boot_record, options.runtime_directory, options.server.data_directory);
+  // The default is for simulated disks, which are in memory.
+  options.server.replication.wal_reserve_bytes = 8 << 20;
   configure_process(options, program.name);
   install_out_of_memory_handlers();
   start_memory_holder();

@@ -118,6 +118,7 @@ StateFlush TabletState::begin_flush() {
     ByteWriter state_writer(state);
     records.write_records(state_writer);
   };
+  count_staged_bytes();
   return {store_->begin_flush(std::move(mark), std::move(write_records)), staging_,
           transactions_.list_staging_files(), applied_index_, has_staged_files_};
 }
@@ -196,10 +197,17 @@ Result<bool> TabletState::apply_step(const TransactionCommand& command, const Lo
     descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
   }
   has_staged_files_ |= command.header.step == TransactionStep::kStage;
+  if (command.header.step == TransactionStep::kStage || staged_bytes_ != 0) count_staged_bytes();
   if (has_operations(command.header.step)) empty_until_ = std::min(empty_until_, entry.timestamp);
   // Every step counts, so that a flush follows the one that makes a staging file obsolete.
   applied_bytes_ += kWorkOverheadBytes + command.step.operations.get_size();
   return true;
+}
+
+void TabletState::count_staged_bytes() {
+  staged_bytes_ = 0;
+  for (const StagingFile& file : transactions_.list_staging_files())
+    staged_bytes_ += file.size_bytes;
 }
 
 uint32_t TabletState::find_min_write_version(TransactionId id) const {
@@ -317,6 +325,7 @@ StateSummary TabletState::get_summary() const {
           .catalog_commit_time = catalog_commit_time_,
           .close_time = transactions_.get_close_time(),
           .held_bytes = queue.get_memory_bytes(),
+          .staged_bytes = staged_bytes_,
           .unforgotten_count = transactions_.get_unforgotten_count(),
           .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
           .has_executable_work = queue.has_executable_work()};

@@ -45,6 +45,8 @@ struct StateSummary {
   /// The tablet takes no write and serves no snapshot from this timestamp on.
   Timestamp close_time = kMaxTimestamp;
   size_t held_bytes = 0;
+  /// The size of the staging files, which may include executed ones until the next flush.
+  uint64_t staged_bytes = 0;
   /// Commits that other participants may still ask about.
   size_t unforgotten_count = 0;
   /// A prepare, a reservation or staged chunks wait for a coordinator.
@@ -128,6 +130,7 @@ class TabletState {
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
+  void count_staged_bytes();
 
   std::shared_ptr<TabletStore> store_;
   std::shared_ptr<const TabletDescriptor> descriptor_;
@@ -138,6 +141,7 @@ class TabletState {
   /// A schema change waits for the prepared transactions, which were validated without it.
   std::optional<TabletDescriptor> pending_descriptor_;
   bool has_staged_files_ = false;
+  uint64_t staged_bytes_ = 0;
   LogIndex applied_index_;
   Timestamp log_time_;
   Timestamp empty_until_;

@@ -13,6 +13,9 @@ constexpr size_t kMinHeldBytes = 2 << 20;
 constexpr size_t kMaxHeldBytes = 32 << 20;
 /// Beyond this many unapplied proposals of a tablet, backpressure applies to leases too.
 constexpr size_t kMaxLeaseBacklogCount = 1 << 16;
+/// Covers the WAL entries, the staging and the flush of a transaction's next two chunks. A large
+/// transaction needs as much again for WAL segments.
+constexpr uint64_t kStagingMarginBytes = 64 << 20;
 
 Duration get_max_delay(const WriteRequest& request) { return request.max_delay; }
 Duration get_max_delay(const TransactionRequest& request) { return request.timeout; }
@@ -137,6 +140,18 @@ void WriteService::propose_request(ReceivedWrite write) {
   propose_commands(write, *batch, std::get<WriteRequest>(write.request).timeout);
 }
 
+// Only a flush removes staging files, and a commit cannot be undone if its rows do not fit. So a
+// transaction must leave the space for both.
+uint64_t WriteService::get_required_disk_bytes(const ReceivedWrite& write) const {
+  const auto* request = std::get_if<TransactionRequest>(&write.request);
+  if (request == nullptr || request->header.step != TransactionStep::kStage) return 0;
+  uint64_t staged_bytes = 0;
+  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+    staged_bytes += tablet->get_summary().staged_bytes;
+  }
+  return staged_bytes + kStagingMarginBytes + std::min(staged_bytes, kStagingMarginBytes);
+}
+
 template <class Batch>
 void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
   const size_t tablet_share_bytes =
@@ -144,6 +159,7 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
   const bool has_spare_share = registry_.get_held_bytes() < budget_.get_held_work_bytes();
   const size_t max_held_bytes =
       std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
+  const uint64_t required_disk_bytes = get_required_disk_bytes(write);
   PayloadBuilder payloads(write);
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
@@ -152,6 +168,14 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
                           "too much work waits for an undecided transaction: tablet_id={} "
                           "held_bytes={} limit={}",
                           tablet.get_tablet_id(), tablet.get_summary().held_bytes, max_held_bytes);
+      }
+      if (required_disk_bytes != 0 &&
+          !tablet.get_replica().has_free_disk_space(required_disk_bytes)) {
+        return make_error(
+            ErrorCode::kDiskFull,
+            "the replicas of tablet {} lack the disk space to commit the staged rows: "
+            "required_bytes={}",
+            tablet.get_tablet_id(), required_disk_bytes);
       }
       return payloads.make_payload(index, *tablet.get_descriptor());
     };

@@ -41,11 +41,14 @@ Result<std::shared_ptr<LogFile>> create_file(FileSystem& file_system, const std:
 
 SegmentPool::SegmentPool(Environment& environment, std::string directory,
                          std::vector<std::string> unused_paths, std::shared_ptr<LogFile> spare_file,
+                         std::shared_ptr<LogFile> reserve_file, uint64_t reserve_bytes,
                          std::function<void()> on_ready)
     : environment_(environment),
       directory_(std::move(directory)),
       unused_paths_(std::move(unused_paths)),
-      on_ready_(std::move(on_ready)) {
+      on_ready_(std::move(on_ready)),
+      reserve_file_(std::move(reserve_file)),
+      reserve_bytes_(reserve_bytes) {
   if (spare_file) spare_files_.push_back(std::move(spare_file));
 }
 
@@ -77,20 +80,26 @@ void SegmentPool::clean_directory() {
 void SegmentPool::prepare_file(uint64_t size_bytes, bool is_zero_filled) {
   if (is_task_running_) return;
   if (!is_directory_clean_) return clean_directory();
-  if (get_spare_bytes() >= size_bytes) return error_.reset();
+  if (get_spare_bytes() < size_bytes) return start_creation(size_bytes, is_zero_filled, false);
+  if (get_reserve_bytes() < reserve_bytes_) return start_creation(reserve_bytes_, false, true);
+  error_.reset();
+}
+
+void SegmentPool::start_creation(uint64_t size_bytes, bool is_zero_filled, bool is_reserve) {
   is_task_running_ = true;
-  std::string path =
-      fmt::format("{}/{}{:016x}", directory_, kSegmentFilePrefix, environment_.draw_secret());
+  std::string path = fmt::format("{}/{}{:016x}{}", directory_, kSegmentFilePrefix,
+                                 environment_.draw_secret(), is_reserve ? kReserveFileSuffix : "");
   environment_.get_executor().submit_task(
-      TaskPriority::kWrite, [this, path = std::move(path), size_bytes, is_zero_filled] {
+      TaskPriority::kWrite, [this, path = std::move(path), size_bytes, is_zero_filled, is_reserve] {
         FileSystem& file_system = environment_.get_file_system();
         auto created = create_file(file_system, directory_, path, size_bytes, is_zero_filled);
         if (!created && !file_system.remove_path(path)) {
           remove_path_in_background(environment_, TaskPriority::kMaintenance, path);
         }
-        environment_.get_loop().post_task([this, created = std::move(created)]() mutable {
-          finish_creation(std::move(created));
-        });
+        environment_.get_loop().post_task(
+            [this, is_reserve, created = std::move(created)]() mutable {
+              finish_creation(std::move(created), is_reserve);
+            });
       });
 }
 
@@ -104,11 +113,16 @@ bool SegmentPool::finish_task(const Result<void>& result) {
   return result.has_value();
 }
 
-void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created) {
+void SegmentPool::finish_creation(Result<std::shared_ptr<LogFile>> created, bool is_reserve) {
   if (!finish_task(created.transform([](const auto&) {}))) return;
-  // The other spare files are smaller.
-  for (std::shared_ptr<LogFile>& spare : spare_files_) remove_file(std::move(spare));
-  spare_files_ = {*std::move(created)};
+  if (is_reserve) {
+    if (reserve_file_) remove_file(std::move(reserve_file_));
+    reserve_file_ = *std::move(created);
+  } else {
+    // The other spare files are smaller.
+    for (std::shared_ptr<LogFile>& spare : spare_files_) remove_file(std::move(spare));
+    spare_files_ = {*std::move(created)};
+  }
   on_ready_();
 }
 

@@ -12,9 +12,10 @@ namespace nyala {
 /// Thread ownership: the event loop. Files are created and removed on the executor.
 class SegmentPool {
  public:
-  /// `spare_file` may be null. `on_ready` runs after the cleanup and after each creation.
+  /// Both files may be null. `on_ready` runs after the cleanup and after each creation.
   SegmentPool(Environment& environment, std::string directory,
               std::vector<std::string> unused_paths, std::shared_ptr<LogFile> spare_file,
+              std::shared_ptr<LogFile> reserve_file, uint64_t reserve_bytes,
               std::function<void()> on_ready);
 
   /// True once `unused_paths` are durably removed. Until then, nothing may be written to the log.
@@ -23,6 +24,10 @@ class SegmentPool {
   uint64_t get_spare_bytes() const;
   /// Returns a spare file of at least `min_bytes`, or null.
   std::shared_ptr<LogFile> take_file(uint64_t min_bytes);
+  /// The reserve is a spare file that is kept for a full disk. prepare_file recreates it, and fails
+  /// until it can.
+  uint64_t get_reserve_bytes() const { return reserve_file_ ? reserve_file_->size_bytes : 0; }
+  std::shared_ptr<LogFile> take_reserve_file() { return std::exchange(reserve_file_, nullptr); }
   /// Starts the cleanup if that is due. Otherwise starts to create a spare file, unless one of at
   /// least `size_bytes` exists or a creation is in progress. With `is_zero_filled`, the first pass
   /// of writes costs as little as later ones, because they change no file metadata.
@@ -38,13 +43,16 @@ class SegmentPool {
   void clean_directory();
   /// Returns false if `result` is an error.
   bool finish_task(const Result<void>& result);
-  void finish_creation(Result<std::shared_ptr<LogFile>> created);
+  void start_creation(uint64_t size_bytes, bool is_zero_filled, bool is_reserve);
+  void finish_creation(Result<std::shared_ptr<LogFile>> created, bool is_reserve);
 
   Environment& environment_;
   const std::string directory_;
   const std::vector<std::string> unused_paths_;
   const std::function<void()> on_ready_;
   std::vector<std::shared_ptr<LogFile>> spare_files_;
+  std::shared_ptr<LogFile> reserve_file_;
+  const uint64_t reserve_bytes_;
   bool is_directory_clean_ = false;
   bool is_task_running_ = false;
   std::optional<Error> error_;

@@ -171,6 +171,18 @@ Result<void> replay_segments(std::deque<Segment>& segments, const ScanResult& lo
                     position, log_range.start_position, log_range.end_position);
 }
 
+/// Moves a reserve segment from `unused_files` to `log`, if there is one.
+Result<void> choose_reserve_file(std::vector<std::shared_ptr<LogFile>>& unused_files,
+                                 RecoveredLog& log) {
+  const auto reserve = std::ranges::find_if(unused_files, [](const auto& log_file) {
+    return log_file->path.ends_with(kReserveFileSuffix);
+  });
+  if (reserve == unused_files.end()) return {};
+  log.reserve_file = *reserve;
+  unused_files.erase(reserve);
+  return log.reserve_file->file->sync_data();
+}
+
 /// Makes the largest of `unused_files` the spare file of `log`, and the others its unused paths.
 Result<void> choose_spare_file(const std::vector<std::shared_ptr<LogFile>>& unused_files,
                                RecoveredLog& log) {
@@ -202,6 +214,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
     unused_files.push_back(std::move(log.segments.front().log_file));
     log.segments.pop_front();
   }
+  RETURN_IF_ERROR(choose_reserve_file(unused_files, log));
   RETURN_IF_ERROR(choose_spare_file(unused_files, log));
   for (auto& [segment_position, path] : contents.spill_paths) {
     if (segment_position >= log_range.start_position) {

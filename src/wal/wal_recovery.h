@@ -10,6 +10,8 @@
 namespace nyala {
 
 inline constexpr std::string_view kSegmentFilePrefix = "segment-";
+/// Ends the name of a segment that was created as the reserve. See WalOptions::reserve_bytes.
+inline constexpr std::string_view kReserveFileSuffix = "-reserve";
 
 /// A file whose batches cover [begin_position, end_position), starting at offset zero. Its name
 /// says nothing about them, so recycling it needs no directory operation.
@@ -38,6 +40,8 @@ struct RecoveredLog {
   std::vector<std::string> unused_paths;
   /// A segment file that can be reused, so that a start needs no free space. May be null.
   std::shared_ptr<LogFile> spare_file;
+  /// An unused reserve segment, or null.
+  std::shared_ptr<LogFile> reserve_file;
 };
 
 /// Passes the records of the spill files and then of the segments to `visit_record`, and makes them

@@ -19,6 +19,9 @@ constexpr Duration kMaxFillTime = std::chrono::seconds(12);
 /// With larger writes, filling a segment with zeros first costs more than it saves.
 constexpr uint64_t kMaxZeroFilledWriteBytes = 64 << 10;
 constexpr size_t kIdleTicksBeforeEmptyBatch = 3;
+/// With this much free space, nothing is likely to take it before a segment has been created.
+constexpr uint64_t kAmpleFreeBytes = 2ULL << 30;
+constexpr size_t kSpaceRequestTicks = 16;
 
 }  // namespace
 
@@ -39,7 +42,8 @@ WriteAheadLog::WriteAheadLog(Environment& environment, WalOptions options, Recov
       segments_(std::move(recovered.segments)),
       spill_files_(std::move(recovered.spill_files)),
       pool_(environment, options_.directory, std::move(recovered.unused_paths),
-            std::move(recovered.spare_file),
+            std::move(recovered.spare_file), std::move(recovered.reserve_file),
+            options_.reserve_bytes,
             [this] {
               submit_records();
               pool_.prepare_file(segment_bytes_, are_segments_zero_filled_);
@@ -98,6 +102,28 @@ uint64_t WriteAheadLog::get_allocated_free_bytes() const {
   return free_bytes - std::min(free_bytes, get_queued_bytes());
 }
 
+Result<void> WriteAheadLog::request_space(uint64_t size_bytes) {
+  if (size_bytes <= get_allocated_free_bytes()) return {};
+  const uint64_t needed_bytes = round_to_blocks(get_queued_bytes() + size_bytes);
+  // The kernel answers this from memory.
+  const uint64_t free_bytes =
+      environment_.get_file_system().get_free_bytes(options_.directory).value_or(0);
+  if (free_bytes >= needed_bytes + kAmpleFreeBytes && !is_disk_full()) return {};
+  requested_bytes_ = std::max(segment_bytes_, needed_bytes);
+  request_tick_count_ = kSpaceRequestTicks;
+  if (!pool_.get_error()) pool_.prepare_file(requested_bytes_, false);
+  return make_error(
+      free_bytes < needed_bytes ? ErrorCode::kDiskFull : ErrorCode::kResourceExhausted,
+      "the WAL lacks space: needed_bytes={} free_disk_bytes={}", needed_bytes, free_bytes);
+}
+
+bool WriteAheadLog::has_reserve_after(uint64_t size_bytes) const {
+  const uint64_t reserve_bytes = pool_.get_reserve_bytes();
+  return size_bytes + options_.reserve_bytes / 2 <=
+         std::max(get_allocated_free_bytes(),
+                  reserve_bytes - std::min(reserve_bytes, get_queued_bytes()));
+}
+
 bool WriteAheadLog::is_disk_full() const {
   const auto lacks_space = [](const std::optional<Error>& error) {
     return error && error->code == ErrorCode::kDiskFull;
@@ -133,6 +159,10 @@ bool WriteAheadLog::reserve_segment_space(uint64_t size_bytes) {
   if (pool_.is_directory_clean() && size_bytes <= get_segment_free_bytes()) return true;
   std::shared_ptr<LogFile> log_file =
       pool_.is_directory_clean() ? pool_.take_file(size_bytes) : nullptr;
+  if (!log_file && pool_.is_directory_clean() && is_disk_full() &&
+      size_bytes <= pool_.get_reserve_bytes()) {
+    log_file = pool_.take_reserve_file();
+  }
   if (!log_file) {
     // After a failure, only ticks retry.
     if (!pool_.get_error()) pool_.prepare_file(std::max(segment_bytes_, size_bytes), false);
@@ -230,9 +260,11 @@ void WriteAheadLog::finish_write(const Result<void>& result, MonotonicTime start
 
 void WriteAheadLog::handle_tick() {
   if (write_error_ && !is_writing_) start_write();
+  if (request_tick_count_ > 0 && --request_tick_count_ == 0) requested_bytes_ = 0;
   if (pool_.get_error()) {
     const uint64_t batch_bytes = queued_batches_.empty() ? 0 : queued_batches_.front().bytes.size();
-    pool_.prepare_file(std::max(segment_bytes_, round_to_blocks(batch_bytes)), false);
+    pool_.prepare_file(std::max({segment_bytes_, requested_bytes_, round_to_blocks(batch_bytes)}),
+                       false);
   }
   if (get_queued_bytes() > 0) {
     ++stalled_tick_count_;

@@ -23,6 +23,8 @@ struct WalOptions {
   /// A batch takes no further record at this size. A larger one would gain no throughput, and delay
   /// its first records.
   size_t max_batch_bytes = 4 << 20;
+  /// The size of a segment that is used only when the disk is full and no other one is left.
+  uint64_t reserve_bytes = 0;
 };
 
 /// Thread ownership: the event loop. A record is durable once get_durable_position() is above its
@@ -59,8 +61,14 @@ class WriteAheadLog {
   bool is_disk_full() const;
   /// True if the queued records do not fit into the allocated segments, and the disk is full.
   bool is_awaiting_space() const;
-  /// Returns the bytes that can be appended without a new file.
+  /// Returns the bytes that can be appended without a new file and without the reserve.
   uint64_t get_allocated_free_bytes() const;
+  /// Succeeds if `size_bytes` can be appended without the risk that they wait for disk space, which
+  /// would block every later record. Otherwise it starts to allocate them. Errors: kDiskFull if
+  /// that will probably fail, and otherwise kResourceExhausted.
+  Result<void> request_space(uint64_t size_bytes);
+  /// True if half of WalOptions::reserve_bytes would be left after `size_bytes`, on a full disk.
+  bool has_reserve_after(uint64_t size_bytes) const;
   /// Returns the error that keeps the queued records from being written, if there is one.
   std::optional<Error> get_blocking_error() const;
 
@@ -131,6 +139,9 @@ class WriteAheadLog {
   size_t last_batch_bytes_ = 0;
   size_t stalled_tick_count_ = 0;
   size_t idle_tick_count_ = 0;
+  /// The segment size that request_space last asked for, and for how long that is retried.
+  uint64_t requested_bytes_ = 0;
+  size_t request_tick_count_ = 0;
 
   prometheus::Counter& written_bytes_;
   prometheus::Counter& failed_writes_;

@@ -1,0 +1,89 @@
+// Reads, DDL and restarts while the disks of the tablet servers are full.
+#include <algorithm>
+
+#include "disk_fixture.h"
+
+namespace nyala {
+namespace {
+
+/// One write of this many rows is larger than a new server's WAL segments and its reserve.
+constexpr int64_t kLargeWriteRowCount = 100'000;
+
+class FullDiskTest : public DiskTest {
+ protected:
+  void start_with_one_tablet() {
+    options_.master.repair_grace_period = 1h;
+    start_cluster(1, 3);
+    table_ = create_table("events", 1);
+    add_rows();
+  }
+
+  void fill_disks() {
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(true);
+  }
+
+  /// The servers notice a full disk only once they need space.
+  void write_until_refused() {
+    while (insert_rows(table_, row_count_, 1)) ++row_count_;
+  }
+
+  /// The keys are random, so that the log entry cannot be compressed.
+  bool try_large_write() {
+    Random random(1);
+    WriteBatch batch{.rows = {.row_count = kLargeWriteRowCount, .columns = {Column({})}}};
+    for (int64_t count = 0; count < kLargeWriteRowCount; ++count) {
+      batch.rows.columns[0].append_int64(static_cast<int64_t>(random.draw_uint64()));
+    }
+    std::optional<bool> has_succeeded;
+    check_ok(client_->create_session()->submit_write(
+        table_, {&batch, 1}, {},
+        [&](const WriteResult& result) { has_succeeded = !result.error; }));
+    NYALA_CHECK(wait_until([&] { return has_succeeded.has_value(); }));
+    return *has_succeeded;
+  }
+
+  void expect_scan_and_drop() {
+    EXPECT_EQ(count_rows(open_table("events")), row_count_);
+    pb::TableChange drop;
+    drop.set_table_name("events");
+    drop.mutable_drop_table();
+    EXPECT_TRUE(change_table(drop));
+    EXPECT_TRUE(wait_until([&] {
+      return std::ranges::all_of(cluster_->get_tservers(), [](const SimulatedNode& node) {
+        return node.get_metric("nyala_tablet_replicas") == 0;
+      });
+    }));
+  }
+};
+
+TEST_F(FullDiskTest, a_write_that_does_not_fit_blocks_no_wal) {
+  start_with_one_tablet();
+  fill_disks();
+  EXPECT_FALSE(try_large_write());
+  expect_scan_and_drop();
+}
+
+TEST_F(FullDiskTest, a_write_that_fits_only_on_the_leader_is_overwritten) {
+  start_with_one_tablet();
+  run_for(5s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().set_disk_full(get_server_status(node).leader_count() == 0);
+  }
+  EXPECT_FALSE(try_large_write());
+  expect_scan_and_drop();
+}
+
+TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
+  options_.replication.wal_reserve_bytes = 8 << 20;
+  start_with_rows(1);
+  fill_disks();
+  write_until_refused();
+  for (size_t restart_count = 0; restart_count < 60; ++restart_count, run_for(5s)) {
+    get_tserver(restart_count % 3).get_machine().kill_process();
+    check_ok(get_tserver(restart_count % 3).start_server());
+  }
+  expect_scan_and_drop();
+}
+
+}  // namespace
+}  // namespace nyala

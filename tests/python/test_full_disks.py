@@ -1,0 +1,49 @@
+"""Tablet servers on small file systems."""
+
+import os
+
+import nyala
+import pytest
+from faults.disks import fill_disk, mount_small_disks
+
+pytestmark = pytest.mark.usefixtures("mount_namespace")
+
+
+def create_single_server_cluster(create_cluster):
+    cluster = create_cluster(
+        "--master-flag=--replication-factor=1", masters=1, tservers=1, memory_limit="256MiB"
+    )
+    cluster.open_connection().execute("CREATE TABLE files (id bigint PRIMARY KEY, contents bytea)")
+    return cluster
+
+
+# 200 MB fit in the WAL and the staging files, but not also in the table. 500 MB cannot be staged.
+@pytest.mark.parametrize("row_count", [200_000, 500_000])
+def test_a_transaction_that_does_not_fit_leaves_the_disk_usable(create_cluster, row_count):
+    cluster = create_single_server_cluster(create_cluster)
+    with mount_small_disks(cluster, "560m", "tserver-0"):
+        client = nyala.connect(cluster.directory, timeout_seconds=10)
+        files = client.open_table("files")
+        with (
+            pytest.raises(nyala.Error, match="lack the disk space"),
+            client.create_transaction() as transaction,
+        ):
+            for first_id in range(0, row_count, 1000):
+                ids = range(first_id, first_id + 1000)
+                transaction.upsert(files, {"id": ids, "contents": [os.urandom(1000) for _ in ids]})
+
+        session = cluster.open_connection()
+        session.execute("INSERT INTO files VALUES (-1)")
+        assert session.execute("SELECT count(*) FROM files").fetchone() == (1,)
+
+
+def test_a_backup_reads_from_a_full_disk(create_cluster):
+    cluster = create_single_server_cluster(create_cluster)
+    with mount_small_disks(cluster, "50m", "tserver-0"):
+        cluster.open_connection().execute("INSERT INTO files SELECT generate_series(1, 1000)")
+        files = nyala.connect(cluster.directory, timeout_seconds=10).open_table("files")
+        fill_disk(cluster.directory / "tserver-0")
+        with pytest.raises(nyala.Error, match="DISK_FULL"):
+            for _ in range(10_000):
+                files.upsert({"id": [1]})
+        cluster.run_command("backup", cluster.scratch_directory / "backup")
