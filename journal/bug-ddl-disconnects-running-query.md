@@ -9,6 +9,6 @@ with 40001.
 
 **Fix:** A running statement is cancelled instead, and the outermost hook changes the error to 40001
 (`ddl/replay_conflict.cc`). `EXCEPTION WHEN OTHERS` does not catch a cancellation, and a wait for the cluster notices
-it. After a savepoint, the client has a second to roll back.
+it. After a savepoint, the client has 2.5 s to roll back.
 
 **Test:** `tests/sql/test_replay_sessions.py`, `test_a_running_query_that_blocks_ddl_keeps_its_connection`.

@@ -40,7 +40,7 @@ constexpr auto kConflictDelay = 3s;
 /// After this time of the replay, a transaction of any age is ended.
 constexpr auto kMaxConflictDelay = 6s;
 /// Lets a client roll back, if a savepoint has kept its locks.
-constexpr auto kConflictInterval = 1s;
+constexpr auto kConflictInterval = 2500ms;
 /// From the first conflict. It bounds a commit, and a client that does not read its results.
 constexpr auto kTerminationDelay = 5s;
 
