@@ -11,9 +11,11 @@ namespace {
 
 using Disjunction = std::vector<KeyConjunction>;
 
-/// Bounds the intervals that one kAnd visits. Beyond it, an operand is ignored, which only selects
-/// more keys.
-constexpr size_t kMaxIntersectionCost = 1 << 20;
+/// All intersections of a filter together visit at most kBaseIntersectionCost intervals, and
+/// kCostPerInterval more for each interval of its comparisons, so time and memory are linear in the
+/// filter's size. Beyond that, an operand of kAnd is ignored, which only selects more keys.
+constexpr size_t kBaseIntersectionCost = 1 << 17;
+constexpr size_t kCostPerInterval = 4;
 
 ColumnInterval make_point(const Value& value) {
   ColumnInterval point{.is_point = true};
@@ -25,7 +27,6 @@ ColumnInterval make_point(const Value& value) {
 IntervalList make_comparison_intervals(Comparison comparison, const Value& value) {
   if (is_null(value)) return {};
   ColumnInterval point = make_point(value);
-  if (comparison.accepts_less && comparison.accepts_greater) return IntervalList(1);
   KeyRange& range = point.range;
   if (comparison.accepts_less)
     return {{{"", comparison.accepts_equal ? range.upper : range.lower}}};
@@ -81,12 +82,14 @@ size_t count_intervals(const Disjunction& disjunction) {
   return count;
 }
 
-Disjunction intersect_disjunctions(Disjunction left, Disjunction right) {
+Disjunction intersect_disjunctions(Disjunction left, Disjunction right, size_t& remaining_cost) {
   const size_t left_count = count_intervals(left);
   const size_t right_count = count_intervals(right);
-  if (left_count * right.size() + right_count * left.size() >
-      std::max(kMaxIntersectionCost, 4 * (left_count + right_count))) {
-    return left_count > right_count ? left : right;
+  // The intersection of two conjunctions is no larger than they are together.
+  if (left.size() > 1 || right.size() > 1) {
+    const size_t cost = left_count * right.size() + right_count * left.size();
+    if (cost > remaining_cost) return std::move(left_count > right_count ? left : right);
+    remaining_cost -= cost;
   }
   Disjunction result;
   for (const KeyConjunction& first : left) {
@@ -108,7 +111,7 @@ class ConstraintFinder {
  public:
   explicit ConstraintFinder(const Schema& schema) : key_columns_(schema.key_columns) {}
 
-  std::optional<Disjunction> find_constraints(const Expression& filter) const {
+  std::optional<Disjunction> find_constraints(const Expression& filter) {
     const std::vector<Expression>& arguments = filter.arguments;
     switch (filter.kind) {
       case ExpressionKind::kAnd:
@@ -126,6 +129,7 @@ class ConstraintFinder {
         if (!is_comparison(filter.kind)) return std::nullopt;
     }
     const Comparison comparison = Comparison::make_from_kind(filter.kind);
+    if (comparison.accepts_less && comparison.accepts_greater) return std::nullopt;
     const size_t constant_index = arguments[0].kind == ExpressionKind::kConstant ? 0 : 1;
     if (arguments[constant_index].kind != ExpressionKind::kConstant) return std::nullopt;
     return constrain_column(arguments[1 - constant_index], [&] {
@@ -138,7 +142,7 @@ class ConstraintFinder {
  private:
   template <class MakeIntervals>
   std::optional<Disjunction> constrain_column(const Expression& operand,
-                                              MakeIntervals make_intervals) const {
+                                              MakeIntervals make_intervals) {
     if (operand.kind == ExpressionKind::kCast &&
         is_subtype(operand.arguments[0].type, operand.type)) {
       return constrain_column(operand.arguments[0], make_intervals);
@@ -151,21 +155,23 @@ class ConstraintFinder {
       result.emplace_back(key_columns_.size(), IntervalList(1))[column - key_columns_.begin()] =
           std::move(intervals);
     }
+    remaining_cost_ += kCostPerInterval * count_intervals(result);
     return result;
   }
 
-  std::optional<Disjunction> intersect_arguments(const std::vector<Expression>& arguments) const {
+  std::optional<Disjunction> intersect_arguments(const std::vector<Expression>& arguments) {
     std::optional<Disjunction> result;
     for (const Expression& argument : arguments) {
       std::optional<Disjunction> next = find_constraints(argument);
       if (!next) continue;
-      result =
-          result ? intersect_disjunctions(*std::move(result), *std::move(next)) : *std::move(next);
+      result = result
+                   ? intersect_disjunctions(*std::move(result), *std::move(next), remaining_cost_)
+                   : *std::move(next);
     }
     return result;
   }
 
-  std::optional<Disjunction> unite_arguments(const std::vector<Expression>& arguments) const {
+  std::optional<Disjunction> unite_arguments(const std::vector<Expression>& arguments) {
     Disjunction result;
     for (const Expression& argument : arguments) {
       std::optional<Disjunction> next = find_constraints(argument);
@@ -176,6 +182,7 @@ class ConstraintFinder {
   }
 
   const std::vector<ColumnId>& key_columns_;
+  size_t remaining_cost_ = kBaseIntersectionCost;
 };
 
 }  // namespace
