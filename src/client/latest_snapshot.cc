@@ -111,23 +111,63 @@ Snapshot SnapshotChoice::make_snapshot() const {
 LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
                                                  std::span<const SnapshotTarget> targets,
                                                  Callback<Snapshot> on_result)
-    : context_(context), on_result_(std::move(on_result)) {
+    : context_(context), on_result_(std::move(on_result)), probe_timer_(context.scheduler) {
+  Duration probe_delay = Duration::max();
   for (const SnapshotTarget& target : targets) {
-    targets_.emplace_back(target.table, target.plan ? std::optional(*target.plan) : std::nullopt);
+    targets_.emplace_back(target.table, target.plan ? std::optional(*target.plan) : std::nullopt,
+                          target.omission_timeout);
+    probe_delay = std::min(probe_delay, target.omission_timeout.value_or(probe_delay));
+  }
+  if (probe_delay != Duration::max()) {
+    probe_timer_.start_timer(probe_delay, [this] { start_probes(); });
   }
   start_choice();
 }
 
-Result<TabletSet> LatestSnapshotOperation::select_all_tablets() {
-  TabletSet selection;
+void LatestSnapshotOperation::start_probes() {
   for (const Target& target : targets_) {
+    if (!target.omission_timeout) continue;
+    Result<TabletSet> tablets = select_all_tablets({&target, 1});
+    if (!tablets) continue;
+    probes_.emplace_back(
+        context_, *std::move(tablets), *target.omission_timeout,
+        /*needs_closure=*/true, [this, table_id = target.table->id](const Result<void>& result) {
+          // The choice itself handles replaced and dropped tables.
+          if (result || !on_result_ || result.error().code == ErrorCode::kSchemaMismatch ||
+              result.error().code == ErrorCode::kNotFound) {
+            return;
+          }
+          if (omit_table(table_id)) start_choice();
+        });
+  }
+}
+
+bool LatestSnapshotOperation::omit_table(TableId table_id) {
+  const auto is_omitted = [&](const Target& target) { return target.table->id == table_id; };
+  if (std::ranges::all_of(targets_, is_omitted) || std::erase_if(targets_, is_omitted) == 0) {
+    return false;
+  }
+  omitted_tables_.push_back(table_id);
+  return true;
+}
+
+Snapshot LatestSnapshotOperation::make_snapshot() const {
+  Snapshot snapshot = choice_->make_snapshot();
+  snapshot.omitted_tables = omitted_tables_;
+  snapshot.has_unconfirmed_table = !omitted_tables_.empty();
+  return snapshot;
+}
+
+Result<TabletSet> LatestSnapshotOperation::select_all_tablets(std::span<const Target> targets) {
+  TabletSet selection;
+  for (const Target& target : targets) {
     const RoutesHandle& routes = context_.router.resolve_table(target.table);
     ASSIGN_OR_RETURN(const auto tablets,
                      select_tablets(*routes, target.plan ? &*target.plan : nullptr));
     selection.owners.push_back(routes);
     selection.tablets.append_range(tablets);
   }
-  if (targets_.size() > 1) {
+  if (targets.size() > 1) {
     std::ranges::sort(selection.tablets, {}, &RemoteTablet::id);
     selection.tablets.erase(std::ranges::unique(selection.tablets).begin(),
                             selection.tablets.end());
@@ -136,7 +176,7 @@ Result<TabletSet> LatestSnapshotOperation::select_all_tablets() {
 }
 
 void LatestSnapshotOperation::start_choice() {
-  Result<TabletSet> tablets = select_all_tablets();
+  Result<TabletSet> tablets = select_all_tablets(targets_);
   if (!tablets) {
     return context_.scheduler.get_loop().post_task(
         lifetime_.guard_callback([this, error = tablets.error()] {
@@ -161,21 +201,23 @@ void LatestSnapshotOperation::start_choice() {
             !std::ranges::all_of(targets_, is_dropped) && std::erase_if(targets_, is_dropped) > 0) {
           return start_choice();
         }
-        std::exchange(on_result_,
-                      nullptr)(result.transform([this] { return choice_->make_snapshot(); }));
+        std::exchange(on_result_, nullptr)(result.transform([this] { return make_snapshot(); }));
       });
 }
 
 // A table without ranges has no tablet that could reveal that the routes are outdated. The other
 // tables must not depend on the masters, so a failure only leaves these unconfirmed.
 void LatestSnapshotOperation::verify_empty_tables(const std::vector<TableHandle>& tables) {
+  // A probe must not replace the choice that has succeeded.
+  probe_timer_.cancel_timer();
+  probes_.clear();
   auto on_fetched = [this, tables](const Result<void>& fetched) {
     if (std::ranges::any_of(tables, [this](const TableHandle& table) {
           return !context_.router.resolve_table(table)->tablets.empty();
         })) {
       return start_choice();
     }
-    Snapshot snapshot = choice_->make_snapshot();
+    Snapshot snapshot = make_snapshot();
     if (!fetched) {
       auto last_ids = std::make_shared<std::map<TableId, TabletId>>(*snapshot.last_tablet_ids);
       for (const TableHandle& table : tables) last_ids->erase(table->id);

@@ -67,16 +67,25 @@ class LatestSnapshotOperation {
   struct Target {
     TableHandle table;
     std::optional<ScanPlan> plan;
+    std::optional<Duration> omission_timeout;
   };
 
-  Result<TabletSet> select_all_tablets();
+  Result<TabletSet> select_all_tablets(std::span<const Target> targets);
+  /// Asks each target that may be omitted on its own, to find those that delay the choice.
+  void start_probes();
+  /// Returns false if the table is no target, or the last one.
+  bool omit_table(TableId table_id);
   void start_choice();
+  Snapshot make_snapshot() const;
   void verify_empty_tables(const std::vector<TableHandle>& tables);
 
   Context& context_;
   std::vector<Target> targets_;
   Callback<Snapshot> on_result_;
   std::unique_ptr<SnapshotChoice> choice_;
+  Timer probe_timer_;
+  std::list<SnapshotChoice> probes_;
+  std::vector<TableId> omitted_tables_;
   Lifetime lifetime_;
 };
 

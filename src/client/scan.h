@@ -29,12 +29,17 @@ struct Snapshot {
   /// A table had no range when the client last saw it, and the masters did not confirm that. So
   /// `timestamp` alone must not be passed on as the latest.
   bool has_unconfirmed_table = false;
+  /// The targets whose omission_timeout expired. They also set has_unconfirmed_table.
+  std::vector<TableId> omitted_tables;
 };
 
 struct SnapshotTarget {
   TableHandle table;
   /// Limits the target to the tablets that the plan can read. Null is the whole table.
   const ScanPlan* plan = nullptr;
+  /// If set, the snapshot omits the table once it has been unavailable for up to twice this long,
+  /// unless no other target remains.
+  std::optional<Duration> omission_timeout;
 };
 
 /// The replica that is asked first. Any other is used if that one is dead, slow or lagging.

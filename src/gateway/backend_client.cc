@@ -15,7 +15,9 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <libpq/libpq.h>
 #include <storage/ipc.h>
+#include <storage/proc.h>
 }
 
 namespace nyala {
@@ -28,6 +30,13 @@ std::vector<Address> read_master_addresses() {
   return {std::istream_iterator<Address>(file), {}};
 }
 
+/// True if CHECK_FOR_INTERRUPTS would end the statement.
+bool has_aborting_interrupt() {
+  if (CheckClientConnectionPending && !pq_check_connection()) ClientConnectionLost = true;
+  return QueryCancelPending || ProcDiePending || ClientConnectionLost ||
+         (TransactionTimeoutPending && TransactionTimeout > 0);
+}
+
 ConnectOptions make_connect_options() {
   ConnectOptions options;
   options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
@@ -37,7 +46,7 @@ ConnectOptions make_connect_options() {
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }
-  options.is_interrupted = [] { return QueryCancelPending || ProcDiePending; };
+  options.is_interrupted = has_aborting_interrupt;
   return options;
 }
 

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/read/plan_tree.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/caller_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -59,10 +61,18 @@ struct SnapshotScope {
   EState* statement = nullptr;
   /// The statement was asked for a limited number of rows.
   bool is_incremental = false;
-  /// Set when a nested statement first needs it.
+  /// Set only for a UtilitySnapshotScope.
   std::shared_ptr<SharedSnapshot> shared;
 };
 
+/// Identifies the mark of mark_nested_statements among the dependencies of a plan.
+constexpr int kNestedStatementsCacheId = -2;
+/// How long a snapshot waits for a table that no statement has named yet. The second applies if the
+/// previous snapshot omitted the table.
+constexpr Duration kUnnamedTableTimeout = std::chrono::seconds(5);
+constexpr Duration kOmittedTableTimeout = std::chrono::milliseconds(250);
+
+std::vector<TableId> last_omitted_tables;
 std::vector<StatementState*> statements;
 /// The outermost is first.
 std::vector<SnapshotScope> scopes;
@@ -75,6 +85,7 @@ Timestamp last_timestamp;
 
 ExecutorStart_hook_type previous_start_hook = nullptr;
 ExecutorRun_hook_type previous_run_hook = nullptr;
+ExecutorFinish_hook_type previous_finish_hook = nullptr;
 needs_fmgr_hook_type previous_function_filter = nullptr;
 fmgr_hook_type previous_function_hook = nullptr;
 
@@ -96,9 +107,24 @@ const std::shared_ptr<SharedSnapshot>& get_shared_transaction_snapshot() {
   return get_snapshots().current;
 }
 
-/// A plan depends on an object other than a relation if it calls a user-defined function.
+/// A plan depends on an object other than a relation if it calls a user-defined function. Its
+/// result relations are PostgreSQL's own tables, whose constraints and triggers it does not list.
 bool can_run_nested_statements(const EState* executor_state) {
-  return executor_state->es_plannedstmt->invalItems != NIL;
+  const PlannedStmt* planned = executor_state->es_plannedstmt;
+  return planned->invalItems != NIL || planned->resultRelations != NIL;
+}
+
+bool can_repeat_scan(const PlannedStmt* planned) {
+  return planned->subplans != NIL || contains_node(planned->planTree, [](Plan* plan) {
+           return IsA(plan, NestLoop) || IsA(plan, RecursiveUnion);
+         });
+}
+
+std::shared_ptr<SharedSnapshot> borrow_snapshot(SnapshotData* postgres_snapshot) {
+  if (auto shared = find_borrowed_snapshot(postgres_snapshot)) return shared;
+  auto shared = std::make_shared<SharedSnapshot>();
+  add_borrowed_snapshot(postgres_snapshot, shared);
+  return shared;
 }
 
 StatementState& get_statement(EState* executor_state) {
@@ -115,9 +141,12 @@ StatementState& get_statement(EState* executor_state) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
   } else if (scope != scopes.end() && scope->statement != executor_state) {
-    if (scope->statement != nullptr) scope->shared = get_statement(scope->statement).shared;
-    if (!scope->shared) scope->shared = std::make_shared<SharedSnapshot>();
-    statement.shared = scope->shared;
+    statement.shared =
+        scope->statement != nullptr ? get_statement(scope->statement).shared : scope->shared;
+    if (!statement.shared) statement.shared = borrow_snapshot(executor_state->es_snapshot);
+    statement.is_nested = statement.needs_all_tables = true;
+  } else if (auto borrowed = find_borrowed_snapshot(executor_state->es_snapshot)) {
+    statement.shared = std::move(borrowed);
     statement.is_nested = statement.needs_all_tables = true;
   } else {
     statement.shared = std::make_shared<SharedSnapshot>();
@@ -130,6 +159,22 @@ void confirm_snapshot(SharedSnapshot& shared, const std::vector<TableHandle>& ta
   targets.reserve(tables.size());
   for (const TableHandle& table : tables) targets.push_back({table});
   shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+}
+
+/// Covers all tables, but omits those outside `named_tables` that are unavailable.
+void confirm_available_tables(SharedSnapshot& shared,
+                              const std::vector<TableHandle>& named_tables) {
+  std::vector<SnapshotTarget> targets;
+  for (const TableHandle& table : open_all_tables()) {
+    SnapshotTarget& target = targets.emplace_back(table);
+    const auto get_id = [](const TableHandle& named) { return named->id; };
+    if (std::ranges::contains(named_tables, table->id, get_id)) continue;
+    target.omission_timeout = std::ranges::contains(last_omitted_tables, table->id)
+                                  ? kOmittedTableTimeout
+                                  : kUnnamedTableTimeout;
+  }
+  shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+  last_omitted_tables = shared.snapshot->omitted_tables;
 }
 
 /// Requires a snapshot.
@@ -145,10 +190,11 @@ void lease_tables(SharedSnapshot& shared, std::vector<TableHandle> tables) {
 void take_statement_snapshot(StatementState& statement) {
   if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
-  if (!shared.snapshot && statement.shared == get_snapshots().current) get_transaction_snapshot();
-  if (!shared.snapshot) {
-    confirm_snapshot(shared, statement.needs_all_tables ? open_all_tables() : statement.tables);
+  if (!shared.snapshot && statement.needs_all_tables) {
+    confirm_available_tables(shared, statement.tables);
+    if (statement.shared == get_snapshots().current) lease_locked_tables();
   }
+  if (!shared.snapshot) confirm_snapshot(shared, statement.tables);
   lease_tables(shared, statement.tables);
   statement.is_leased = true;
   last_timestamp = shared.snapshot->timestamp;
@@ -176,9 +222,18 @@ bool is_opening_cursor() {
 }
 
 void start_executor(QueryDesc* query, int flags) {
+  // The function hook would prevent inlining, so it is unknown whether a SQL function is STABLE.
+  if (query->dest != nullptr && query->dest->mydest == DestSQLFunction &&
+      !IsolationUsesXactSnapshot() &&
+      !std::ranges::contains(scopes, query->snapshot, &SnapshotScope::postgres_snapshot)) {
+    cpp_call([&] { borrow_snapshot(query->snapshot); });
+  }
   (previous_start_hook != nullptr ? previous_start_hook : standard_ExecutorStart)(query, flags);
   if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !requested_timestamp) {
     cpp_call([&] {
+      if (StatementState* statement = find_statement(query->estate)) {
+        take_statement_snapshot(*statement);
+      }
       get_transaction_snapshot();
       lease_relations(query->plannedstmt->relationOids);
     });
@@ -189,26 +244,39 @@ void start_executor(QueryDesc* query, int flags) {
   }
 }
 
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+void run_in_scope(EState* statement, bool is_incremental, absl::FunctionRef<void()> function) {
   cpp_call([&] {
-    scopes.push_back({.postgres_snapshot = query->estate->es_snapshot,
-                      .statement = query->estate,
-                      .is_incremental = row_count != 0});
+    scopes.push_back({.postgres_snapshot = statement->es_snapshot,
+                      .statement = statement,
+                      .is_incremental = is_incremental});
   });
   PG_TRY();
   {
-    (previous_run_hook != nullptr ? previous_run_hook : standard_ExecutorRun)(query, direction,
-                                                                              row_count);
+    function();
   }
   PG_FINALLY();
   {
     scopes.pop_back();
   }
   PG_END_TRY();
+  cpp_call(release_unused_snapshots);
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+  run_in_scope(query->estate, row_count != 0, [&] {
+    (previous_run_hook != nullptr ? previous_run_hook : standard_ExecutorRun)(query, direction,
+                                                                              row_count);
+  });
+}
+
+void finish_executor(QueryDesc* query) {
+  run_in_scope(query->estate, false, [&] {
+    (previous_finish_hook != nullptr ? previous_finish_hook : standard_ExecutorFinish)(query);
+  });
 }
 
 /// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
-/// STABLE function must share a snapshot there too. A SQL function has one that yields rows.
+/// STABLE function must share a snapshot there too.
 bool needs_function_hook(Oid function_id) {
   if (previous_function_filter != nullptr && previous_function_filter(function_id)) return true;
   const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
@@ -262,14 +330,27 @@ void install_snapshot_hooks() {
       nullptr, show_last_timestamp);
   previous_start_hook = std::exchange(ExecutorStart_hook, start_executor);
   previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
+  previous_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
+  install_borrowed_snapshot_callback();
   previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
   previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
 }
 
 bool has_requested_timestamp() { return static_cast<bool>(requested_timestamp); }
 
+// A PlannedStmt has no field for extensions. No invalidation matches this dependency.
+void mark_nested_statements(PlannedStmt* planned) {
+  PlanInvalItem* mark = makeNode(PlanInvalItem);
+  mark->cacheId = kNestedStatementsCacheId;
+  planned->invalItems = lcons(mark, planned->invalItems);
+}
+
 UtilitySnapshotScope::UtilitySnapshotScope() {
-  scopes.push_back({.postgres_snapshot = GetActiveSnapshot()});
+  if (IsTransactionBlock() && !requested_timestamp && get_transaction_snapshot()) {
+    lease_locked_tables();
+  }
+  scopes.push_back(
+      {.postgres_snapshot = GetActiveSnapshot(), .shared = std::make_shared<SharedSnapshot>()});
 }
 
 UtilitySnapshotScope::~UtilitySnapshotScope() { scopes.pop_back(); }
@@ -302,10 +383,11 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
 
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   if (!timestamp) return;
-  SharedSnapshot& shared = *get_statement(statement).shared;
-  shared.snapshot = Snapshot{timestamp};
-  shared.is_adopted = true;
+  StatementState& state = get_statement(statement);
+  state.shared->snapshot = Snapshot{timestamp};
+  state.shared->is_adopted = true;
   last_timestamp = timestamp;
+  if (can_repeat_scan(statement->es_plannedstmt)) take_statement_snapshot(state);
 }
 
 void set_snapshot_options(EState* statement, ScanOptions& options) {
@@ -356,7 +438,7 @@ std::optional<Snapshot> get_transaction_snapshot() {
   if (!IsolationUsesXactSnapshot()) return std::nullopt;
   SharedSnapshot& shared = *get_shared_transaction_snapshot();
   if (!shared.snapshot) {
-    confirm_snapshot(shared, open_all_tables());
+    confirm_available_tables(shared, {});
     lease_locked_tables();
   }
   return shared.snapshot;

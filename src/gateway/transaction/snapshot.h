@@ -24,7 +24,11 @@ void install_snapshot_hooks();
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();
 
-/// Makes the STABLE functions that a utility statement calls share a snapshot while it exists.
+/// Declares that `planned` can call a function that runs queries. Requires PostgreSQL mode.
+void mark_nested_statements(PlannedStmt* planned);
+
+/// Makes the STABLE functions that a utility statement calls share a snapshot while it exists. Like
+/// a query, the statement takes the transaction's snapshot and leases it for the locked tables.
 class UtilitySnapshotScope {
  public:
   UtilitySnapshotScope();

@@ -33,6 +33,10 @@ bool is_written_in_c(Oid function_id) {
 
 bool is_query_function(Oid function_id) {
   if (func_volatile(function_id) == PROVOLATILE_IMMUTABLE) return false;
+  if (function_id == F_TS_STAT_TEXT || function_id == F_TS_STAT_TEXT_TEXT ||
+      function_id == F_TS_REWRITE_TSQUERY_TEXT) {
+    return true;
+  }
   // The functions that map tables to XML run queries. This extension's own functions do not.
   return function_id < FirstNormalObjectId ? get_func_rettype(function_id) == XMLOID
                                            : !is_written_in_c(function_id);
@@ -50,6 +54,19 @@ bool has_matching_call(Node* node, void* predicate) {
          expression_tree_walker(node, has_matching_call, predicate);
 }
 
+bool has_possible_query(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), has_possible_query, nullptr, 0);
+  }
+  const auto is_match = [](Oid id, void*) {
+    return id < FirstNormalObjectId ? is_query_function(id) : !is_written_in_c(id);
+  };
+  return (IsA(node, CoerceToDomain) && exprType(node) >= FirstNormalObjectId) ||
+         check_functions_in_node(node, is_match, nullptr) ||
+         expression_tree_walker(node, has_possible_query, nullptr);
+}
+
 }  // namespace
 
 bool calls_function(void* node, FunctionPredicate predicate) {
@@ -64,6 +81,8 @@ bool is_stateful_function(Oid function_id) {
 bool calls_stateful_function(void* node) { return calls_function(node, is_stateful_function); }
 
 bool calls_query_function(void* node) { return calls_function(node, is_query_function); }
+
+bool may_run_queries(void* node) { return has_possible_query(static_cast<Node*>(node), nullptr); }
 
 bool calls_volatile_query_function(void* node) {
   return calls_function(node,

@@ -15,6 +15,8 @@ bool calls_function(void* node, FunctionPredicate predicate);
 bool calls_stateful_function(void* node);
 /// True if a function can run queries, under any snapshot.
 bool calls_query_function(void* node);
+/// The same, but it trusts no IMMUTABLE declaration and no constraint of a domain.
+bool may_run_queries(void* node);
 /// True if a function can run statements under snapshots of their own, writes included.
 bool calls_volatile_query_function(void* node);
 /// True if a function can change a table or the catalog. Of the built-in ones, only setval can.

@@ -5,6 +5,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_functions.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/write/autocommit.h"
 #include "gateway/write/blind_write.h"
 #include "gateway/write/function_calls.h"
@@ -124,8 +125,9 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   const CmdType command_type = query->commandType;
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
-  const bool has_side_effects =
-      calls_function_with_side_effects(lappend(list_checks(relation), query));
+  List* const evaluated_parts = lappend(list_checks(relation), query);
+  const bool has_side_effects = calls_function_with_side_effects(evaluated_parts);
+  const bool has_nested_statements = may_run_queries(evaluated_parts);
   if (has_identity_column(relation)) {
     query_tree_mutator(query, replace_identity_defaults, nullptr,
                        QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
@@ -145,6 +147,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   planned->commandType = command_type;
   planned->hasReturning = plan.returning != NIL;
   planned->planTree = make_write_node(plan, planned->planTree);
+  if (has_nested_statements) mark_nested_statements(planned);
   if (has_side_effects) mark_side_effects(planned);
   return planned;
 }
@@ -154,11 +157,13 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
   const bool is_nyala_write = writes_nyala_table(query);
   check_common_table_expressions(query, is_nyala_write);
   const bool can_function_write = !is_nyala_write && calls_volatile_user_function(query);
+  const bool has_nested_statements = !is_nyala_write && may_run_queries(query);
   PlannedStmt* planned = is_nyala_write
                              ? plan_write(query, query_string, parameters)
                              : next_planner(query, query_string, cursor_options, parameters);
   check_row_locks(planned);
   check_sequence_scans(planned);
+  if (has_nested_statements) mark_nested_statements(planned);
   if (can_function_write) mark_side_effects(planned);
   return planned;
 }
