@@ -12,7 +12,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "client/json_text.h"
+#include "common/json_text.h"
 #include "common/types.h"
 
 namespace nyala {

@@ -106,8 +106,7 @@ bool is_valid_text_function(const Expression& expression) {
     return values.empty() && is_text(operand) && can_hold_int32(expression.type);
   }
   if (expression.kind == kHashBytes) {
-    return values.empty() && get_physical_type(operand) == PhysicalType::kBytes &&
-           can_hold_int32(expression.type);
+    return values.empty() && can_hold_int32(expression.type);
   }
   if (!is_unlimited_text(expression.type)) return false;
   if (expression.kind == kTrimSpaces || expression.kind == kUnquoteJson) {

@@ -1,7 +1,11 @@
 #include "exec/json_members.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <charconv>
+
+#include "common/json_text.h"
 
 namespace nyala::exec {
 namespace {
@@ -30,27 +34,50 @@ size_t skip_value(std::string_view json, size_t offset) {
   return offset;
 }
 
+/// Returns `value` as PostgreSQL prints it, or unchanged if it is invalid.
+std::string_view normalize_value(std::string_view value, ScratchArena& arena) {
+  const bool is_canonical = value.starts_with('"')
+                                ? !value.contains("\\u") && !value.contains("\\/")
+                                : std::ranges::all_of(value, absl::ascii_isdigit) ||
+                                      std::ranges::all_of(value, absl::ascii_isalpha);
+  if (is_canonical) return value;
+  const Result<std::string> canonical = make_canonical_jsonb(value);
+  if (!canonical) return value;
+  char* const begin = arena.allocate_characters(canonical->size());
+  return {begin, std::ranges::copy(*canonical, begin).out};
+}
+
+/// Removes `delimiter` and the whitespace around it from the start of `json`.
+bool consume_delimiter(std::string_view& json, char delimiter) {
+  json = absl::StripLeadingAsciiWhitespace(json);
+  if (!json.starts_with(delimiter)) return false;
+  json = absl::StripLeadingAsciiWhitespace(json.substr(1));
+  return true;
+}
+
 }  // namespace
 
-std::string_view find_json_member(std::string_view json, std::string_view quoted_name) {
-  constexpr std::string_view kNameSeparator = ": ";
-  constexpr std::string_view kMemberSeparator = ", ";
-  if (!json.starts_with('{')) return "";
-  for (size_t offset = 1; offset < json.size() && json[offset] == '"';) {
-    const size_t name_end = skip_string(json, offset);
-    if (!json.substr(name_end).starts_with(kNameSeparator)) break;
-    const size_t value_begin = name_end + kNameSeparator.size();
-    const size_t value_end = skip_value(json, value_begin);
-    if (json.substr(offset, name_end - offset) == quoted_name) {
-      return json.substr(value_begin, value_end - value_begin);
+std::string_view find_json_member(std::string_view json, std::string_view quoted_name,
+                                  ScratchArena& arena) {
+  std::string_view member = "";
+  for (char delimiter = '{'; consume_delimiter(json, delimiter) && json.starts_with('"');
+       delimiter = ',') {
+    const std::string_view name = json.substr(0, skip_string(json, 0));
+    json.remove_prefix(name.size());
+    if (!consume_delimiter(json, ':')) break;
+    const std::string_view value = json.substr(0, skip_value(json, 0));
+    json.remove_prefix(value.size());
+    if ((name.contains('\\') ? normalize_value(name, arena) : name) == quoted_name) {
+      member = absl::StripTrailingAsciiWhitespace(value);
     }
-    offset = value_end + kMemberSeparator.size();
   }
-  return "";
+  return member.starts_with('"') ? normalize_value(member, arena) : member;
 }
 
 std::string_view unquote_json(std::string_view json, ScratchArena& arena) {
-  if (json.size() < 2 || json.front() != '"' || json.back() != '"') return json;
+  if (json.size() < 2 || json.front() != '"' || json.back() != '"') {
+    return normalize_value(json, arena);
+  }
   json = json.substr(1, json.size() - 2);
   if (!json.contains('\\')) return json;
   constexpr std::string_view kEscapes = "bfnrt";

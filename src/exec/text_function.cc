@@ -51,10 +51,15 @@ Operand compute_lengths(const Operand& strings, const RowSet& rows, ScratchArena
   return make_array_operand(lengths);
 }
 
-Operand compute_hashes(const Operand& strings, const RowSet& rows, ScratchArena& arena) {
+Operand compute_hashes(const Operand& values, const RowSet& rows, ScratchArena& arena) {
   auto* hashes = arena.allocate_array<uint32_t>(rows.get_batch_size());
   rows.for_each_row([&](size_t row) {
-    hashes[row] = std::hash<std::string_view>()(strings.get_string(row)) & INT32_MAX;
+    const Int128 number = values.layout == Layout::kWideIntegers ? values.get_wide_integer(row)
+                          : values.is_packed()                   ? values.get_integer(row)
+                                                                 : 0;
+    const std::string_view bytes =
+        values.has_strings() ? values.get_string(row) : view_bytes(number);
+    hashes[row] = std::hash<std::string_view>()(bytes) & INT32_MAX;
   });
   return make_array_operand(hashes);
 }
@@ -114,7 +119,7 @@ std::string_view TextFunction::compute_text(std::string_view left, std::string_v
   if (expression_.kind == kTrimSpaces) return left.substr(0, left.find_last_not_of(' ') + 1);
   if (expression_.kind == kUnquoteJson) return unquote_json(left, arena);
   if (expression_.kind == kJsonMember) {
-    return find_json_member(left, std::get<std::string>(expression_.values[0]));
+    return find_json_member(left, std::get<std::string>(expression_.values[0]), arena);
   }
   if (expression_.kind == kSubstring) {
     const size_t begin = find_offset(left, std::get<int64_t>(expression_.values[0]));

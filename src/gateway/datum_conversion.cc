@@ -300,12 +300,17 @@ void make_datums(const Column& column, size_t first_row, std::span<Datum> datums
   }
 }
 
-Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text) {
+Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text,
+                        Node* error_context) {
   Oid input_function = InvalidOid;
   Oid io_parameter = InvalidOid;
   getTypeInputInfo(attribute.atttypid, &input_function, &io_parameter);
-  return OidInputFunctionCall(input_function, pnstrdup(text.data(), text.size()), io_parameter,
-                              attribute.atttypmod);
+  FmgrInfo function;
+  fmgr_info(input_function, &function);
+  Datum value = 0;
+  InputFunctionCallSafe(&function, pnstrdup(text.data(), text.size()), io_parameter,
+                        attribute.atttypmod, error_context, &value);
+  return value;
 }
 
 Datum make_numeric_datum(Int128 unscaled_value, int scale) {

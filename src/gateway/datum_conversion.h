@@ -42,7 +42,9 @@ Datum make_datum(const Column& column, size_t row);
 /// The same for the cells from `first_row` on, and faster. A NULL gives an arbitrary Datum.
 void make_datums(const Column& column, size_t first_row, std::span<Datum> datums);
 /// Converts a non-NULL value of an attribute whose type is_stored_as_text.
-Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text);
+/// With an ErrorSaveContext as `error_context`, an invalid text raises no error.
+Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text,
+                        Node* error_context = nullptr);
 /// Returns the numeric unscaled_value / 10^scale, displayed with `scale` digits after the point.
 Datum make_numeric_datum(Int128 unscaled_value, int scale);
 

@@ -243,6 +243,8 @@ struct AggregateScanState {
   AggregateScan* scan;
   int executor_flags;
   RowSource source;
+  /// Describes the last execution, also while `source` is undecided.
+  bool was_fallback;
   GroupCursor cursor;
   PlanState* second_level;
   PlanState* fallback;
@@ -278,16 +280,6 @@ void begin_aggregate_scan(CustomScanState* node, EState* statement, int flags) {
   }
 }
 
-TupleTableSlot* copy_row(TupleTableSlot* source, TupleTableSlot* destination) {
-  ExecClearTuple(destination);
-  if (TupIsNull(source)) return destination;
-  slot_getallattrs(source);
-  const int column_count = destination->tts_tupleDescriptor->natts;
-  std::copy_n(source->tts_values, column_count, destination->tts_values);
-  std::copy_n(source->tts_isnull, column_count, destination->tts_isnull);
-  return ExecStoreVirtualTuple(destination);
-}
-
 TupleTableSlot* fetch_final_group(ScanState* node) {
   AggregateScanState& state = get_state(node);
   if (state.second_level == nullptr)
@@ -305,12 +297,25 @@ void initialize_fallback(AggregateScanState& state) {
   MemoryContextSwitchTo(caller_context);
 }
 
+/// The fallback has its own hash tables for the node's subqueries, but only the first to be used
+/// after a change of parameters learns of that change.
+bool invalidate_hashed_subqueries(PlanState* node, void* /*context*/) {
+  foreach_node(SubPlanState, subquery, node->subPlan) {
+    if (subquery->hashtable == nullptr) continue;
+    UpdateChangedParamSet(subquery->planstate, subquery->planstate->plan->extParam);
+  }
+  return planstate_tree_walker(node, invalidate_hashed_subqueries, nullptr);
+}
+
 TupleTableSlot* execute_aggregate_scan(CustomScanState* node) {
   AggregateScanState& state = get_state(node);
   if (state.source == RowSource::kUndecided) {
     const bool is_pushed = cpp_call([&] { return state.scan->load_groups(); });
     state.source = is_pushed ? RowSource::kGroups : RowSource::kFallback;
     if (!is_pushed && state.fallback == nullptr) initialize_fallback(state);
+    if (std::exchange(state.was_fallback, !is_pushed) == is_pushed) {
+      invalidate_hashed_subqueries(&node->ss.ps, nullptr);
+    }
   }
   if (state.source == RowSource::kFallback) {
     return copy_row(ExecProcNode(state.fallback), state.fallback_slot);

@@ -96,7 +96,8 @@ List* get_clauses(List* conditions) {
 std::optional<List*> describe_source(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
   const DividedConditions divided =
       divide_conditions(root, source.table, source.scope,
-                        list_concat_copy(source.table->baserestrictinfo, source.conditions));
+                        list_concat_copy(sort_conditions(root, source.table->baserestrictinfo),
+                                         sort_conditions(root, source.conditions)));
   if (divided.has_local_security_condition) return std::nullopt;
   scan.description.relation_index = source.scope.relation_index;
   scan.description.security_filter_count = divided.pushed_security_count;

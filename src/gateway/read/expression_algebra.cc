@@ -194,4 +194,11 @@ ErrorRisk get_error_risk(const Expression& expression) {
   return risk;
 }
 
+bool allocates_text(const Expression& expression) {
+  return expression.kind == ExpressionKind::kConcatenate ||
+         expression.kind == ExpressionKind::kReplaceCharacters ||
+         expression.kind == ExpressionKind::kJsonMember ||
+         std::ranges::any_of(expression.arguments, allocates_text);
+}
+
 }  // namespace nyala

@@ -108,5 +108,7 @@ enum class ErrorRisk : uint8_t {
 };
 
 ErrorRisk get_error_risk(const Expression& expression);
+/// True if `expression` builds texts, which can exceed the memory of a scan.
+bool allocates_text(const Expression& expression);
 
 }  // namespace nyala

@@ -122,7 +122,7 @@ Operand ExpressionTranslator::translate_group_key(const void* expression) {
   // The values of such a column have one length, so equal values have equal texts.
   const auto* column = static_cast<const Var*>(expression);
   if (IsA(expression, Var) && column->vartype == BPCHAROID && column->vartypmod > 0) {
-    return {translate_column(*column)};
+    return {translate_padded_text(column)};
   }
   return translate_expression(expression);
 }

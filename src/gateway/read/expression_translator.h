@@ -121,6 +121,8 @@ class ExpressionTranslator {
 
   /// Returns the text that a column of a type that is_stored_as_text holds.
   Expression translate_stored_text(const void* expression);
+  /// Returns a char(n) with all of its trailing spaces, which 0.2.0 did not always store.
+  Expression translate_padded_text(const void* expression);
   /// Converts a char(n) to text.
   Expression translate_trimmed_text(const void* expression);
   /// These return the text form of a jsonb, in which "" also stands for NULL.

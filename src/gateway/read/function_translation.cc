@@ -174,9 +174,16 @@ Expression ExpressionTranslator::translate_datetime_function(std::string_view na
   const Interval interval = get_interval(require_constant(first_argument));
   const Int128 stride = Int128{interval.day} * kMicrosecondsPerDay + interval.time;
   require_support(interval.month == 0 && stride > 0 && stride < PG_INT64_MAX);
-  const Int128 origin = get_integer_value(translate_constant(require_constant(lthird(call.args))));
-  return bin_timestamp(std::move(operand), static_cast<int64_t>(stride),
-                       static_cast<int64_t>(origin));
+  Expression origin = translate_constant(require_constant(lthird(call.args)));
+  const auto origin_time = static_cast<int64_t>(get_integer_value(origin));
+  require_support(!TIMESTAMP_NOT_FINITE(origin_time));
+  Expression bin = bin_timestamp(operand, static_cast<int64_t>(stride), origin_time);
+  if (origin_time >= 0 && origin_time <= PG_INT64_MAX + MIN_TIMESTAMP) return bin;
+  // PostgreSQL fails if the distance from the origin overflows.
+  Expression distance =
+      make_node(ExpressionKind::kSubtract, kIntervalType, std::move(operand), std::move(origin));
+  return make_node(ExpressionKind::kCase, source, make_null_test(std::move(distance)),
+                   make_constant(source, {}), std::move(bin));
 }
 
 const TimeZoneRules& ExpressionTranslator::get_zone_argument(const void* expression) const {

@@ -138,7 +138,7 @@ void push_distinct_on(PlannerInfo* root, RelOptInfo* input) {
   limit_groups(root, input, query->distinctClause, order, 1);
 }
 
-void add_group_thresholds(RemoteScan& remote, ExpressionTranslator& translator,
+bool add_group_thresholds(RemoteScan& remote, ExpressionTranslator& translator,
                           const ScanDescription& description, ScanPlan& plan) try {
   const bool is_descending = (linitial_int(description.sort_options) & kSortDescending) != 0;
   const Expression sort_key =
@@ -170,9 +170,11 @@ void add_group_thresholds(RemoteScan& remote, ExpressionTranslator& translator,
                                                             : ExpressionKind::kLessOrEqual,
                                               kBooleanType, sort_key, std::move(threshold)),
                                     true));
-  if (validate_scan_plan(limited_plan)) plan = std::move(limited_plan);
+  if (!validate_scan_plan(limited_plan)) return false;
+  plan = std::move(limited_plan);
+  return true;
 } catch (const UnsupportedExpression&) {
-  return;
+  return false;
 }
 
 }  // namespace nyala

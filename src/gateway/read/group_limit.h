@@ -19,8 +19,8 @@ void push_rank_limit(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output);
 void push_distinct_on(PlannerInfo* root, RelOptInfo* input);
 
 /// Runs the first scan and adds the threshold to `plan`, which has all of the scan's filters.
-/// Changes nothing if that is not possible. Requires C++ mode.
-void add_group_thresholds(RemoteScan& remote, ExpressionTranslator& translator,
+/// Returns false, and changes nothing, if that is not possible. Requires C++ mode.
+bool add_group_thresholds(RemoteScan& remote, ExpressionTranslator& translator,
                           const ScanDescription& description, ScanPlan& plan);
 
 }  // namespace nyala

@@ -8,6 +8,7 @@
 #include "gateway/read/query_rewrites.h"
 #include "gateway/read/read_ahead.h"
 #include "gateway/read/remote_scan.h"
+#include "gateway/read/rewind_node.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/read/statistics_worker.h"
@@ -36,8 +37,8 @@ set_rel_pathlist_hook_type previous_table_paths_hook = nullptr;
 set_join_pathlist_hook_type previous_join_paths_hook = nullptr;
 create_upper_paths_hook_type previous_upper_paths_hook = nullptr;
 
-PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_options,
-                        ParamListInfo parameters) {
+PlannedStmt* plan_with_pushdown(Query* query, const char* query_string, int cursor_options,
+                                ParamListInfo parameters) {
   const bool has_joins = list_length(query->rtable) > 1 || query->hasSubLinks ||
                          (query->rtable != NIL &&
                           linitial_node(RangeTblEntry, query->rtable)->rtekind != RTE_RELATION);
@@ -52,6 +53,13 @@ PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_optio
   });
   is_read_ahead_planned = previous_value;
   if (reads_ahead) add_read_ahead_nodes(planned);
+  return planned;
+}
+
+PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_options,
+                        ParamListInfo parameters) {
+  PlannedStmt* planned = plan_with_pushdown(query, query_string, cursor_options, parameters);
+  add_rewind_nodes(planned, cursor_options);
   return planned;
 }
 
@@ -111,6 +119,7 @@ void install_read_hooks() {
   RegisterCustomScanMethods(&kAggregateScanMethods);
   RegisterCustomScanMethods(&kGroupScanMethods);
   RegisterCustomScanMethods(&kReadAheadMethods);
+  RegisterCustomScanMethods(&kRewindMethods);
   next_planner = std::exchange(planner_hook, plan_query);
   if (next_planner == nullptr) next_planner = standard_planner;
   previous_relation_info_hook = std::exchange(get_relation_info_hook, handle_relation_info);

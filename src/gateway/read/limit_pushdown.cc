@@ -1,6 +1,7 @@
 #include "gateway/read/limit_pushdown.h"
 
 #include <cstring>
+#include <utility>
 
 #include "gateway/read/aggregate_translation.h"
 #include "gateway/read/join_analysis.h"
@@ -9,7 +10,9 @@
 extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/pathnode.h>
+#include <optimizer/paths.h>
 #include <parser/parsetree.h>
+#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -97,6 +100,7 @@ bool add_join(PlannerInfo* root, const ScanSource& source, ScanPath& scan) {
     scan.description.join_filters = lappend(scan.description.join_filters, condition->clause);
   }
   add_joined_inputs(source, scan);
+  scan.joined_paths = std::exchange(scan.base.custom_paths, NIL);
   return true;
 }
 
@@ -173,6 +177,45 @@ Path* limit_before_joins(PlannerInfo* root, Path* input, List* limits) {
   return replace_preserved_scan(input, &limited_scan->base.path, row_count);
 }
 
+/// Returns an expression for LIMIT + OFFSET that cannot overflow.
+Node* make_row_bound(const Query* query) {
+  if (query->limitOffset == nullptr) return query->limitCount;
+  const auto make_integer = [](int64 value) {
+    return makeConst(INT8OID, -1, InvalidOid, sizeof(value), Int64GetDatum(value), false, true);
+  };
+  const auto make_call = [](Oid function_id, void* left, void* right) {
+    return makeFuncExpr(function_id, INT8OID, lappend(lappend(NIL, left), right), InvalidOid,
+                        InvalidOid, COERCE_EXPLICIT_CALL);
+  };
+  CoalesceExpr* offset = makeNode(CoalesceExpr);
+  offset->coalescetype = INT8OID;
+  offset->args = lappend(lappend(NIL, query->limitOffset), make_integer(0));
+  Const* maximum = make_integer(PG_INT64_MAX / 2);
+  return reinterpret_cast<Node*>(make_call(F_INT8PL,
+                                           make_call(F_INT8SMALLER, query->limitCount, maximum),
+                                           make_call(F_INT8SMALLER, offset, maximum)));
+}
+
+/// The Sort above an aggregation reads all groups. PostgreSQL's own plan, if it is sorted already,
+/// never computes those beyond the limit, and so does not raise their errors.
+void limit_sorted_groups(PlannerInfo* root, Path* input) {
+  if (!IsA(input, CustomPath) || castNode(CustomPath, input)->methods != &kAggregatePathMethods) {
+    return;
+  }
+  const ScanPath& scan = *reinterpret_cast<ScanPath*>(input);
+  const auto add_limit = [&](void*& child) {
+    auto* groups = static_cast<Path*>(child);
+    if (IsA(groups, LimitPath) || !pathkeys_contained_in(root->sort_pathkeys, groups->pathkeys)) {
+      return;
+    }
+    child = create_limit_path(root, groups->parent, groups, nullptr,
+                              static_cast<Node*>(copyObjectImpl(make_row_bound(root->parse))),
+                              LIMIT_OPTION_COUNT, 0, 0);
+  };
+  add_limit(linitial(scan.base.custom_paths));
+  if (scan.description.is_regrouped) add_limit(llast(scan.base.custom_paths));
+}
+
 void limit_input(PlannerInfo* root, Path* input, List* limits) {
   const ScanSource* join =
       IS_JOIN_REL(input->parent) ? find_scan_source(root, input->parent) : nullptr;
@@ -202,7 +245,10 @@ void push_limit(PlannerInfo* root, RelOptInfo* final_relation) {
   foreach_ptr(Path, path, final_relation->pathlist) {
     if (!IsA(path, LimitPath)) continue;
     Path** input = skip_projections(&castNode(LimitPath, path)->subpath);
-    if (IsA(*input, SortPath)) input = skip_projections(&castNode(SortPath, *input)->subpath);
+    if (IsA(*input, SortPath)) {
+      input = skip_projections(&castNode(SortPath, *input)->subpath);
+      limit_sorted_groups(root, *input);
+    }
     if (Path* limited_input = limit_before_joins(root, *input, limits)) {
       *input = limited_input;
     } else {

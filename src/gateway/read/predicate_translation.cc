@@ -78,7 +78,7 @@ Expression ExpressionTranslator::translate_compared_value(const void* expression
   if (pg_call([&] { return exprType(static_cast<const Node*>(expression)); }) == BPCHAROID) {
     // Comparisons ignore trailing spaces, and patterns do not.
     if (!std::ranges::contains(kComparisons | std::views::keys, name)) {
-      return translate_stored_text(expression);
+      return translate_padded_text(expression);
     }
     if (!constant) return translate_trimmed_text(expression);
   }

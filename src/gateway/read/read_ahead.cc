@@ -5,6 +5,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/buffered_row_source.h"
+#include "gateway/read/plan_tree.h"
 #include "gateway/read/row_scan_node.h"
 #include "gateway/read/scan_node.h"
 
@@ -114,42 +115,6 @@ const CustomExecMethods kReadAheadExecutorMethods = {
     .EndCustomScan = [](CustomScanState* node) { ExecEndNode(outerPlanState(node)); },
     .ReScanCustomScan = restart_read_ahead};
 
-List* list_children(Plan* plan) {
-  switch (nodeTag(plan)) {
-    case T_Append:
-      return castNode(Append, plan)->appendplans;
-    case T_MergeAppend:
-      return castNode(MergeAppend, plan)->mergeplans;
-    case T_SubqueryScan:
-      return lappend(NIL, castNode(SubqueryScan, plan)->subplan);
-    case T_CustomScan:
-      return castNode(CustomScan, plan)->custom_plans;
-    default:
-      return lappend(lappend(NIL, plan->lefttree), plan->righttree);
-  }
-}
-
-Plan* make_read_ahead_node(Plan* input, List* parameters) {
-  CustomScan* node = makeNode(CustomScan);
-  Plan& plan = node->scan.plan;
-  plan.disabled_nodes = input->disabled_nodes;
-  plan.startup_cost = input->startup_cost;
-  plan.total_cost = input->total_cost;
-  plan.plan_rows = input->plan_rows;
-  plan.plan_width = input->plan_width;
-  plan.extParam = bms_copy(input->extParam);
-  plan.allParam = bms_copy(input->allParam);
-  plan.lefttree = input;
-  foreach_node(TargetEntry, output, input->targetlist) {
-    auto* column = reinterpret_cast<Expr*>(makeVarFromTargetEntry(OUTER_VAR, output));
-    plan.targetlist =
-        lappend(plan.targetlist, makeTargetEntry(column, output->resno, nullptr, output->resjunk));
-  }
-  node->custom_private = parameters;
-  node->methods = &kReadAheadMethods;
-  return &plan;
-}
-
 /// Returns the NestLoopParams that `plan` sets from the rows of its outer input.
 List* list_outer_parameters(Plan* plan) {
   // Other nodes may read their input backward, or tell it their limit.
@@ -159,12 +124,18 @@ List* list_outer_parameters(Plan* plan) {
                              : parameters;
 }
 
-/// Calls `visit` for the nodes of `plan`, children first.
-void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit) {
-  if (plan == nullptr) return;
-  check_stack_depth();
-  foreach_ptr(Plan, child, list_children(plan)) visit_nodes(child, visit);
-  visit(plan);
+bool has_volatile_subquery(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) return contain_volatile_functions(node);
+  return expression_tree_walker(node, has_volatile_subquery, nullptr);
+}
+
+bool reads_recursive_query(const PlannedStmt* statement, Plan* plan) {
+  return contains_node(plan, [&](Plan* node) {
+    if (!IsA(node, CteScan)) return IsA(node, RecursiveUnion);
+    void* query = list_nth(statement->subplans, castNode(CteScan, node)->ctePlanId - 1);
+    return reads_recursive_query(statement, static_cast<Plan*>(query));
+  });
 }
 
 }  // namespace
@@ -174,27 +145,35 @@ const CustomScanMethods kReadAheadMethods = {
     .CreateCustomScanState = create_scan_state<ReadAheadState, kReadAheadExecutorMethods>};
 
 bool can_read_ahead(const Query* query) {
-  // The outputs of the statement are computed above all of its joins.
+  // The outputs of the statement are computed above all of its joins, but not above those of their
+  // subqueries.
   Query inputs = *query;
   inputs.targetList = NIL;
   return query->commandType == CMD_SELECT && query->rowMarks == NIL &&
-         !contain_volatile_functions(reinterpret_cast<Node*>(&inputs));
+         !contain_volatile_functions(reinterpret_cast<Node*>(&inputs)) &&
+         !has_volatile_subquery(reinterpret_cast<Node*>(query->targetList), nullptr);
 }
 
 void add_read_ahead_nodes(PlannedStmt* statement) {
   if (statement->paramExecTypes == NIL || statement->rowMarks != NIL) return;
   List* const plans = lcons(statement->planTree, list_copy(statement->subplans));
   Bitmapset* scan_parameters = nullptr;
+  bool has_limit = false;
   const auto collect_parameters = [&](Plan* plan) {
-    if (!IsA(plan, CustomScan)) return;
-    const CustomScanMethods* methods = castNode(CustomScan, plan)->methods;
-    if (methods != &kRowScanMethods && methods != &kAggregateScanMethods) return;
+    has_limit |= IsA(plan, Limit);
+    if (!is_custom_node(plan, kRowScanMethods) && !is_custom_node(plan, kAggregateScanMethods)) {
+      return;
+    }
     scan_parameters = bms_add_members(scan_parameters, plan->extParam);
   };
   const auto add_node = [&](Plan* plan) {
     List* parameters = list_outer_parameters(plan);
     if (!sets_parameter(parameters, scan_parameters)) return;
-    plan->lefttree = make_read_ahead_node(plan->lefttree, parameters);
+    // The limit may be all that ends the recursion before it overflows.
+    if (has_limit && reads_recursive_query(statement, plan->lefttree)) return;
+    CustomScan* node = make_parent_node(plan->lefttree, kReadAheadMethods);
+    node->custom_private = parameters;
+    plan->lefttree = &node->scan.plan;
   };
   foreach_ptr(Plan, plan, plans) visit_nodes(plan, collect_parameters);
   foreach_ptr(Plan, plan, plans) visit_nodes(plan, add_node);

@@ -16,6 +16,8 @@ namespace {
 
 /// Each level of the search translates the subexpression below it.
 constexpr int kMaxSearchDepth = 32;
+/// Each key is compared with all earlier ones, here and in PostgreSQL's planner.
+constexpr int kMaxKeyCount = MaxTupleAttributeNumber / 2;
 
 struct KeySearch {
   PlannerInfo* root = nullptr;
@@ -46,7 +48,8 @@ bool add_pushable_key(Node* node, KeySearch* search) {
 /// Adds the keys from which `node` can be computed. Returns true if there are none.
 bool find_argument_keys(Node* node, KeySearch* search) {
   if (node == nullptr) return false;
-  if (!IsA(node, List) && !IsA(node, CaseWhen)) {
+  if (list_length(search->keys) > kMaxKeyCount) return true;
+  if (!is_expression_fragment(node)) {
     if (is_runtime_value(node, search->scope->relations)) return false;
     if (is_suitable_argument(node) && add_pushable_key(node, search)) return false;
   }
@@ -86,10 +89,32 @@ bool has_group_input(Node* expression) {
   return pull_var_clause(expression, PVC_INCLUDE_AGGREGATES | PVC_INCLUDE_PLACEHOLDERS) != NIL;
 }
 
-Plan* create_group_plan(PlannerInfo* /*root*/, RelOptInfo* /*parent*/, CustomPath* path,
+/// GROUPING() identifies a key by its position in the input of the Agg node, through a map that the
+/// fallback, which is planned first, shares with the second level. Returns `target_list` with the
+/// keys at the fallback's positions.
+List* align_grouping_keys(const PlannerInfo* root, List* target_list) {
+  if (root->grouping_map == nullptr) return target_list;
+  List* aligned = NIL;
+  foreach_node(SortGroupClause, clause, root->processed_groupClause) {
+    const int index = root->grouping_map[clause->tleSortGroupRef] - 1;
+    while (list_length(aligned) <= index) {
+      auto* padding = reinterpret_cast<Expr*>(makeBoolConst(false, true));
+      aligned = lappend(aligned, makeTargetEntry(padding, 0, nullptr, false));
+    }
+    lfirst(list_nth_cell(aligned, index)) = get_sortgroupclause_tle(clause, target_list);
+  }
+  aligned = list_concat_unique_ptr(aligned, target_list);
+  foreach_node(TargetEntry, entry, aligned) {
+    entry->resno = static_cast<AttrNumber>(foreach_current_index(entry) + 1);
+  }
+  return aligned;
+}
+
+Plan* create_group_plan(PlannerInfo* root, RelOptInfo* /*parent*/, CustomPath* path,
                         List* target_list, List* /*conditions*/, List* /*children*/) {
   const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
-  return &create_expression_scan(scan, target_list, kGroupScanMethods)->scan.plan;
+  return &create_expression_scan(scan, align_grouping_keys(root, target_list), kGroupScanMethods)
+              ->scan.plan;
 }
 
 const CustomPathMethods kGroupPathMethods = {.CustomName = "NyalaGroups",

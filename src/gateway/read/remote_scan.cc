@@ -65,6 +65,10 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
 
 double RemoteScan::estimate_row_count() const { return get_row_count_estimate(relation_); }
 
+bool RemoteScan::has_pending_writes() const {
+  return table_ && has_pending_changes(relation_, node_.ss.ps.state->es_snapshot->curcid);
+}
+
 ExpressionTranslator RemoteScan::make_translator(const ScanDescription& description) {
   runtime_values_.clear_values();
   unmatched_conditions_.reset();

@@ -28,6 +28,8 @@ class RemoteScan {
   /// Of the slowest scan.
   const ScanTiming& get_timing() const { return timing_; }
 
+  /// True if the servers have row versions that the transaction's own writes replace.
+  bool has_pending_writes() const;
   /// True if the consumer of the last scan fetches some rows at a time, as a cursor does.
   bool is_incremental() const { return is_incremental_; }
 

@@ -9,19 +9,11 @@ using enum ExpressionKind;
 constexpr int64_t kModulus = (int64_t{1} << 31) - 1;
 constexpr int64_t kMultiplier = 950'706'376;
 
-/// Returns an integer that differs for most values of the column, if the type has one.
-std::optional<Expression> convert_to_integer(const ColumnSchema& column) {
+/// Returns an integer that differs for most values of the column.
+Expression convert_to_integer(const ColumnSchema& column) {
   Expression value{.kind = kColumn, .type = column.type, .column = column.id};
-  if (get_physical_type(column.type) == PhysicalType::kBytes) {
-    return make_node(kHashBytes, kBigintType, std::move(value));
-  }
-  if (column.type.kind == TypeKind::kDate) {
-    value = make_node(kSubtract, Type{TypeKind::kInt32}, std::move(value),
-                      make_constant(column.type, int64_t{0}));
-  }
-  if (is_decimal(value.type) && get_integer_digit_count(value.type) >= 19) return std::nullopt;
-  if (!is_exact(value.type) && !is_timestamp(value.type)) return std::nullopt;
-  return cast_expression(std::move(value), kBigintType);
+  return is_integer(column.type) ? cast_expression(std::move(value), kBigintType)
+                                 : make_node(kHashBytes, kBigintType, std::move(value));
 }
 
 }  // namespace
@@ -32,9 +24,8 @@ Expression make_row_hash(const Schema& schema, int64_t part_count) {
   };
   Expression hash = make_bigint(1);
   for (const ColumnId id : schema.key_columns) {
-    std::optional<Expression> value = convert_to_integer(*schema.find_column(id));
-    if (!value) continue;
-    hash = make_node(kAdd, kBigintType, std::move(hash), reduce(*std::move(value)));
+    Expression value = convert_to_integer(*schema.find_column(id));
+    hash = make_node(kAdd, kBigintType, std::move(hash), reduce(std::move(value)));
     hash = reduce(make_bigint_operation(kMultiply, std::move(hash), kMultiplier));
   }
   // The square is not negative, and it breaks up the patterns of a linear function.

@@ -5,7 +5,7 @@
 
 namespace nyala {
 
-/// Returns a bigint in [0, part_count) that cannot fail for a finite key. Keys that increase by
+/// Returns a bigint in [0, part_count) that cannot fail. Keys that increase by
 /// regular steps spread evenly too. Requires 0 < part_count < 2^30.
 Expression make_row_hash(const Schema& schema, int64_t part_count);
 

@@ -37,6 +37,12 @@ struct RowRequest {
   bool is_speculative = false;
 };
 
+bool has_hashed_subquery(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  return (IsA(node, SubPlan) && castNode(SubPlan, node)->useHashTable) ||
+         expression_tree_walker(node, has_hashed_subquery, nullptr);
+}
+
 class RowScan {
  public:
   RowScan(CustomScanState& node, MemoryContext row_memory)
@@ -45,6 +51,10 @@ class RowScan {
         description_(unpack_description(plan_)),
         remote_(node, node.ss.ss_currentRelation, linitial_node(List, plan_.custom_exprs)),
         unpushed_conditions_(node.ss.ps.qual),
+        checks_all_conditions_(
+            node.ss.ps.subPlan != NIL && plan_.scan.plan.allParam != nullptr && pg_call([this] {
+              return has_hashed_subquery(reinterpret_cast<Node*>(plan_.scan.plan.qual), nullptr);
+            })),
         lookups_(node, description_, remote_, /*is_aggregation=*/false,
                  [this](LookupCache::Request& request) { complete_lookup_request(request); }),
         rows_(row_memory) {
@@ -80,12 +90,18 @@ class RowScan {
   bool send_speculative_request(RowRequest request);
   BufferOutcome buffer_all_batches(size_t max_bytes);
   List* get_all_conditions() const { return lsecond_node(List, plan_.custom_exprs); }
+  List* get_local_conditions(bool has_all_filters) const {
+    return has_all_filters && !checks_all_conditions_ ? plan_.scan.plan.qual : get_all_conditions();
+  }
 
   CustomScanState& node_;
   const CustomScan& plan_;
   const ScanDescription description_;
   RemoteScan remote_;
   ExprState* const unpushed_conditions_;
+  /// Each compiled form of the conditions has its own hash table of a subquery's rows. So a node
+  /// with such a subquery must not switch between the forms.
+  const bool checks_all_conditions_;
   /// Compiled on first use.
   ExprState* all_conditions_ = nullptr;
   bool is_started_ = false;
@@ -152,10 +168,12 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
     try {
       Expression conjunct = translator.translate_expression(filter).value;
       const ErrorRisk risk = get_error_risk(conjunct);
-      // An earlier condition that the servers do not apply may be what prevents the error.
+      // An earlier condition that the servers do not apply may be what prevents the error. So may
+      // a write of the transaction.
       const bool is_guarded = !request.has_all_filters ||
                               foreach_current_index(filter) >= description_.ordered_filter_count;
-      if (risk == ErrorRisk::kSpeculative || (risk != ErrorRisk::kNone && is_guarded)) {
+      if (risk == ErrorRisk::kSpeculative || allocates_text(conjunct) ||
+          (risk != ErrorRisk::kNone && (is_guarded || remote_.has_pending_writes()))) {
         require_support(allows_speculation);
         request.is_speculative = true;
       }
@@ -171,11 +189,12 @@ RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_s
     }
   }
   const bool needs_all_conditions = !request.has_all_filters || !allows_speculation;
-  select_columns(needs_all_conditions ? get_all_conditions() : plan_.scan.plan.qual, request.plan);
+  select_columns(get_local_conditions(!needs_all_conditions), request.plan);
   if (!needs_all_conditions) add_limit(translator, conjuncts, request);
   set_filter(request.plan, std::move(conjuncts), remote_.get_schema());
   if (!needs_all_conditions && description_.group_limit != 0) {
-    add_group_thresholds(remote_, translator, description_, request.plan);
+    // The thresholds can exceed the size of a request.
+    request.is_speculative |= add_group_thresholds(remote_, translator, description_, request.plan);
   }
   return request;
 }
@@ -246,21 +265,22 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
 
 void RowScan::complete_lookup_request(LookupCache::Request& request) {
   has_filtered_lookups_ = request.has_all_filters;
-  select_columns(has_filtered_lookups_ ? plan_.scan.plan.qual : get_all_conditions(), request.plan);
+  select_columns(get_local_conditions(has_filtered_lookups_), request.plan);
   lookup_slot_indexes_ = slot_indexes_;
   for (const Expression& key : request.keys) add_distinct_element(request.plan.projections, key);
 }
 
 void RowScan::set_local_conditions(bool has_all_filters) {
   PlanState& state = node_.ss.ps;
-  if (!has_all_filters) {
+  const bool needs_all_conditions = !has_all_filters || checks_all_conditions_;
+  if (needs_all_conditions) {
     pg_call([&] {
       const MemoryContext caller_context = MemoryContextSwitchTo(state.state->es_query_cxt);
       if (all_conditions_ == nullptr) all_conditions_ = ExecInitQual(get_all_conditions(), &state);
       MemoryContextSwitchTo(caller_context);
     });
   }
-  state.qual = has_all_filters ? unpushed_conditions_ : all_conditions_;
+  state.qual = needs_all_conditions ? all_conditions_ : unpushed_conditions_;
 }
 
 void RowScan::send_request(RowRequest request) {

@@ -82,10 +82,8 @@ int add_runtime_value(const Node* node, List** runtime_values) {
 
 Node* replace_runtime_values(Node* node, ExtractionContext* context) {
   if (node == nullptr) return nullptr;
-  // These nodes are parts of an expression and have no value.
-  const bool is_fragment = IsA(node, List) || IsA(node, TargetEntry) || IsA(node, CaseWhen) ||
-                           IsA(node, SortGroupClause);
-  if (is_fragment || IsA(node, Const) || !is_runtime_value(node, context->scanned)) {
+  if (is_expression_fragment(node) || IsA(node, Const) ||
+      !is_runtime_value(node, context->scanned)) {
     return expression_tree_mutator(node, replace_runtime_values, context);
   }
   Param* placeholder = makeNode(Param);
@@ -170,7 +168,15 @@ List* format_sort_keys(const ScanDescription& description, const ExpressionPrint
 
 }  // namespace
 
+bool is_expression_fragment(const Node* node) {
+  return IsA(node, List) || IsA(node, TargetEntry) || IsA(node, CaseWhen) ||
+         IsA(node, SortGroupClause) || IsA(node, JsonFormat) || IsA(node, JsonReturning) ||
+         IsA(node, JsonBehavior) || IsA(node, WindowFuncRunCondition);
+}
+
 bool is_runtime_value(Node* expression, const Bitmapset* scanned) {
+  // Planning calls this for each node of an expression, which can take quadratic time.
+  CHECK_FOR_INTERRUPTS();
   DependencyContext context{.scanned = scanned};
   return !depends_on_row(expression, &context) && !contain_volatile_functions(expression) &&
          !expression_returns_set(expression);

@@ -66,6 +66,9 @@ struct ScanDescription {
   List* sort_outputs = NIL;
 };
 
+/// True for a node that is a part of an expression and has no value.
+bool is_expression_fragment(const Node* node);
+
 /// True if `expression` has one value during a scan of the relations `scanned`.
 bool is_runtime_value(Node* expression, const Bitmapset* scanned);
 

@@ -1,6 +1,8 @@
 // The executor plumbing that the custom scan nodes share. Requires PostgreSQL mode.
 #pragma once
 
+#include <algorithm>
+
 #include "gateway/postgres.h"
 
 namespace nyala {
@@ -26,6 +28,17 @@ Node* create_scan_state(CustomScan* /*plan*/) {
 
 /// The recheck callback of ExecScan. A row of a snapshot cannot have changed.
 inline bool accept_rechecked_row(ScanState* /*node*/, TupleTableSlot* /*slot*/) { return true; }
+
+/// Makes the virtual slot `destination` refer to the values of `source`, which may be empty.
+inline TupleTableSlot* copy_row(TupleTableSlot* source, TupleTableSlot* destination) {
+  ExecClearTuple(destination);
+  if (TupIsNull(source)) return destination;
+  slot_getallattrs(source);
+  const int column_count = destination->tts_tupleDescriptor->natts;
+  std::copy_n(source->tts_values, column_count, destination->tts_values);
+  std::copy_n(source->tts_isnull, column_count, destination->tts_isnull);
+  return ExecStoreVirtualTuple(destination);
+}
 
 /// Initializes `plan` and appends it to the node's children. `flags` are the node's own.
 inline PlanState* initialize_child(CustomScanState& node, void* plan, int flags) {

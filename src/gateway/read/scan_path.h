@@ -23,6 +23,8 @@ struct ScanPath {
   ScanDescription description;
   /// The Nyala relation and its joined inputs.
   const Bitmapset* scanned_relations;
+  /// For a row scan: the paths of the joined inputs.
+  List* joined_paths;
   /// For an aggregation: the expressions of the scan tuple, and the conditions checked on it.
   List* scan_expressions;
   List* local_conditions;

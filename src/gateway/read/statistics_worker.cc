@@ -10,6 +10,7 @@
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/error_bridge.h"
+#include "gateway/read/recoverable_call.h"
 #include "gateway/read/table_sample.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
@@ -73,7 +74,8 @@ bool analyze_table(Oid relation_id, double row_count) {
   set_prepared_sample(&*sample);
   const absl::Cleanup forget_sample = [] { set_prepared_sample(nullptr); };
   run_transaction([&] {
-    pg_call([&] {
+    // An error, as of an expression of extended statistics, must not affect the other tables.
+    try_in_subtransaction([&] {
       VacuumParams parameters{.options = VACOPT_ANALYZE | VACOPT_SKIP_LOCKED,
                               .log_min_duration = -1};
       PushActiveSnapshot(GetTransactionSnapshot());

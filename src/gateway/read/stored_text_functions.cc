@@ -83,6 +83,20 @@ Expression ExpressionTranslator::translate_stored_text(const void* expression) {
   return translate_column(*static_cast<const Var*>(expression));
 }
 
+Expression ExpressionTranslator::translate_padded_text(const void* expression) {
+  Expression text = translate_stored_text(expression);
+  while (IsA(expression, RelabelType)) {
+    expression = static_cast<const RelabelType*>(expression)->arg;
+  }
+  const auto* column = static_cast<const Var*>(expression);
+  if (!IsA(expression, Var) || column->vartype != BPCHAROID || column->vartypmod < 0) return text;
+  const int64_t length = column->vartypmod - VARHDRSZ;
+  Expression padded = make_node(kConcatenate, kTextType, std::move(text),
+                                make_constant(kTextType, std::string(length, ' ')));
+  return make_operation(kSubstring, kTextType, make_arguments(std::move(padded)),
+                        {int64_t{0}, length});
+}
+
 Expression ExpressionTranslator::translate_trimmed_text(const void* expression) {
   return make_node(kTrimSpaces, kTextType, translate_stored_text(expression));
 }

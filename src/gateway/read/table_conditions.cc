@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
+#include <utility>
 
+#include "gateway/read/scan_description.h"
 #include "gateway/read/table_paths.h"
 
 extern "C" {
 #include <optimizer/clauses.h>
+#include <optimizer/cost.h>
 }
 
 namespace nyala {
@@ -48,6 +52,20 @@ List* insert_by_rank(List* conditions, RestrictInfo* condition) {
 
 }  // namespace
 
+List* sort_conditions(PlannerInfo* root, List* conditions) {
+  // Only their position shows which conditions are those of a barrier view.
+  if (list_length(conditions) < 2 || may_be_in_barrier_view(root)) return conditions;
+  // This sets the eval_cost of each condition.
+  QualCost total_cost;
+  cost_qual_eval(&total_cost, conditions, root);
+  List* sorted = list_copy(conditions);
+  std::ranges::stable_sort(std::span(sorted->elements, sorted->length), {}, [](ListCell cell) {
+    const auto* condition = static_cast<const RestrictInfo*>(cell.ptr_value);
+    return std::pair(get_rank(condition), condition->eval_cost.per_tuple);
+  });
+  return sorted;
+}
+
 DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
                                     const PushdownScope& scope, List* conditions) {
   // The planner moves leakproof conditions into a barrier view, among the view's own.
@@ -60,7 +78,12 @@ DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
   Index min_local_level = std::numeric_limits<Index>::max();
   foreach_node(RestrictInfo, condition, conditions) {
     divided.has_security_order |= may_be_security_condition(condition);
-    if (scope.can_push_expression(condition->clause)) {
+    // The servers cannot tell whether a row passes a local condition and so reaches the subquery.
+    // An index scan of PostgreSQL also runs the subquery of a key condition first.
+    const bool has_guarded_subquery = divided.local != NIL &&
+                                      contains_subquery_result(condition->clause, root) &&
+                                      !is_key_condition(condition, table);
+    if (!has_guarded_subquery && scope.can_push_expression(condition->clause)) {
       pushable = lappend(pushable, condition);
       continue;
     }

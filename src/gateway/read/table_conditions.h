@@ -26,6 +26,10 @@ struct DividedConditions {
   bool has_local_security_condition = false;
 };
 
+/// Returns the RestrictInfos of one plan node in the order in which PostgreSQL evaluates them.
+List* sort_conditions(PlannerInfo* root, List* conditions);
+
+/// `conditions` are in the order of evaluation.
 DividedConditions divide_conditions(PlannerInfo* root, const RelOptInfo* table,
                                     const PushdownScope& scope, List* conditions);
 

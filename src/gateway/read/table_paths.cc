@@ -18,7 +18,9 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/pathnode.h>
 #include <optimizer/paths.h>
+#include <optimizer/planmain.h>
 #include <optimizer/restrictinfo.h>
+#include <optimizer/tlist.h>
 #include <parser/parse_relation.h>
 #include <parser/parsetree.h>
 }
@@ -144,10 +146,10 @@ void add_row_path(PlannerInfo* root, RelOptInfo* table, List* columns, Relids re
                                 path.param_info != nullptr ? path.param_info->ppi_clauses : NIL)) {
     if (!condition->pseudoconstant) conditions = lappend(conditions, condition);
   }
-  const DividedConditions divided =
-      options.is_pushdown_enabled
-          ? divide_conditions(root, table, make_table_scope(table), conditions)
-          : DividedConditions{.local = conditions};
+  const DividedConditions divided = options.is_pushdown_enabled
+                                        ? divide_conditions(root, table, make_table_scope(table),
+                                                            sort_conditions(root, conditions))
+                                        : DividedConditions{.local = conditions};
   List* const pushed = divided.pushed;
   scan->description.filters = extract_actual_clauses(pushed, false);
   scan->description.has_security_order = divided.has_security_order;
@@ -208,9 +210,20 @@ List* find_lookup_sources(PlannerInfo* root, RelOptInfo* table) {
   return all_sources != nullptr ? list_append_unique(sources, all_sources) : NIL;
 }
 
+/// The scan may be the inner side of a nested loop over the relations of `path`. Planned as an
+/// ordinary child, the input would take its own columns from the parameters of that loop.
+Plan* create_joined_plan(const PlannerInfo* root, Path* path) {
+  PlannerInfo input_root = *root;
+  input_root.processed_tlist = make_tlist_from_pathtarget(path->pathtarget);
+  Plan* plan = create_plan(&input_root, path);
+  // These belong to the top node of the query.
+  plan->initPlan = NIL;
+  return plan;
+}
+
 /// `conditions` are in the order of evaluation, which puts security conditions first.
-Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path, List* target_list,
-                      List* conditions, List* children) {
+Plan* create_row_plan(PlannerInfo* root, RelOptInfo* table, CustomPath* path, List* target_list,
+                      List* conditions, List* /*children*/) {
   const ScanPath& scan = *reinterpret_cast<ScanPath*>(path);
   ScanDescription description = scan.description;
   List* const pushable = description.filters;
@@ -232,7 +245,9 @@ Plan* create_row_plan(PlannerInfo* /*root*/, RelOptInfo* table, CustomPath* path
   plan->scan.plan.targetlist = target_list;
   plan->scan.scanrelid = table->relid;
   plan->flags = path->flags;
-  plan->custom_plans = children;
+  foreach_ptr(Path, input, scan.joined_paths) {
+    plan->custom_plans = lappend(plan->custom_plans, create_joined_plan(root, input));
+  }
   plan->methods = &kRowScanMethods;
   plan->custom_private = pack_description(description, scan.scanned_relations, &runtime_values);
   plan->custom_exprs = lappend(lappend(NIL, runtime_values), all_conditions);

@@ -10,6 +10,10 @@
 #include "gateway/read/row_hash.h"
 #include "gateway/relation_table.h"
 
+extern "C" {
+#include <nodes/miscnodes.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -39,6 +43,13 @@ const TableSample* find_sample(Relation relation) {
   return create_in_context<TableSample>(
       CurrentMemoryContext,
       get_or_throw(read_table_sample(table, get_row_count_estimate(relation))));
+}
+
+/// Returns NULL for an invalid text, which 0.2.0 could store.
+NullableDatum parse_sampled_text(const FormData_pg_attribute& attribute, std::string_view text) {
+  ErrorSaveContext errors{.type = T_ErrorSaveContext};
+  const Datum value = parse_stored_text(attribute, text, reinterpret_cast<Node*>(&errors));
+  return {value, errors.error_occurred};
 }
 
 }  // namespace
@@ -95,10 +106,11 @@ bool fetch_sample_row(TableScanDesc base, ::TransactionId /*oldest_id*/, double*
     if (slot_index >= attribute_count || column.is_null(row)) continue;
     const FormData_pg_attribute& attribute = *TupleDescAttr(slot->tts_tupleDescriptor, slot_index);
     if (attribute.attisdropped || find_column_type(attribute) != column.get_type()) continue;
-    slot->tts_isnull[slot_index] = false;
-    slot->tts_values[slot_index] = is_stored_as_text(attribute.atttypid)
-                                       ? parse_stored_text(attribute, column.get_bytes(row))
-                                       : make_datum(column, row);
+    const NullableDatum value = is_stored_as_text(attribute.atttypid)
+                                    ? parse_sampled_text(attribute, column.get_bytes(row))
+                                    : NullableDatum{make_datum(column, row)};
+    slot->tts_values[slot_index] = value.value;
+    slot->tts_isnull[slot_index] = value.isnull;
   }
   MemoryContextSwitchTo(caller_context);
   *live_row_count += static_cast<double>(scan.sample->sampling_factor);

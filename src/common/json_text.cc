@@ -1,4 +1,4 @@
-#include "client/json_text.h"
+#include "common/json_text.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
