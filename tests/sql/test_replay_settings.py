@@ -1,6 +1,7 @@
 """The replay of a statement does not depend on its session's state or its gateway's machine."""
 
 import pytest
+from cluster_control import wait_until
 from faults.locales import LOCALE_NAME, install_locale
 from sql.statements import execute_statements, try_statement
 
@@ -130,3 +131,25 @@ def test_custom_settings_do_not_change_a_restored_table(create_cluster):
     cluster.start_nodes("gateway-0")
     statement = "INSERT INTO files VALUES (1, 'valid') RETURNING weight > 0.3"
     assert try_statement(cluster.open_connection(), statement) == [(True,)]
+
+
+def test_a_restarted_catalog_worker_replays_like_the_first(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2)
+    session, reader = cluster.open_connection("gateway-0"), cluster.open_connection("gateway-1")
+    session.execute("""
+        CREATE ROLE developer; GRANT CREATE ON SCHEMA public TO developer;
+        ALTER ROLE postgres SET role = developer; ALTER ROLE ALL SET application.name = 'any';
+        ALTER DATABASE nyala SET default_tablespace = pg_global;
+        ALTER DATABASE nyala SET timezone = 'Asia/Tokyo'
+    """)
+    worker = "pid FROM pg_stat_activity WHERE backend_type = 'nyala catalog worker'"
+    (old_pid,) = reader.execute(f"SELECT {worker}").fetchone()
+    try_statement(reader, f"SELECT pg_terminate_backend({old_pid})")
+    wait_until(lambda: try_statement(reader, f"SELECT {old_pid} <> {worker}") == [(True,)])
+    session.execute("""
+        SET ROLE developer;
+        CREATE FUNCTION get_rate() RETURNS int SET plpgsql.check_asserts = off RETURN 2;
+        CREATE TABLE rates (id int PRIMARY KEY)
+    """)
+    assert try_statement(reader, "SELECT get_rate()") == [(2,)]
+    assert try_statement(reader, "TABLE rates") == []

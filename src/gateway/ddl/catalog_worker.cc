@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <span>
 #include <sstream>
 
 #include "gateway/backend_client.h"
@@ -34,6 +35,7 @@ extern "C" {
 #include <storage/ipc.h>
 #include <storage/pmsignal.h>
 #include <tcop/tcopprot.h>
+#include <utils/guc_tables.h>
 }
 
 namespace nyala {
@@ -206,6 +208,19 @@ void leave_cluster(int, Datum) {
   }
 }
 
+/// Makes a restarted worker replay like the first one, which loads PL/pgSQL for the bootstrap, and
+/// starts before any ALTER ROLE or ALTER DATABASE. Requires PostgreSQL mode.
+void reset_worker_state() {
+  int setting_count = 0;
+  config_generic** settings = get_guc_variables(&setting_count);
+  for (config_generic* setting : std::span(settings, setting_count)) {
+    if (setting->source < PGC_S_GLOBAL || setting->source > PGC_S_DATABASE_USER) continue;
+    setting->source = setting->reset_source = PGC_S_DEFAULT;
+    SetConfigOption(setting->name, nullptr, PGC_SUSET, PGC_S_DEFAULT);
+  }
+  load_file("$libdir/plpgsql", false);
+}
+
 void check_gateway_ready(Port* port, int status) {
   if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
   if (!is_gateway_ready()) {
@@ -232,7 +247,8 @@ extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
   BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
-  // Settings of ALTER ROLE and ALTER DATABASE apply to a restarted worker, and must not hinder it.
+  nyala::reset_worker_state();
+  // The gateway's configuration must not hinder the worker.
   for (const auto& [name, value] : {std::pair{"default_transaction_read_only", "off"},
                                     {"default_transaction_isolation", "read committed"},
                                     {"transaction_timeout", "0"},
