@@ -214,10 +214,17 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
   request.set_accepts_data_loss(arguments.accepts_data_loss);
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
   size_t lost_count = 0;
+  size_t waiting_count = 0;
   for (const auto& tablet : response.tablets()) {
     if (tablet.is_dropped()) {
       fmt::println("Tablet {}: removed by DDL, which waits for its lost servers",
                    tablet.tablet_id());
+      continue;
+    }
+    if (!tablet.awaited_address().empty()) {
+      ++waiting_count;
+      fmt::println("Tablet {} of {}: waits for its replica on {}", tablet.tablet_id(),
+                   tablet.table_name(), tablet.awaited_address());
       continue;
     }
     lost_count += tablet.survivor_address().empty();
@@ -245,7 +252,13 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
     });
   });
   RETURN_IF_ERROR(remaining);
-  fmt::println("Recovered {} tablets.", response.tablets_size() - lost_count);
+  fmt::println("Recovered {} tablets.", response.tablets_size() - lost_count - waiting_count);
+  if (waiting_count != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} tablets wait for a server that does not count as lost: start it, or end "
+                      "its maintenance if it cannot return, and repeat the command",
+                      waiting_count);
+  }
   if (lost_count == 0) return {};
   return make_error(ErrorCode::kNotFound,
                     "{} tablets have no replica: decommission the lost servers, drop these tables "

@@ -54,6 +54,15 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
       continue;
     }
     entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+    const auto awaited = std::ranges::find_if(voters, [&](const ServerLoad* voter) {
+      if (!voter->is_live) return !voter->has_failed;
+      const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
+      return replica != nullptr && replica->state == pb::REPLICA_STATE_OPENING;
+    });
+    if (awaited != voters.end()) {
+      entry.set_awaited_address((*awaited)->record->address());
+      continue;
+    }
     const ReplicaView* survivor = find_survivor(view, tablet_view, tablet.membership());
     if (survivor == nullptr) continue;
     entry.set_survivor_address(load.get_server(survivor->server_id).record->address());

@@ -123,6 +123,21 @@ TEST_F(RecoveryTest, the_survivor_refuses_the_lost_servers_while_the_masters_are
   }
 }
 
+TEST_F(RecoveryTest, waits_for_a_voter_that_is_down_for_maintenance) {
+  start_cluster(1, 3);
+  table_ = create_table("events", 1);
+  add_rows();
+  set_server_mode(get_tserver(2), pb::SERVER_MODE_MAINTENANCE);
+  run_for(5s);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  run_for(options_.master.repair_grace_period + 5s);
+  EXPECT_EQ(recover_tablets(true).tablets(0).awaited_address(), get_tserver(2).get_address());
+  check_ok(get_tserver(2).start_server());
+  run_for(options_.master.repair_grace_period + 5s);
+  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), get_tserver(2).get_address());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {
   start_cluster(1, 3);
   create_table("events", 2);
