@@ -129,8 +129,9 @@ class TabletServer final : public Server, public TabletService {
     Result<TabletDescriptor> altered = make_descriptor(table, current.partition);
     if (altered && altered->schema.version <= current.schema.version) return;
     const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
-      return tablet->propose_command(encode_command(AlterCommand{std::move(descriptor)}),
-                                     [](const CommandResult&) {});
+      return tablet->propose_command(
+          encode_command(AlterCommand{std::move(descriptor)}), [](const CommandResult&) {},
+          ProposalClass::kIgnoresBacklog);
     });
     if (!proposed) {
       spdlog::info("tablet {}: schema change deferred: {}", replica.get_tablet_id(),

@@ -73,6 +73,17 @@ TEST_F(FullDiskTest, a_write_that_fits_only_on_the_leader_is_overwritten) {
   expect_scan_and_drop();
 }
 
+TEST_F(FullDiskTest, a_table_stays_readable_after_a_schema_change) {
+  start_with_one_tablet();
+  fill_disks();
+  write_until_refused();
+  pb::TableChange change;
+  change.set_table_name("events");
+  change.set_set_history_window_ms(1000);
+  ASSERT_TRUE(change_table(change));
+  expect_scan_and_drop();
+}
+
 TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   options_.replication.wal_reserve_bytes = 8 << 20;
   start_with_rows(1);
