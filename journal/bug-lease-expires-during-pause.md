@@ -1,0 +1,15 @@
+# A lease expired while nobody could renew it
+
+**Found by.** A lead from reading, reproduced in simulation.
+
+**Symptom.** After a pause of a leader that caused no election, or after minutes of full disks, a held snapshot was refused.
+
+**Cause.** The first entry afterwards expired the lease. Only elections and steps excluded time from its age.
+
+**Fix.** A leader also appends a no-op after it has missed its ticks for two failure timeouts, and after a full disk has refused a lease.
+
+**Test.** `tests/client/cluster_time_test.cc`.
+
+**Related leads.** Seed 73037897 refused a leased snapshot on a later build. It passes on 0.3.0 and now, so its cause is unknown. Cluster
+time went back in a test that deleted the ceiling files of two voters of three. That is a loss of durable state on a majority, and was not
+pursued.
