@@ -95,6 +95,8 @@ void TransactionResolver::poll_commits() {
   if (now < next_commit_poll_time_) return;
   next_commit_poll_time_ = now + kCommitPollInterval;
   std::erase_if(ping_times_, [&](const auto& ping) { return now - ping.second > kStagingTimeout; });
+  // The rest of the WAL is needed to close the tablets whose deletion frees space.
+  if (target_.host.is_disk_full()) return;
   const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);
   for (const auto& [tablet_id, tablet] : target_.registry.get_tablets()) {
     if (tablet->get_summary().unforgotten_count != 0 && tablet->has_applied_earlier_terms()) {

@@ -277,6 +277,22 @@ TEST_F(TransactionTest, commits_no_part_if_a_column_that_it_lacks_makes_a_row_to
   EXPECT_EQ(check_ok(commit_batches(batches)).rejected_row.value().outcome, kRowTooLarge);
 }
 
+TEST_F(TransactionTest, the_cleanup_of_commits_uses_no_space_of_a_full_disk) {
+  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_cluster();
+  for (int64_t key = 0; key < 600; key += 30, get_simulation().run_for(500ms)) {
+    restart_client();
+    check_ok(commit_batches({make_inserts(key, key + 30)}));
+  }
+  increment_rows(0, 30);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(true);
+  get_simulation().run_for(30s);
+  const SimulatedNode& leader = find_leader(0);
+  const double written_bytes = leader.get_metric("nyala_wal_written_bytes_total");
+  get_simulation().run_for(2min);
+  EXPECT_EQ(leader.get_metric("nyala_wal_written_bytes_total"), written_bytes);
+}
+
 TEST_F(TransactionTest, refuses_to_remove_tablets_without_a_catalog_change) {
   start_cluster();
   const auto transaction = client_->create_transaction();
