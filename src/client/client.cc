@@ -188,6 +188,10 @@ std::unique_ptr<WriteSession> Client::create_session(ClientId client_id) {
   return context_->writes.create_session(client_id);
 }
 
+std::unique_ptr<WriteSession> Client::create_fencing_session(std::string_view name) {
+  return context_->writes.create_fencing_session(name);
+}
+
 bool Client::has_write_capacity() const { return context_->writes.has_capacity(); }
 
 OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,

@@ -22,6 +22,7 @@ void ClusterClock::raise_min_timestamp(Timestamp timestamp) {
 }
 
 void ClusterClock::observe_clock(Timestamp server_clock) {
+  if (!server_clock) return;
   const MonotonicTime now = loop_.get_monotonic_time();
   const Duration anchor_age = now - anchor_time_;
   if (!anchor_clock_ || anchor_age > kMaxAnchorAge ||

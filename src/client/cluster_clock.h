@@ -20,6 +20,7 @@ class ClusterClock {
   void raise_min_timestamp(Timestamp timestamp);
   Timestamp get_min_timestamp() const { return min_timestamp_.load(); }
 
+  /// Ignores zero, which a server reports until it has the cluster's time.
   void observe_clock(Timestamp server_clock);
 
   /// Forgets the earlier observations, because a server has refused a timestamp based on them.

@@ -171,6 +171,14 @@ std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) 
   return std::make_unique<Session>(*this, std::move(state));
 }
 
+std::unique_ptr<WriteSession> WritePipeline::create_fencing_session(std::string_view name) {
+  auto state = std::make_shared<SessionState>();
+  state->client_id = {hash_bytes(name) | 1};
+  // No session uses a sequence number per nanosecond, so this is above all earlier ones.
+  state->next_sequence = context_.scheduler.get_loop().get_wall_time() / 1ns;
+  return std::make_unique<Session>(*this, std::move(state));
+}
+
 bool WritePipeline::has_capacity() const {
   return buffered_bytes_ < context_.options.max_buffered_write_bytes;
 }
@@ -477,7 +485,11 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
 
 void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
                                          const Result<SharedBytes>& bytes) {
-  const auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
+  auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
+  if (response && !response->server_clock) {
+    response =
+        make_error(ErrorCode::kNotLeader, "server {} leads no tablet yet", call.server->address);
+  }
   const MonotonicTime now = context_.scheduler.get_time();
   for (PendingWrite* const pointer : call.list.writes) {
     PendingWrite& write = *pointer;
@@ -505,6 +517,11 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       context_.clock.raise_min_timestamp(result.commit_timestamp);
       return finish_write(write);
     case WriteStatus::kAlreadyFinished:
+      if (!write.submission->session->is_restartable) {
+        return abandon_write(write, {ErrorCode::kConflict,
+                                     "a later session of the same name, such as another import of "
+                                     "the same file, has taken over"});
+      }
       record_earlier_delivery(write, result);
       return finish_write(write);
     case WriteStatus::kSequenceReused:

@@ -82,6 +82,7 @@ class WritePipeline {
   explicit WritePipeline(Context& context);
 
   std::unique_ptr<WriteSession> create_session(ClientId client_id);
+  std::unique_ptr<WriteSession> create_fencing_session(std::string_view name);
   Result<OperationId> submit_write(const std::shared_ptr<SessionState>& session,
                                    const TableHandle& table, std::span<const WriteBatch> batches,
                                    const WriteOptions& options, WriteCallback on_result);

@@ -1,6 +1,9 @@
 #include "interchange/sharded_writer.h"
 
+#include <sys/utsname.h>
+
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 
 #include "common/machine_resources.h"
@@ -20,6 +23,15 @@ size_t choose_shard_count(const Table& table) {
                             std::min<size_t>(kMaxShardCount, table.partition_schema.bucket_count));
 }
 
+std::string make_session_name(const std::string& source_path) {
+  utsname system{};
+  uname(&system);
+  std::error_code ignored_error;
+  return fmt::format(
+      "{}:{}", system.nodename,
+      (std::filesystem::current_path(ignored_error) / source_path).lexically_normal().string());
+}
+
 Result<void> check_outcomes(const WriteResult& result) {
   if (result.error) return std::unexpected(*result.error);
   for (const RowOutcome outcome : result.outcomes) {
@@ -31,8 +43,10 @@ Result<void> check_outcomes(const WriteResult& result) {
 
 }  // namespace
 
-ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table)
+ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table,
+                             const std::string& source_path)
     : table_(std::move(table)),
+      session_name_(make_session_name(source_path)),
       is_interrupted_(options.is_interrupted),
       queues_(choose_shard_count(*table_)) {
   ConnectOptions shard_options = options;
@@ -95,7 +109,8 @@ Result<void> ShardedWriter::finish_writes() {
 
 Result<void> ShardedWriter::run_shard(const ConnectOptions& options, Queue& queue) {
   ASSIGN_OR_RETURN(const auto client, BlockingClient::create_client(options));
-  const std::unique_ptr<WriteSession> session = client->create_session();
+  const std::unique_ptr<WriteSession> session =
+      client->get_async_client().create_fencing_session(session_name_);
   const auto record_result = [this](const WriteResult& result) {
     if (Result<void> status = check_outcomes(result); !status)
       record_failure(std::move(status).error());

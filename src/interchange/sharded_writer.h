@@ -18,8 +18,9 @@ class ShardedWriter {
  public:
   using Submission = std::vector<WriteBatch>;
 
-  /// `options.is_interrupted` is polled on the caller's thread only.
-  ShardedWriter(const ConnectOptions& options, TableHandle table);
+  /// `options.is_interrupted` is polled on the caller's thread only. The writer fences the delayed
+  /// writes of this machine's earlier loads of `source_path`.
+  ShardedWriter(const ConnectOptions& options, TableHandle table, const std::string& source_path);
   ~ShardedWriter();
 
   /// Returns one submission per shard. Requires a result of FileConverter::convert_batch.
@@ -42,6 +43,8 @@ class ShardedWriter {
   bool has_failed();
 
   const TableHandle table_;
+  /// The shards can share it, because they share no tablet.
+  const std::string session_name_;
   const std::function<bool()> is_interrupted_;
 
   /// Guards the elements of queues_, and the three fields after it.

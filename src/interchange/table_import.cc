@@ -151,7 +151,7 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
 Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
                            const InputFile& file, const FileConverter& converter,
                            const ProgressObserver& observer) {
-  ShardedWriter writer(options, table);
+  ShardedWriter writer(options, table, file.path);
   uint64_t row_count = 0;
   using Block = std::pair<int64_t, std::vector<ShardedWriter::Submission>>;
   const auto split_rows = [&](const InputBatch& batch) -> Result<Block> {

@@ -201,7 +201,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return read_coordinator_.report_voter_states(tablet_ids);
   }
 
-  Timestamp read_clock() override { return context_->clock->peek_timestamp(); }
+  Timestamp read_clock() override {
+    return context_->clock->is_synchronized() ? context_->clock->peek_timestamp() : Timestamp{};
+  }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
   bool is_slow() const override {
     return context_->transport->is_server_slow(context_->options.server_id);

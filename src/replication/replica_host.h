@@ -325,7 +325,7 @@ class ReplicaHost {
   virtual VoterReport report_voter_states(std::span<const TabletId> tablet_ids) = 0;
 
   /// Returns the hybrid clock without advancing it. It is not confirmed, so it is no latest
-  /// snapshot.
+  /// snapshot. Zero until the server leads or has a peer's time, since its wall clock may be wrong.
   virtual Timestamp read_clock() = 0;
   /// Returns the highest timestamp that was issued or observed. Unlike read_clock, it does not
   /// follow the wall clock of a server that has no peers to bound it.

@@ -26,8 +26,7 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return scenario.has_schema_changes;
       case ErrorCode::kOutcomeUnknown:
         // A fault has outlasted the retry window, or a resend's rows may have been truncated.
-        return scenario.has_fault(FaultKind::kClockJump) ||
-               (has_faults && scenario.time_scale > 1) ||
+        return (has_faults && scenario.time_scale > 1) ||
                (operation == "producer_write" && scenario.has_truncation);
       case ErrorCode::kNotFound:  // No range covers a row.
         return scenario.drops_range && operation.ends_with("write");
