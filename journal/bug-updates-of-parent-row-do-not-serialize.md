@@ -15,6 +15,10 @@ full scan, increment) therefore expects 40001, and its former expectation is tes
 `test_write_random_sessions.py` compares generated pairs of transactions with a plain PostgreSQL server. What it found
 beyond this fix is in [bug-lock-without-change-is-unnoticed.md](bug-lock-without-change-is-unnoticed.md).
 
+The first version failed a lone session with 40001 if the server of the written row had a clock 300 ms ahead: the
+snapshot of another table was older than the row's last commit. The snapshot now covers the updated tables too, which
+can add a round trip (`test_clock_offset_causes_no_conflict_with_an_earlier_commit`).
+
 **Cost:** More 40001 for transactions that write a contended row and then query other rows. Each such row is also a
 checked row.
 

@@ -1,6 +1,9 @@
 """A transaction commits only if PostgreSQL's locks on its written rows would change nothing."""
 
 import pytest
+from cluster_control import wait_until
+from faults.placement import get_server_names
+from faults.preload import restart_with_clock_offset
 from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import try_statement
 from sql.write_comparison import fetch_rows, fetch_value
@@ -180,3 +183,22 @@ def test_keyed_write_ignores_a_row_that_its_snapshot_lacks(sessions, command):
             session, lambda text=statement: session.execute(text), other_session, insertion
         )
         assert fetch_rows(session, "SELECT value FROM t WHERE id = 9") == [(0,)], condition
+
+
+def test_clock_offset_causes_no_conflict_with_an_earlier_commit(create_cluster):
+    cluster = create_cluster(masters=1)
+    with cluster.open_connection() as session:
+        definition = "(id int PRIMARY KEY, version int) WITH (tablets = 1, replication_factor = 1)"
+        session.execute(f"CREATE TABLE t {definition}")
+        (server_name,) = get_server_names(cluster, "t")
+
+        def create_log_on_other_server():
+            session.execute(f"DROP TABLE IF EXISTS log; CREATE TABLE log {definition}")
+            return get_server_names(cluster, "log") != [server_name]
+
+        wait_until(create_log_on_other_server)
+        restart_with_clock_offset(cluster, server_name, 300)
+        session.execute("INSERT INTO t VALUES (1, 0)")
+        for _ in range(200):
+            session.execute(f"{LOCK_ROW}; {READ_LOG}")
+        assert fetch_rows(session, "TABLE t") == [(1, 200)]

@@ -60,7 +60,13 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
       table_(open_table_for_scan(relation)),
       runtime_values_(node.ss.ps, runtime_values) {
   PlanState& state = node.ss.ps;
-  if (table_) register_scan(state.state, table_, state.plan->allParam != nullptr);
+  if (!table_) return;
+  register_scan(state.state, table_, state.plan->allParam != nullptr);
+  if (!are_row_locks_checked() || has_requested_timestamp()) return;
+  // The versions of written rows are compared with this snapshot, so it must cover their commits.
+  for (const TableHandle& table : get_transaction().get_writes().list_updated_tables()) {
+    if (table->id != table_->id) register_scan(state.state, table, /*is_parameterized=*/false);
+  }
 }
 
 double RemoteScan::estimate_row_count() const { return get_row_count_estimate(relation_); }

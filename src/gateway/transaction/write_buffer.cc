@@ -97,6 +97,16 @@ void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions o
   chunk.command_id = command_id;
   chunk.subtransaction_id = origin.subtransaction_id;
   relation_chunks_[relation_id].push_back(chunks_.size() - 1);
+  if (options.has_stored_table && chunk.kind != OperationKind::kInsert) {
+    updated_relation_ids_.insert(relation_id);
+  }
+}
+
+std::vector<TableHandle> WriteBuffer::list_updated_tables() const {
+  std::vector<TableHandle> tables;
+  tables.reserve(updated_relation_ids_.size());
+  for (const Oid id : updated_relation_ids_) tables.push_back(get_stored_table(id));
+  return tables;
 }
 
 WriteChunk& WriteBuffer::append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
@@ -279,6 +289,7 @@ void WriteBuffer::clear_writes() {
   checks_.clear();
   relation_chunks_.clear();
   stored_tables_.clear();
+  updated_relation_ids_.clear();
   last_discarded_by_ = InvalidSubTransactionId;
   row_count_ = size_bytes_ = memory_bytes_ = 0;
   memory_batches_.clear();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
@@ -92,6 +93,9 @@ class WriteBuffer {
     return stored_tables_.at(relation_id);
   }
 
+  /// Returns the stored tables that have had an operation other than an insert.
+  std::vector<TableHandle> list_updated_tables() const;
+
   bool is_empty() const { return chunks_.empty() && checks_.empty(); }
   std::span<const WriteChunk> get_chunks() const { return chunks_; }
   std::span<const WriteChunk> get_checks() const { return checks_; }
@@ -135,6 +139,7 @@ class WriteBuffer {
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
   absl::flat_hash_map<Oid, SpillVector<size_t>> relation_chunks_;
   absl::flat_hash_map<Oid, TableHandle> stored_tables_;
+  absl::flat_hash_set<Oid> updated_relation_ids_;
   /// At least the greatest discarded_by.
   SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
   uint64_t row_count_ = 0;
