@@ -71,10 +71,10 @@ enum class ExpressionKind : uint8_t {
   kCopyIndex,      ///< See ScanPlan::copy_count. It has no arguments.
   // Like kCopyIndex, the following kinds are for scans only.
   kTrimSpaces,  ///< A text without its trailing spaces.
-  /// The member of a printed jsonb object whose quoted name is values[0], or "" if there is none.
+  /// The member of a JSON object whose quoted name is values[0], or "" if there is none.
   kJsonMember,
-  kUnquoteJson,  ///< The characters of a printed jsonb string. Any other value stays as it is.
-  kHashBytes,    ///< A hash of a text, bytea or UUID below 2^31, for sampling. It may change.
+  kUnquoteJson,  ///< The characters of a JSON string, or any other value as jsonb prints it.
+  kHashBytes,    ///< A hash of a value of any type below 2^31, for sampling. It may change.
 };
 
 struct Expression {

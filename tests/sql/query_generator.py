@@ -340,7 +340,7 @@ PERCENTILE_QUERIES = [
     for keys, grouping in [
         ("", ""),
         ("flag, <text>,", "GROUP BY 1, 2"),
-        ("small,", "GROUP BY 1 HAVING count(*) > 2 ORDER BY count(*), 1 LIMIT 5"),
+        ("small,", "GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 LIMIT 5"),
     ]
     for call in [
         *(
@@ -355,6 +355,9 @@ PERCENTILE_QUERIES = [
     for fraction in (0, 0.1, 0.5, 0.937, 1)
     for order in ("", "DESC")
     for condition in ("", "FILTER (WHERE <boolean>)")
+]
+RANKED_PERCENTILE_QUERIES = [
+    query.replace("ORDER BY 1 LIMIT", "ORDER BY count(*), 1 LIMIT") for query in PERCENTILE_QUERIES
 ]
 UNION_QUERIES = [
     f"{definition} SELECT {keys} <aggregate>, <aggregate> FROM ({branches}) s"
@@ -414,7 +417,81 @@ AGGREGATED_JOIN_QUERIES = [
         "<aggregate>",
     ]
 ]
+# PostgreSQL removes a self-join that equates the primary keys.
+OTHER_SAMPLES = "(SELECT id k, medium m, small n, label l FROM samples) o"
+SELF_JOIN_QUERIES = [
+    template.format(source=source.format(other=OTHER_SAMPLES, condition=condition))
+    for condition in (
+        "id = k",
+        "id = k AND medium = m",
+        "id = k AND label = l AND small = n",
+        "id = k AND medium = n",
+        "id = m",
+        "id = k + 1 AND small < n",
+    )
+    for source in (
+        "samples s JOIN {other} ON {condition} WHERE <boolean>",
+        "samples s LEFT JOIN {other} ON {condition} AND <boolean> WHERE n IS DISTINCT FROM 1",
+        "samples s WHERE EXISTS (SELECT FROM {other} WHERE {condition}) AND <boolean>",
+        "samples s WHERE NOT EXISTS (SELECT FROM {other} WHERE {condition}) AND <boolean>",
+    )
+    for template in (
+        "SELECT id FROM {source}",
+        "SELECT flag, <aggregate> FROM {source} GROUP BY 1",
+        "SELECT id FROM {source} ORDER BY medium DESC, id LIMIT 7",
+    )
+]
+THREE_TABLE_QUERIES = [
+    f"SELECT id, k, d.country FROM {OTHER_SAMPLES} {join} depots d ON d.depot_id = n + 5"
+    f" JOIN samples s ON {key} WHERE {restriction} AND <boolean>"
+    f" ORDER BY {order}, k LIMIT 6 OFFSET 1"
+    for join in ("JOIN", "LEFT JOIN")
+    for key in ("s.depot_id = k", "s.depot_id = d.depot_id", "medium = m", "id = m")
+    for restriction in ("k = 7", "k = (SELECT count(*) FROM depots)", "k < 20", "d.depot_id = 3")
+    for order in ("id DESC", "small + <integer>, id", "d.country, id")
+]
+SQL_JSON_QUERIES = [
+    template.format(value=value)
+    for value in (
+        "JSON_OBJECT('a': <integer>, 'b': label RETURNING text)",
+        "JSON_ARRAY(<text>, small RETURNING text)",
+        "JSON_SERIALIZE(JSON_SCALAR(<integer>))",
+        "JSON_VALUE(medium::text, '$' DEFAULT 'none' ON EMPTY)",
+        "JSON_QUERY(JSON_ARRAY(code, <boolean>), '$[1]' RETURNING text)",
+        "JSON_EXISTS(small::text, '$ ? (@ > $x)' PASSING <integer> AS x)::text",
+        "(<text> IS JSON)::text",
+    )
+    for template in (
+        "SELECT id FROM <source> WHERE {value} > '3' AND <boolean>",
+        "SELECT <aggregate> FROM <source> WHERE {value} > '3'",
+        "SELECT max({value}), count(DISTINCT {value}) FROM <source> WHERE <boolean>",
+        "SELECT {value}, <aggregate> FROM <source> GROUP BY 1",
+        "SELECT {value}, id FROM <source> ORDER BY 1, 2 LIMIT 5",
+        "SELECT JSON_ARRAYAGG({value} ORDER BY id) FROM samples s WHERE id < 9",
+    )
+]
+# Each of these makes the execution fall back: a tiny quotient, a NaN, and a product of 54 digits.
+FALLBACK_QUERIES = [
+    f"SELECT {outputs}, <aggregate>, {trigger} FROM <source> WHERE <boolean> GROUP BY {grouping}"
+    for trigger in (
+        "sum(small / 1e9)",
+        "count(*) FILTER (WHERE price + 'NaN' > 0)",
+        "max(wide * wide)",
+    )
+    for outputs, grouping in [
+        ("code, flag, GROUPING(code), GROUPING(flag)", "ROLLUP (flag, code)"),
+        ("small, code, flag", "CUBE (flag, code), small HAVING GROUPING(code) = 0"),
+        ("GROUPING(small, reverse(code), flag)", "GROUPING SETS (flag, (reverse(code), small))"),
+        ("reverse(code), flag", "2, 1 HAVING count(*) > 3"),
+        ("small, count(DISTINCT code)", "1 ORDER BY 1 LIMIT 4 OFFSET 1"),
+    ]
+]
 COMPOSITE_QUERIES = {
+    "self_join": SELF_JOIN_QUERIES,
+    "three_tables": THREE_TABLE_QUERIES,
+    "sql_json": SQL_JSON_QUERIES,
+    "fallback": FALLBACK_QUERIES,
+    "ranked_percentile": RANKED_PERCENTILE_QUERIES,
     "lookup": LOOKUP_QUERIES,
     "limited_join": LIMITED_JOIN_QUERIES,
     "group_limit": GROUP_LIMIT_QUERIES,
@@ -426,6 +503,29 @@ COMPOSITE_QUERIES = {
     "aggregate_subquery": AGGREGATE_SUBQUERY_QUERIES,
     "volatile": VOLATILE_QUERIES,
 }
+# Every plan evaluates these expressions for the same rows, so their errors must agree too.
+FAILING_QUERIES = [
+    template.format(value=value, rows=rows)
+    for value in (
+        "medium / (<integer> % 50)",
+        "price / (<decimal> % 50)",
+        "(medium * <integer>)::smallint",
+        "large * 100000 * <integer>",
+        "(price * <decimal>)::numeric(6,2)",
+        "(measure * <float> * 100)::smallint",
+        "measure * 1e305::float8 * <float>",
+        "<date> + medium * 3000",
+        "coalesce(local_time, <local>) + interval '292280 years'",
+    )
+    for rows in ("", "WHERE id < 3", "WHERE id = 7")
+    for template in (
+        "SELECT count({value}) FROM samples s {rows}",
+        "SELECT flag, max(({value})::text) FROM samples s {rows} GROUP BY 1",
+        "SELECT ({value}) IS NULL, count(*) FROM samples s {rows} GROUP BY 1",
+        "SELECT id FROM samples s {rows} ORDER BY {value}, id LIMIT 2",
+        "SELECT id FROM samples s WHERE ({value}) IS NOT NULL",
+    )
+]
 
 
 class QueryGenerator:

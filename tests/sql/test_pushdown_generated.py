@@ -4,13 +4,29 @@ import os
 from collections import Counter
 
 import pytest
-from sql.query_generator import AGGREGATED_JOIN_QUERIES, COMPOSITE_QUERIES, QueryGenerator
+from sql.query_generator import (
+    AGGREGATED_JOIN_QUERIES,
+    COMPOSITE_QUERIES,
+    FAILING_QUERIES,
+    QueryGenerator,
+)
 from sql.reference_tables import TIME_ZONES
 from sql.test_read_scans import use_new_role
 
 SEED_COUNT = int(os.environ.get("NYALA_QUERY_SEEDS", len(TIME_ZONES)))
 QUERY_COUNT = 100
 REWRITTEN_QUERY_COUNT = 15
+
+
+def assert_error_is_not_lost(tables, query):
+    """Requires a query that fails on heap tables.
+
+    Whether a failing expression is reached depends on the join plan, in PostgreSQL too. So the query
+    may succeed if it also does without pushdown.
+    """
+    if not isinstance(tables.get_outcome(query), str):
+        with tables.use_setting("nyala.enable_pushdown", "off"):
+            assert not isinstance(tables.get_outcome(query), str), query
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -20,8 +36,8 @@ def test_generated_queries_agree_with_heap_tables(sample_tables, seed):
     with sample_tables.use_setting("timezone", TIME_ZONES[seed % len(TIME_ZONES)]):
         for index in range(QUERY_COUNT):
             query = generator.generate_query(index)
-            # Whether a failing expression is reached depends on the plan, in PostgreSQL too.
             if isinstance(sample_tables.get_expected_outcome(query), str):
+                assert_error_is_not_lost(sample_tables, query)
                 continue
             sample_tables.assert_same_outcome(query)
             executions[sample_tables.classify_execution(query)] += 1
@@ -36,10 +52,23 @@ def test_generated_composite_queries_agree_with_heap_tables(sample_tables, kind,
     for _ in range(QUERY_COUNT // 2):
         query = generator.generate_composite_query(COMPOSITE_QUERIES[kind])
         expected = sample_tables.get_expected_outcome(query)
-        if not isinstance(expected, str):
+        if isinstance(expected, str):
+            assert_error_is_not_lost(sample_tables, query)
+        else:
             sample_tables.assert_same_outcome(query, expected)
             compared_count += 1
     assert compared_count > QUERY_COUNT / 4
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_generated_queries_raise_the_errors_of_heap_tables(sample_tables, seed):
+    generator = QueryGenerator(seed)
+    outcomes = [
+        sample_tables.assert_same_outcome(generator.generate_composite_query(FAILING_QUERIES))
+        for _ in range(QUERY_COUNT)
+    ]
+    error_count = sum(isinstance(outcome, str) for outcome in outcomes)
+    assert QUERY_COUNT / 10 < error_count < QUERY_COUNT * 9 / 10
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -228,6 +228,27 @@ def test_date_bin_fails_if_the_origin_is_too_distant(open_session):
     assert actual == expected
 
 
+def test_comparison_keeps_the_errors_of_its_operands(open_session):
+    expected, actual = compare_queries(
+        open_session,
+        [
+            "CREATE TABLE events (id int PRIMARY KEY, day date)",
+            "INSERT INTO events VALUES (2147483647, '5874897-12-31')",
+        ],
+        [
+            f"SELECT count(*) FROM events WHERE {condition}"
+            for condition in (
+                "day::timestamp > '2020-01-01'",
+                "day > timestamp '2020-01-01'",
+                "(id + 1, id) > (NULL, 1)",
+                "id + 1 > (SELECT NULL::int)",
+                "id - 1 > (SELECT NULL::int)",
+            )
+        ],
+    )
+    assert actual == expected == ["22008", [(1,)], "22003", "22003", [(0,)]]
+
+
 @pytest.mark.parametrize("hold", ["", "WITH HOLD"])
 def test_cursor_without_scroll_moves_backward(session, hold):
     execute_statements(session, *TRUCKS, "BEGIN", f"DECLARE page CURSOR {hold} FOR TABLE trucks")

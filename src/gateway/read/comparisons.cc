@@ -112,7 +112,9 @@ Expression compare_expressions(ExpressionKind kind, Expression left, Expression 
   left = remove_lossless_casts(std::move(left));
   right = remove_lossless_casts(std::move(right));
   const Type type = get_comparison_type(left.type, right.type);
-  if (is_null_constant(right)) return make_constant(kBooleanType, {});
+  if (is_null_constant(right)) {
+    return preserve_errors(std::move(left), make_constant(kBooleanType, {}));
+  }
   if (is_constant(right) && needs_rounding(left.type, right.type)) {
     const RoundedValue rounded = round_constant(left.type, right);
     return compare_with_rounded_value(kind, std::move(left), rounded);

@@ -194,6 +194,13 @@ ErrorRisk get_error_risk(const Expression& expression) {
   return risk;
 }
 
+Expression preserve_errors(Expression operand, Expression result) {
+  if (get_error_risk(operand) == ErrorRisk::kNone) return result;
+  const Type type = result.type;
+  return make_node(ExpressionKind::kCase, type, make_null_test(std::move(operand)),
+                   make_constant(type, {}), std::move(result));
+}
+
 bool allocates_text(const Expression& expression) {
   return expression.kind == ExpressionKind::kConcatenate ||
          expression.kind == ExpressionKind::kReplaceCharacters ||

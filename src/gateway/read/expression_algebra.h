@@ -108,6 +108,9 @@ enum class ErrorRisk : uint8_t {
 };
 
 ErrorRisk get_error_risk(const Expression& expression);
+/// Returns an equivalent of `result` that also raises the errors of `operand`. `result` must be
+/// NULL where `operand` is.
+Expression preserve_errors(Expression operand, Expression result);
 /// True if `expression` builds texts, which can exceed the memory of a scan.
 bool allocates_text(const Expression& expression);
 

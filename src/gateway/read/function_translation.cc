@@ -182,8 +182,7 @@ Expression ExpressionTranslator::translate_datetime_function(std::string_view na
   // PostgreSQL fails if the distance from the origin overflows.
   Expression distance =
       make_node(ExpressionKind::kSubtract, kIntervalType, std::move(operand), std::move(origin));
-  return make_node(ExpressionKind::kCase, source, make_null_test(std::move(distance)),
-                   make_constant(source, {}), std::move(bin));
+  return preserve_errors(std::move(distance), std::move(bin));
 }
 
 const TimeZoneRules& ExpressionTranslator::get_zone_argument(const void* expression) const {

@@ -82,7 +82,12 @@ Expression ExpressionTranslator::translate_compared_value(const void* expression
     }
     if (!constant) return translate_trimmed_text(expression);
   }
-  return constant ? translate_compared_constant(*constant) : translate_value(expression);
+  if (constant) return translate_compared_constant(*constant);
+  Expression value = translate_value(expression);
+  if (value.kind != kCast || value.arguments[0].type.kind != TypeKind::kDate) return value;
+  // A comparison drops the cast of a date, but an explicit one must fail if it overflows.
+  const Type type = value.type;
+  return make_node(kCoalesce, type, std::move(value), make_constant(type, {}));
 }
 
 Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid collation,
