@@ -358,6 +358,8 @@ void define_client(nb::module_& module) {
 }  // namespace
 
 NB_MODULE(_native, module) {
+  // The objects of a daemon thread are never freed.
+  nb::set_leak_warnings(false);
   define_client(module);
   const nb::class_<NativeSession> session_class(module, "Session");
   const nb::class_<NativeLease> lease_class(module, "Lease");

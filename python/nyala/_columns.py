@@ -1,6 +1,7 @@
 """Conversion of one column to Arrow, without the silent changes of pyarrow's type inference."""
 
 import datetime
+import decimal
 import math
 import sys
 import uuid
@@ -12,6 +13,8 @@ import pyarrow as pa
 from nyala.errors import Error
 
 type ArrowColumn = pa.Array | pa.ChunkedArray
+
+_PLAIN_TYPES = {bool, int, float, str, decimal.Decimal, datetime.date}
 
 
 def is_instance_of(value: Any, module_name: str, class_name: str) -> bool:
@@ -53,7 +56,7 @@ def _convert_datetime(value: Any) -> Any:
 def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
     types = set(map(type, values)) - {type(None)}
     is_uniform_numpy = len(types) == 1 and is_instance_of(values[0], "numpy", "floating")
-    if not (types <= {bool, int, float, str} or is_uniform_numpy):
+    if not (types <= _PLAIN_TYPES or types == {bytes} or is_uniform_numpy):
         values = [_convert_object(value, column_type) for value in values]
         types = set(map(type, values)) - {type(None)}
     if column_type == pa.string() and types != {str}:

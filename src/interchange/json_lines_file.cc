@@ -59,8 +59,9 @@ class ObjectHandler final : public Json::json_sax_t {
                         quote_excerpt(line));
     }
     if (parse_object(line) || parse_object(substitute_non_finite_numbers(line))) return members_;
-    return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}",
-                      quote_excerpt(error_message_));
+    return make_error(ErrorCode::kInvalidArgument, "expected one JSON object per line: {}{}",
+                      quote_excerpt(error_message_),
+                      line.contains('\r') ? "; lines must end with LF or CRLF, not CR" : "");
   }
 
   bool null() override { return depth_ == 1 || append_token("null"); }

@@ -51,12 +51,15 @@ class Restoration {
     for (const pb::BackupManifest::Table& source : manifest_.tables()) {
       if (!names.empty() && !std::ranges::contains(names, get_name(source))) continue;
       const std::string path = options_.directory + '/' + source.file_name();
-      ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
-      if (digest != source.file_sha256()) {
-        return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
-                          path, source.file_sha256(), digest);
-      }
-      ASSIGN_OR_RETURN(InputFile file, open_parquet_file(path));
+      const auto open_file = [&] -> Result<InputFile> {
+        ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
+        if (digest != source.file_sha256()) {
+          return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
+                            path, source.file_sha256(), digest);
+        }
+        return open_parquet_file(path);
+      };
+      ASSIGN_OR_RETURN(InputFile file, open_with_change_check(path, open_file));
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
       tables_.push_back({source, std::move(file),
                          fmt::format("nyala_restore_{:x}_{}", manifest_.snapshot_timestamp(),
