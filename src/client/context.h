@@ -88,6 +88,7 @@ struct Context {
     const auto pin = options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>();
     master.set_cluster_pin(pin);
     servers.set_cluster_pin(pin);
+    router.set_cluster_pin(pin);
     master.set_address_source(options.find_master_addresses);
   }
   ~Context() { is_closing = true; }

@@ -13,6 +13,9 @@ namespace nyala {
 /// Converts and validates a response of kGetTableMethod. kUnavailable if a tablet is not placed
 /// yet, or a dropped one is not fenced yet.
 Result<TableHandle> convert_table(const pb::GetTableResponse& response);
+/// As convert_table, with Table::cluster_id.
+Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
+                                          ClusterId cluster_id);
 
 /// Runs MasterClient::send_call to its end. After kCancelled, the request may still take effect.
 template <class Request, class Response>

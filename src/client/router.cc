@@ -71,8 +71,23 @@ Error make_deletion_error(const RemoteTablet& tablet) {
                       tablet.id)};
 }
 
+Result<void> Router::check_cluster(const Table& table) {
+  uint64_t pinned_id = *cluster_pin_;
+  if (!table.cluster_id ||
+      (pinned_id == 0 &&
+       cluster_pin_->compare_exchange_strong(pinned_id, table.cluster_id.value)) ||
+      pinned_id == table.cluster_id.value) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "table {} belongs to another cluster than the client: table_cluster_id={} "
+                    "client_cluster_id={}",
+                    table.name, table.cluster_id, ClusterId{pinned_id});
+}
+
 const RoutesHandle& Router::resolve_table(const TableHandle& table) {
-  RemoteTable& remote_table = tables_[table->id];
+  RemoteTable& remote_table =
+      check_cluster(*table) ? tables_[table->id] : foreign_tables_[{table->cluster_id, table->id}];
   // A staged table keeps its version when it is published.
   const auto get_order = [](const Table& candidate) {
     return std::pair(candidate.schema.version, candidate.earliest_snapshot);
@@ -137,7 +152,9 @@ void Router::fetch_table(const pb::GetTableRequest& request, Duration timeout,
   auto on_response = [this, request = request, deadline = scheduler_.get_time() + timeout,
                       on_result = std::move(on_result)](
                          const Result<pb::GetTableResponse>& response) mutable {
-    Result<TableHandle> table = response.and_then(convert_table);
+    Result<TableHandle> table = response.and_then([&](const pb::GetTableResponse& message) {
+      return convert_cluster_table(message, {*cluster_pin_});
+    });
     const Duration remaining = deadline - scheduler_.get_time();
     if (response && !table && table.error().code == ErrorCode::kUnavailable &&
         remaining > 2 * kPlacementWait) {

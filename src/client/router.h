@@ -90,6 +90,10 @@ class Router {
   Router(Scheduler& scheduler, ServerPool& servers, MasterClient& master)
       : scheduler_(scheduler), servers_(servers), master_(master) {}
 
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin) { cluster_pin_ = std::move(pin); }
+  /// Refuses a table of another cluster. Pins a client without a cluster to that of `table`.
+  Result<void> check_cluster(const Table& table);
+
   /// Returns the routes of `table`, or of a newer version that is already known.
   const RoutesHandle& resolve_table(const TableHandle& table);
   /// Asks the master, and adopts its routes.
@@ -126,6 +130,9 @@ class Router {
   Scheduler& scheduler_;
   ServerPool& servers_;
   MasterClient& master_;
+  std::shared_ptr<ClusterPin> cluster_pin_;
+  /// The handles that check_cluster refuses, which must not replace the routes of a table here.
+  std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
   std::map<TableId, RemoteTable> tables_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
   Lifetime lifetime_;

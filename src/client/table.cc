@@ -12,8 +12,8 @@
 namespace nyala {
 namespace {
 
-/// Version 4 added catalog_commit_time.
-constexpr uint64_t kTableFormatVersion = 4;
+/// Version 4 added catalog_commit_time, and version 5 cluster_id.
+constexpr uint64_t kTableFormatVersion = 5;
 constexpr uint64_t kMinTableFormatVersion = 3;
 
 Result<void> validate_partitioning(const Table& table) {
@@ -130,6 +130,7 @@ std::string encode_table(const Table& table) {
   write_tablets(writer, table.tablets);
   write_sql_rules(writer, table.sql_rules);
   writer.write_fixed(table.catalog_commit_time.value);
+  writer.write_fixed(table.cluster_id.value);
   return encoded;
 }
 
@@ -155,6 +156,7 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.tablets = read_tablets(reader);
   table.sql_rules = read_sql_rules(reader);
   if (version >= 4) table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
+  if (version >= 5) table.cluster_id = {reader.read_fixed<uint64_t>()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
@@ -163,6 +165,11 @@ Result<TableHandle> decode_table(std::string_view encoded) {
 }
 
 Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
+  return convert_cluster_table(response, {});
+}
+
+Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
+                                          ClusterId cluster_id) {
   const pb::TableDefinition& definition = response.table();
   if (response.has_unfenced_tablets()) {
     return make_error(ErrorCode::kUnavailable, "table {} is waiting for tablets to be dropped",
@@ -174,7 +181,8 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
               .history_window = std::chrono::milliseconds(definition.history_window_ms()),
               .earliest_snapshot = {definition.earliest_snapshot()},
               .sql_rules = convert_sql_rules(definition.sql_rules()),
-              .catalog_commit_time = {definition.catalog_commit_timestamp()}};
+              .catalog_commit_time = {definition.catalog_commit_timestamp()},
+              .cluster_id = cluster_id};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

@@ -40,6 +40,8 @@ struct Table {
   SqlRules sql_rules;
   /// The last commit timestamp of a transaction with DDL that removed tablets of the table.
   Timestamp catalog_commit_time;
+  /// Zero if unknown. A client of another cluster refuses the handle.
+  ClusterId cluster_id;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

@@ -57,6 +57,8 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
       options_(std::move(options)),
       lease_timer_(context.scheduler),
       timeout_timer_(context.scheduler) {
+  if (const Result<void> checked = context_.router.check_cluster(*table_); !checked)
+    plan = std::unexpected(checked.error());
   if (!plan) {
     error_ = std::move(plan).error();
     return;

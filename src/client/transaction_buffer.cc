@@ -48,6 +48,7 @@ BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes
 
 Result<void> TransactionBuffer::add_writes(const TableHandle& table, const WriteBatch& batch,
                                            OutcomeSet allowed_outcomes) {
+  RETURN_IF_ERROR(context_.router.check_cluster(*table));
   Submission submission(context_.scheduler);
   submission.routes = context_.router.resolve_table(table);
   const Table& newest = *submission.routes->table;
