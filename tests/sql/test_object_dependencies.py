@@ -89,3 +89,22 @@ def test_a_temporary_view_does_not_allow_locking_its_table(session):
     for view, expected in [("direct", "0A000"), ("nested", "0A000"), ("local", "LOCK TABLE")]:
         with session.transaction(force_rollback=True):
             assert try_statement(session, f"LOCK TABLE {view}") == expected
+
+
+def test_the_objects_of_a_dropped_table_block_no_native_drop(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.open_connection().execute("""
+        CREATE TABLE customers (id serial PRIMARY KEY);
+        CREATE TABLE orders (id int PRIMARY KEY REFERENCES customers NOT ENFORCED);
+        CREATE TABLE leads (id int PRIMARY KEY DEFAULT nextval('customers_id_seq'));
+        CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE POLICY known ON notes USING (id IN (TABLE customers))
+    """)
+    cluster.stop_nodes("gateway-0")
+    client = nyala.connect(cluster.directory)
+    for name in ["orders", "leads", "notes"]:
+        with pytest.raises(nyala.Error, match="depends on it"):
+            client.drop_table("customers")
+        client.drop_table(name)
+    client.drop_table("customers")
+    assert client.list_tables() == []

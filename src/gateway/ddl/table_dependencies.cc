@@ -70,8 +70,10 @@ const char* describe_object(const ObjectAddress& object) {
 
 void add_table_dependencies(pb::SqlObjectNames& objects) {
   const DependencyGraph graph;
-  // The oldest dependent object of each table and column.
-  std::map<std::pair<std::string, uint32_t>, ObjectAddress> dependents;
+  // A table's name, and the ID of a column or 0.
+  using TablePart = std::pair<std::string, uint32_t>;
+  // The oldest dependent object for each used part and each part that owns such objects.
+  std::map<std::pair<TablePart, TablePart>, ObjectAddress> dependents;
   for (const FormData_pg_depend& row : graph.get_rows()) {
     if (row.deptype != DEPENDENCY_NORMAL) continue;
     const ObjectAddress target = graph.find_owner({row.refclassid, row.refobjid, row.refobjsubid});
@@ -87,17 +89,26 @@ void add_table_dependencies(pb::SqlObjectNames& objects) {
     }
     const ObjectAddress dependent =
         row.classid == RewriteRelationId ? owner : ObjectAddress{row.classid, row.objid, 0};
+    TablePart owner_part;
+    if (owner.classId == RelationRelationId &&
+        pg_call([&] { return is_nyala_relation(owner.objectId); })) {
+      owner_part = {get_table_name(owner.objectId), get_column_id(owner.objectSubId).value};
+    }
     const auto add_dependent = [&](uint32_t column_id) {
-      ObjectAddress& oldest = dependents[{get_table_name(target.objectId), column_id}];
+      ObjectAddress& oldest =
+          dependents[{{get_table_name(target.objectId), column_id}, owner_part}];
       if (!OidIsValid(oldest.objectId) || dependent.objectId < oldest.objectId) oldest = dependent;
     };
     if (!is_part_of_table) add_dependent(0);
     if (target.objectSubId > 0) add_dependent(get_column_id(target.objectSubId).value);
   }
-  for (const auto& [target, dependent] : dependents) {
+  for (const auto& [parts, dependent] : dependents) {
+    const auto& [target, owner] = parts;
     pb::SqlObjectNames::Dependency& dependency = *objects.add_dependencies();
     dependency.set_table_name(target.first);
     dependency.set_column_id(target.second);
+    dependency.set_owner_table_name(owner.first);
+    dependency.set_owner_column_id(owner.second);
     dependency.set_object_description(pg_call([&] { return describe_object(dependent); }));
   }
 }
