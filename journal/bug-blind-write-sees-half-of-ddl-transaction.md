@@ -15,8 +15,7 @@ The new tablets of a truncation have taken part in nothing. The proposal was to 
 table's definition instead, which every user of those tablets has fetched.
 
 Native writes had the same gap for rules: after `ADD CHECK ... NOT VALID; DELETE`, one could store a violating row before the
-masters had sent the new version. The commit itself now makes the tablet refuse older versions. Writes with
-`nyala.atomic_commit = off` have the contract of native writes, and so can still use a column's old name until the DDL returns.
+masters had sent the new version. The commit itself now makes the tablet refuse older versions.
 
 **Cost:** Writers of a table that a transaction with DDL has written wait until their gateway has applied it, as readers did.
 On the gateway of the DDL, that is until it is in force. If the masters fail just then, they get 40001 after 10 s.

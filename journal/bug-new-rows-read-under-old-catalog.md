@@ -21,7 +21,6 @@ if one is gone or one of the objects was invalidated.
 A tablet reports only its last commit with DDL, which may be after the snapshot. So a gateway keeps the last 256 commit
 timestamps, and a long query is not failed by a later one.
 
-**Cost:** A few small allocations for each statement. A concurrent statement of a role other than a superuser that calls a
-user-defined function, or uses row security, fails with 40001 if the transaction changed any role membership.
+**Cost:** A few small allocations for each statement.
 
 **Test:** `tests/sql/test_lagging_gateway.py`.

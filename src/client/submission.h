@@ -62,6 +62,8 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// Those of the batches. Empty with ClientOptions::ignores_sql_rules.
   std::vector<WriteSpec> checked_specs;
   uint64_t first_sequence = 0;
+  /// See WriteOptions.
+  std::optional<Timestamp> applied_catalog_time;
   /// The greatest number of writes to one tablet.
   uint32_t part_count = 1;
   SharedBytes operations;

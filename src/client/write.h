@@ -22,6 +22,9 @@ struct WriteOptions {
   /// fail with kInvalidArgument.
   std::optional<uint64_t> sequence;
   std::optional<Duration> timeout;
+  /// For a gateway: the last commit with DDL under whose catalog the rows are valid. After a later
+  /// one on their tablet, they are kNotApplied, with kStaleCatalog.
+  std::optional<Timestamp> applied_catalog_time;
 };
 
 /// The vectors have one element per row, for the batches of the submission in order.

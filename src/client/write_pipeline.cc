@@ -128,6 +128,16 @@ bool is_report_only(const PendingWrite& write) {
   return removed != nullptr && get_sequence(write) <= removed->highest_sequence;
 }
 
+/// The tablets that a truncation creates have taken part in no commit, and so refuse nothing.
+bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& routes) {
+  return submission.applied_catalog_time.value_or(kMaxTimestamp) <
+         routes.table->catalog_commit_time;
+}
+
+Error make_truncating_ddl_error() {
+  return {ErrorCode::kStaleCatalog, "a transaction with DDL has replaced tablets of the table"};
+}
+
 TabletWrite make_tablet_write(const PendingWrite& write) {
   const Submission& submission = *write.submission;
   const SessionState& session = *submission.session;
@@ -141,7 +151,8 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
                        .is_binding = session.is_binding,
                        .fingerprint = submission.fingerprint,
                        .legacy_fingerprint = submission.legacy_fingerprint,
-                       .is_report_only = is_report_only(write)},
+                       .is_report_only = is_report_only(write),
+                       .applied_catalog_time = submission.applied_catalog_time},
           .schema_version = choose_schema_version(write),
           // Without an owner: the request is encoded while the call holds the submission.
           .operations = SharedBytes(nullptr, submission.get_operations(write))};
@@ -217,6 +228,7 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   auto submission = std::make_shared<Submission>(context_.scheduler);
   ASSIGN_OR_RETURN(submission->first_sequence, choose_sequence(*session, options));
   submission->routes = context_.router.resolve_table(table);
+  submission->applied_catalog_time = options.applied_catalog_time;
   if (!context_.options.ignores_sql_rules) {
     submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
     RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
@@ -241,6 +253,10 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
                                            (cause ? format_as(*cause) : "no server responded")});
       });
   if (submission->writes.empty()) {
+    finish_submission(*submission);
+  } else if (lacks_truncating_ddl(*submission, *submission->routes)) {
+    std::ranges::fill(submission->result.outcomes, RowOutcome::kNotApplied);
+    submission->result.error = make_truncating_ddl_error();
     finish_submission(*submission);
   } else if (session->is_restartable) {
     start_binding(*submission);
@@ -566,6 +582,9 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   // A write that may have preceded the truncation must not appear again after it.
   if (tablet.successor && !write.is_ambiguous) {
     write.is_first_delivery = write.submission->has_new_binding && !is_report_only(write);
+    if (lacks_truncating_ddl(*write.submission, *tablet.table->routes)) {
+      return abandon_write(write, make_truncating_ddl_error());
+    }
     write.tablet = tablet.successor.get();
     return retry_write(write, 0s);
   }

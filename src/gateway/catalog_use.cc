@@ -1,6 +1,7 @@
 #include "gateway/catalog_use.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -8,7 +9,9 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <catalog/objectaccess.h>
 #include <catalog/pg_namespace_d.h>
+#include <catalog/pg_proc_d.h>
 #include <utils/acl.h>
 #include <utils/inval.h>
 }
@@ -22,6 +25,34 @@ constexpr uint32_t kAllEntries = 0;
 CatalogVersion current_version;
 /// By cache ID and hash value, the invalidation_count after the last invalidation.
 absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> invalidation_counts;
+
+/// Each user-defined function that the session has called or inlined, with the calling role.
+absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
+/// Those of them that can no longer be called. They are forgotten when the transaction ends.
+absl::flat_hash_set<std::pair<Oid, Oid>> revoked_functions;
+needs_fmgr_hook_type previous_function_filter = nullptr;
+object_access_hook_type previous_object_access_hook = nullptr;
+
+/// This and the next two require PostgreSQL mode.
+void record_function(Oid function_id) {
+  if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
+    cpp_call([&] { used_functions.emplace(function_id, GetUserId()); });
+  }
+}
+
+/// The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
+bool needs_function_hook(Oid function_id) {
+  record_function(function_id);
+  return previous_function_filter != nullptr && previous_function_filter(function_id);
+}
+
+void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                          void* argument) {
+  if (access == OAT_FUNCTION_EXECUTE) record_function(object_id);
+  if (previous_object_access_hook != nullptr) {
+    previous_object_access_hook(access, class_id, object_id, column_number, argument);
+  }
+}
 
 void record_invalidation(Datum, int cache_id, uint32 hash_value) {
   // A role can inherit any membership.
@@ -49,6 +80,22 @@ bool is_role_invalidated(const CatalogVersion& version, Oid role_id) {
           !pg_call([&] { return superuser_arg(role_id); }));
 }
 
+bool has_changed_function(const CatalogVersion& version) {
+  for (const auto& [function_id, role_id] : used_functions) {
+    if (is_object_invalidated(version, PROCOID, function_id)) return true;
+    bool is_missing = false;
+    if (is_role_invalidated(version, role_id) && pg_call([&] {
+                                                   return object_aclcheck_ext(
+                                                       ProcedureRelationId, function_id, role_id,
+                                                       ACL_EXECUTE, &is_missing);
+                                                 }) != ACLCHECK_OK) {
+      revoked_functions.emplace(function_id, role_id);
+      if (!is_missing) return true;
+    }
+  }
+  return false;
+}
+
 /// Requires PostgreSQL mode.
 bool has_row_security(Oid relation_id) {
   const HeapTuple tuple = SearchSysCache1(RELOID, ObjectIdGetDatum(relation_id));
@@ -60,7 +107,9 @@ bool has_row_security(Oid relation_id) {
 
 }  // namespace
 
-void register_invalidation_callbacks() {
+void install_catalog_use_hooks() {
+  previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
+  previous_object_access_hook = std::exchange(object_access_hook, handle_object_access);
   for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
     CacheRegisterSyscacheCallback(cache_id, record_invalidation, 0);
   }
@@ -75,7 +124,10 @@ CatalogVersion refresh_catalog_version() {
   return current_version;
 }
 
-void clear_invalidations() { invalidation_counts.clear(); }
+void clear_invalidations() {
+  invalidation_counts.clear();
+  for (const auto& function : std::exchange(revoked_functions, {})) used_functions.erase(function);
+}
 
 CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions)
     : version_(version), permissions_(permissions) {
@@ -85,15 +137,14 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
   }
 }
 
-bool CatalogUse::revalidate_objects() {
+bool CatalogUse::revalidate_objects(bool checks_only_plan) {
   const CatalogVersion version = refresh_catalog_version();
   if (version.invalidation_count != version_.invalidation_count) {
     const auto has_changed = [&](const auto& object) {
       return is_invalidated(version_, object.first, object.second);
     };
-    // The role may have lost the privilege for one of the objects.
     if (std::ranges::any_of(objects_, has_changed) ||
-        (!objects_.empty() && is_role_invalidated(version_, user_id_))) {
+        (!checks_only_plan && has_changed_function(version_))) {
       return false;
     }
   }

@@ -20,7 +20,7 @@ struct CatalogVersion {
 };
 
 /// Requires PostgreSQL mode.
-void register_invalidation_callbacks();
+void install_catalog_use_hooks();
 /// Raises no error.
 CatalogVersion get_catalog_version();
 /// Brings the view up to date with the local catalog first.
@@ -36,7 +36,9 @@ class CatalogUse {
 
   Timestamp get_commit_time() const { return version_.commit_time; }
   /// Adopts the current catalog and returns true, unless the statement would differ under it.
-  bool revalidate_objects();
+  /// A plan does not list the functions that it calls indirectly, or whose results it contains. So
+  /// every function that the session has used counts, unless `checks_only_plan`.
+  bool revalidate_objects(bool checks_only_plan = false);
   /// True if both are equal apart from their versions.
   bool has_same_objects(const CatalogUse& other) const;
   /// Makes the object valid for as long as `context`.

@@ -145,9 +145,11 @@ PlannedStmt* plan_query(Query* query, const char* query_string, int options,
 void start_executor(QueryDesc* query, int flags) {
   const PlannedStmt* planned = query->plannedstmt;
   // A cached plan is valid for the invalidations that the backend has processed so far.
+  const bool is_cached = !planning_version;
   CatalogVersion version = std::exchange(planning_version, {}).value_or(get_catalog_version());
   cpp_call([&] {
-    if (CatalogUse(version, planned, NIL).revalidate_objects()) version = get_catalog_version();
+    if (CatalogUse(version, planned, NIL).revalidate_objects(is_cached))
+      version = get_catalog_version();
     if (is_write(planned) && planned->invalItems != NIL) record_write({version, planned, NIL});
   });
   next_start_hook(query, flags);
@@ -213,7 +215,7 @@ void install_visible_ddl_hooks() {
   if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
   previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
   RegisterXactCallback(handle_transaction_event, nullptr);
-  register_invalidation_callbacks();
+  install_catalog_use_hooks();
 }
 
 void wait_for_visible_ddl() { wait_until_applied(get_observed_commit_time()); }

@@ -94,6 +94,7 @@ constexpr uint8_t kFingerprintFlag = 2;
 constexpr uint8_t kBindingFlag = 4;
 constexpr uint8_t kLegacyFingerprintFlag = 8;
 constexpr uint8_t kReportOnlyFlag = 16;
+constexpr uint8_t kCatalogTimeFlag = 32;
 
 void write_identity(ByteWriter& writer, const WriteIdentity& identity) {
   writer.write_fixed(identity.client_id.value);
@@ -102,9 +103,11 @@ void write_identity(ByteWriter& writer, const WriteIdentity& identity) {
       identity.is_restartable * kRestartableFlag | (identity.fingerprint != 0) * kFingerprintFlag |
       identity.is_binding * kBindingFlag |
       (identity.legacy_fingerprint != 0) * kLegacyFingerprintFlag |
-      identity.is_report_only * kReportOnlyFlag));
+      identity.is_report_only * kReportOnlyFlag |
+      identity.applied_catalog_time.has_value() * kCatalogTimeFlag));
   if (identity.fingerprint != 0) writer.write_fixed(identity.fingerprint);
   if (identity.legacy_fingerprint != 0) writer.write_fixed(identity.legacy_fingerprint);
+  if (identity.applied_catalog_time) writer.write_fixed(identity.applied_catalog_time->value);
   writer.write_varint(identity.sequence);
   writer.write_varint(identity.sequence - identity.lowest_unfinished_sequence);
   writer.write_varint(
@@ -123,6 +126,9 @@ WriteIdentity read_identity(ByteReader& reader) {
     identity.legacy_fingerprint = reader.read_fixed<uint64_t>();
   }
   identity.is_report_only = (flags & kReportOnlyFlag) != 0;
+  if ((flags & kCatalogTimeFlag) != 0) {
+    identity.applied_catalog_time = Timestamp{reader.read_fixed<uint64_t>()};
+  }
   identity.sequence = reader.read_varint();
   const uint64_t unfinished_distance = reader.read_varint();
   const uint64_t predecessor_distance = reader.read_varint();

@@ -84,6 +84,8 @@ struct WriteIdentity {
   uint64_t legacy_fingerprint = 0;
   /// A tablet that this one replaces may have applied the sequence, so this one must not.
   bool is_report_only = false;
+  /// See WriteOptions.
+  std::optional<Timestamp> applied_catalog_time;
 
   friend bool operator==(const WriteIdentity&, const WriteIdentity&) = default;
 };

@@ -264,6 +264,11 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
     result = std::unexpected(make_closed_error());
     return true;
   }
+  if (auto error =
+          find_stale_catalog_error(command.identity.applied_catalog_time, catalog_commit_time_)) {
+    result = std::unexpected(*std::move(error));
+    return true;
+  }
   if (command.schema_version < descriptor_->min_logged_version) {
     result = std::unexpected(make_outdated_rules_error(command.schema_version));
     return true;

@@ -31,18 +31,23 @@ Error make_lost_chunk_error(uint32_t expected_count, uint32_t actual_count) {
 /// Returns false, and fills `reply`, if the gateway of `work` lacks DDL whose rows the tablet has.
 bool verify_catalog_time(const ExecutionContext& context, const Work& work,
                          TransactionReply& reply) {
-  if (work.applied_catalog_time.value_or(kMaxTimestamp) >= context.catalog_commit_time) return true;
-  reply.timestamp = context.catalog_commit_time;
-  reply.error = Error{ErrorCode::kStaleCatalog,
-                      fmt::format("a transaction with DDL has written the table: "
-                                  "catalog_commit_time={} applied_catalog_time={}",
-                                  context.catalog_commit_time, *work.applied_catalog_time)};
-  return false;
+  reply.error = find_stale_catalog_error(work.applied_catalog_time, context.catalog_commit_time);
+  if (reply.error) reply.timestamp = context.catalog_commit_time;
+  return !reply.error;
 }
 
 }  // namespace
 
 Error make_closed_error() { return {ErrorCode::kNotFound, "the tablet is being deleted"}; }
+
+std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_catalog_time,
+                                              Timestamp catalog_commit_time) {
+  if (!applied_catalog_time || *applied_catalog_time >= catalog_commit_time) return std::nullopt;
+  return Error{ErrorCode::kStaleCatalog,
+               fmt::format("a transaction with DDL has written the table: "
+                           "catalog_commit_time={} applied_catalog_time={}",
+                           catalog_commit_time, *applied_catalog_time)};
+}
 
 struct TransactionTable::Step {
   const ExecutionContext& context;

@@ -106,5 +106,8 @@ class TransactionTable {
 
 /// The error of work that a closed tablet refuses. It makes clients reload their routes.
 Error make_closed_error();
+/// Returns the refusal of a gateway that lacks DDL whose rows the tablet has, or nothing.
+std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_catalog_time,
+                                              Timestamp catalog_commit_time);
 
 }  // namespace nyala

@@ -1,5 +1,6 @@
 """A transaction with DDL loses no concurrent write, and brings back no removed row."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
 
@@ -21,6 +22,12 @@ REBUILDS = {
         CREATE TABLE next (id bigint PRIMARY KEY, value bigint); INSERT INTO next SELECT * FROM t;
         DROP TABLE t; ALTER TABLE next RENAME TO t
     """,
+    "copy and rename": """
+        INSERT INTO archive SELECT * FROM t; ALTER TABLE t RENAME TO previous; ALTER TABLE archive RENAME TO t
+    """,
+    "temporary copy": "CREATE TEMP TABLE saved AS TABLE t; TRUNCATE t; INSERT INTO t TABLE saved",
+    "client copy": "SELECT * FROM t; TRUNCATE t; INSERT INTO t VALUES (1, 10)",
+    "conversion": "UPDATE t SET value = value * 100; ALTER TABLE t RENAME value TO cents",
     "truncate": "INSERT INTO archive SELECT * FROM t; TRUNCATE t",
     "drop a range": "INSERT INTO archive SELECT * FROM t WHERE id < 100; SELECT nyala.drop_range_partition('t', 0, 100)",
     "export and drop": "ALTER TABLE t RENAME TO previous; SELECT * FROM previous; DROP TABLE previous",
@@ -62,8 +69,9 @@ def test_rebuild_fails_after_a_concurrent_write(gateway_pair, owner, rebuild):
 @pytest.mark.parametrize(
     "statements",
     [
-        "SELECT * FROM t; ALTER TABLE t ADD note text",
-        "SELECT * FROM t; TRUNCATE t; INSERT INTO t VALUES (5, 5)",
+        "SELECT * FROM t; ALTER TABLE t ADD note text; INSERT INTO archive VALUES (5, 5)",
+        "SELECT * FROM t; TRUNCATE t",
+        "TRUNCATE t; INSERT INTO t VALUES (5, 5)",
         "GRANT SELECT ON t TO PUBLIC; INSERT INTO archive SELECT * FROM t",
         REBUILDS["drop a range"],
     ],
@@ -111,6 +119,39 @@ def test_native_write_after_the_commit_meets_the_new_constraint(gateway_pair, ow
     is_committed.set()
     inserts.result()
     assert (outcome, try_statement(owner, "TABLE t")) == ("COMMIT", [])
+
+
+def test_reload_ignores_a_write_between_a_query_and_its_lock(gateway_pair, owner):
+    owner.execute("BEGIN; SELECT * FROM t")
+    gateway_pair.open_session(1).execute("INSERT INTO t VALUES (2, 20)")
+    owner.execute("TRUNCATE t; INSERT INTO t VALUES (5, 5)")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize(
+    "removal", ["TRUNCATE t", "SELECT nyala.drop_range_partition('t', 0, 100)"]
+)
+def test_swap_does_not_bring_back_removed_rows(gateway_pair, owner, removal):
+    owner.execute("BEGIN; INSERT INTO archive SELECT * FROM t")
+    gateway_pair.open_session(1).execute(removal)
+    owner.execute("DROP TABLE t; ALTER TABLE archive RENAME TO t")
+    assert try_statement(owner, "COMMIT") == "40001"
+    assert try_statement(owner, "TABLE t") == []
+
+
+def test_single_statement_with_two_phases_is_retried(gateway_pair):
+    owner, other = gateway_pair.owner, gateway_pair.open_session(1)
+    owner.execute("CREATE TABLE t (id serial PRIMARY KEY) WITH (tablets = 1)")
+    with ThreadPoolExecutor() as executor:
+        for index in range(20):
+            statements = [
+                "TRUNCATE t RESTART IDENTITY",
+                f"COMMENT ON SCHEMA {gateway_pair.name} IS '{index}'",
+            ]
+            assert list(executor.map(try_statement, [owner, other], statements)) == [
+                "TRUNCATE TABLE",
+                "COMMENT",
+            ]
 
 
 def test_truncations_of_different_tables_do_not_conflict(gateway_pair, owner):

@@ -23,8 +23,10 @@ def read_copy_output(session, statement):
 
 
 @pytest.mark.parametrize("keys", ["1", "1, 2, 3, 4, 5, 6, 7, 8"])
-def test_blind_write_does_not_pair_old_names_with_new_rows(gateway_pair, keys):
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_blind_write_does_not_pair_old_names_with_new_rows(gateway_pair, keys, atomic_commit):
     owner, writer = gateway_pair.owner, gateway_pair.open_session(1)
+    writer.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     execute_statements(
         owner, "CREATE TABLE t (id int PRIMARY KEY, dollars int)", "INSERT INTO t VALUES (1, 1)"
     )
@@ -43,8 +45,12 @@ def test_blind_write_does_not_pair_old_names_with_new_rows(gateway_pair, keys):
 
 
 @pytest.mark.parametrize("removal", ["DELETE FROM t", "TRUNCATE t"])
-def test_revoked_role_cannot_write_after_the_rows_of_the_revocation(gateway_pair, removal):
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_revoked_role_cannot_write_after_the_rows_of_the_revocation(
+    gateway_pair, removal, atomic_commit
+):
     owner, writer = gateway_pair.owner, gateway_pair.open_role_session(1)
+    writer.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     owner.execute(f"""
         CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT ALL ON t TO {gateway_pair.name}
     """)
@@ -109,6 +115,55 @@ def test_replaced_function_is_not_paired_with_reloaded_rows(gateway_pair):
     assert query.result() in ("40001", [(2, 2)])
 
 
+INNER = "CREATE OR REPLACE FUNCTION get_inner() RETURNS int IMMUTABLE RETURN {0}"
+OUTER = """
+    CREATE FUNCTION get_outer() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN get_inner(); END'
+"""
+READER = """
+    REVOKE ALL ON t FROM {role};
+    CREATE PROCEDURE read_value(OUT result int) SECURITY DEFINER LANGUAGE plpgsql
+        AS 'BEGIN SELECT value INTO result FROM t; END';
+    REVOKE ALL ON PROCEDURE read_value FROM PUBLIC;
+    CREATE ROLE {role}_callers ROLE {role}; GRANT ALL ON PROCEDURE read_value TO {role}_callers
+"""
+WRITER = "CREATE OR REPLACE PROCEDURE add_row() LANGUAGE sql AS 'INSERT INTO t VALUES ({0}, 0)'"
+# The setup, the DDL, the statement, and its outcome after the DDL.
+INDIRECT_CALLS = {
+    "constant": ("", INNER.format(2), "SELECT value, get_inner() FROM t", [(2, 2)]),
+    "nested": (OUTER, INNER.format(2), "SELECT value FROM t WHERE value = get_outer()", [(2,)]),
+    "check": (
+        "ALTER TABLE t ADD CHECK (id = 1 OR value = get_inner()) NOT VALID",
+        INNER.format(2),
+        "INSERT INTO t VALUES (2, 1)",
+        "23514",
+    ),
+    "procedure": (WRITER.format(2), WRITER.format(1), "CALL add_row()", "23505"),
+    "privilege": (
+        READER,
+        "REVOKE ALL ON PROCEDURE read_value FROM {role}_callers",
+        "CALL read_value(NULL)",
+        "42501",
+    ),
+    "membership": (READER, "REVOKE {role}_callers FROM {role}", "CALL read_value(NULL)", "42501"),
+}
+
+
+@pytest.mark.parametrize("name", INDIRECT_CALLS)
+def test_function_outside_the_plan_is_not_paired_with_new_rows(gateway_pair, name):
+    setup, ddl, statement, expected = INDIRECT_CALLS[name]
+    owner, role = gateway_pair.owner, gateway_pair.name
+    owner.execute(f"""
+        CREATE TABLE t (id int PRIMARY KEY, value int) WITH (tablets = 1); GRANT ALL ON t TO {role};
+        INSERT INTO t VALUES (1, 1); {INNER.format(1)}; {setup.format(role=role)}
+    """)
+    session = gateway_pair.open_role_session(1)
+    with gateway_pair.pause_replay():
+        gateway_pair.start_call(owner.execute, f"UPDATE t SET value = 2; {ddl.format(role=role)}")
+        wait_until(lambda: gateway_pair.read_column("t", 1) == [2])
+        outcome = gateway_pair.start_statement(session, statement)
+    assert outcome.result() in ("40001", expected)
+
+
 def test_ddl_with_writes_fails_no_transaction_that_it_does_not_affect(gateway_pair):
     owner, role = gateway_pair.owner, gateway_pair.name
     owner.execute(
@@ -126,6 +181,26 @@ def test_ddl_with_writes_fails_no_transaction_that_it_does_not_affect(gateway_pa
         assert try_statement(session, "SELECT max(id) FROM t") == [(10,)]
         assert try_statement(session, "COMMIT") == "COMMIT"
     assert gateway_pair.read_column("t", 0) == [0, 1, 10]
+
+
+def test_commit_per_row_repeats_only_the_refused_rows(gateway_pair):
+    owner, writer = gateway_pair.owner, gateway_pair.open_session(0)
+    owner.execute("""
+        CREATE TABLE t (id int PRIMARY KEY, value int); INSERT INTO t SELECT generate_series(1, 100), 0
+    """)
+    writer.execute("SET nyala.atomic_commit = off")
+    # The gateway of the DDL applies it only after the other one has.
+    with gateway_pair.pause_replay():
+        gateway_pair.start_call(
+            owner.execute, "CREATE VIEW report AS SELECT; INSERT INTO t VALUES (0, 1)"
+        )
+        wait_until(lambda: 0 in gateway_pair.read_column("t", 0))
+        write = gateway_pair.start_statement(
+            writer,
+            "INSERT INTO t SELECT generate_series(1, 100), 0 ON CONFLICT (id) DO UPDATE SET value = t.value + 1",
+        )
+    assert write.result() == "INSERT 0 100"
+    assert gateway_pair.read_column("t", 1) == [1] * 101
 
 
 def test_grant_is_not_visible_before_its_truncation(gateway_pair):

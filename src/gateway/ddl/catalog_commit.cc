@@ -66,14 +66,22 @@ bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
 }
 
 /// Returns the tables that the transaction has locked and used, and whose tablets it keeps.
-std::vector<Oid> list_locked_relations() {
+std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request) {
   std::set<Oid> used_ids(std::from_range, list_locked_reads());
   for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
     used_ids.insert(chunk.relation_id);
   }
-  const auto is_locked = [](Oid id) {
-    return is_locked_against_writes(id) && get_table_id(id) &&
-           !get_pending_definition(id).is_truncated;
+  const auto is_locked = [&](Oid relation_id) {
+    const TableId table_id = get_table_id(relation_id);
+    const PendingDefinition pending = get_pending_definition(relation_id);
+    const auto changes_definition = [&](const pb::TableChange& change) {
+      return change.table_id() == table_id.value && !change.has_add_range() &&
+             !change.has_drop_range();
+    };
+    // The lock of a range drop does not concern the writers of other ranges.
+    return table_id && is_locked_against_writes(relation_id) && !pending.is_truncated &&
+           (!pending.has_dropped_range ||
+            std::ranges::any_of(request.changes(), changes_definition));
   };
   return {std::from_range, used_ids | std::views::filter(is_locked)};
 }
@@ -111,7 +119,7 @@ CatalogCommit::~CatalogCommit() {
 }
 
 DdlCommit CatalogCommit::prepare_commit() {
-  const std::vector<Oid> locked_relation_ids = list_locked_relations();
+  const std::vector<Oid> locked_relation_ids = list_locked_relations(state_->request);
   if (locked_relation_ids.empty() && !needs_votes()) {
     // These leave the local catalog as it is, so it need not be the latest.
     state_->request.set_ignores_unrelated_entries(changes_only_tablets(state_->request));
@@ -133,6 +141,14 @@ DdlCommit CatalogCommit::prepare_commit() {
     }
   }
   add_removed_tablets(commit);
+  for (const auto& [table, unchanged_since] : commit.locked_tables) {
+    if (unchanged_since >= table->earliest_snapshot) continue;
+    throw_error(explain_refusal(
+        {ErrorCode::kConflict,
+         fmt::format(
+             "table \"{}\" was truncated or lost a range after this transaction had read it",
+             table->name)}));
+  }
   return commit;
 }
 

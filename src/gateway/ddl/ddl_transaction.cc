@@ -10,6 +10,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
+#include "gateway/transaction/table_reads.h"
 #include "gateway/visible_ddl.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -183,6 +184,10 @@ void record_statement(LoggedStatement statement) {
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
+  if (!change.has_add_range()) {
+    record_table_lock(relation_id, removes_tablets(change) || change.has_drop_table() ||
+                                       change.has_rename_table());
+  }
   pending_changes.append_element({relation_id, std::move(change)});
 }
 

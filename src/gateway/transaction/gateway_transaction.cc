@@ -67,23 +67,24 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
     return commit_per_row(writes_);
   }
-  DdlCommit ddl;
-  try {
-    if (has_ddl) ddl = ddl_.prepare_commit();
-  } catch (const SqlError& error) {
-    has_conflict_ = is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE;
-    if (has_conflict_) return std::nullopt;
-    throw;
+  if (has_ddl) {
+    std::optional<uint64_t> applied_count;
+    try {
+      DdlCommit ddl = ddl_.prepare_commit();
+      applied_count =
+          ddl.decide_in_catalog ? commit_atomically(writes_, std::move(ddl), std::nullopt) : 0;
+    } catch (const SqlError& error) {
+      if (!is_retriable_ || error.sqlstate != ERRCODE_T_R_SERIALIZATION_FAILURE) throw;
+    }
+    has_conflict_ = is_retriable_ && !applied_count;
+    return applied_count;
   }
-  if (!ddl.decide_in_catalog && writes_.is_empty()) return 0;
-  const bool can_retry = is_retriable_ && !has_ddl;
   std::optional<Duration> attempt_duration;
-  if (can_retry)
+  if (is_retriable_)
     attempt_duration = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
                                                             attempt_start_time_);
-  const std::optional<uint64_t> applied_count =
-      commit_atomically(writes_, std::move(ddl), attempt_duration);
-  has_conflict_ = has_reserved_keys_ = can_retry && !applied_count;
+  const std::optional<uint64_t> applied_count = commit_atomically(writes_, {}, attempt_duration);
+  has_conflict_ = has_reserved_keys_ = is_retriable_ && !applied_count;
   return applied_count;
 }
 

@@ -63,7 +63,7 @@ class GatewayTransaction {
   void end_attempts();
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_sole_write() const { return sole_write_; }
-  /// True if the attempt's commit has failed because of a conflict, and had no DDL.
+  /// True if the attempt's commit has failed because of a conflict.
   bool has_conflict() const { return has_conflict_; }
   /// True from the cluster's commit until the end of the local transaction.
   bool is_committed() const { return guard_.is_active(); }

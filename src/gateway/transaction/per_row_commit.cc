@@ -1,10 +1,12 @@
 #include "gateway/transaction/per_row_commit.h"
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog_check.h"
 #include "gateway/relation_table.h"
+#include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
@@ -34,7 +36,9 @@ class RowSender {
   uint64_t send_rows() {
     std::optional<SqlError> failure;
     try {
-      submit_chunks();
+      std::vector<ChunkRows> parts;
+      for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
+      while (!parts.empty()) parts = send_parts(std::move(parts));
     } catch (const SqlError& error) {
       failure = error;
     }
@@ -52,31 +56,74 @@ class RowSender {
     RowOutcome outcome{};
   };
 
-  void submit_chunks() {
-    std::vector<const WriteChunk*> chunks;
+  struct ChunkRows {
+    size_t get_row_count() const { return rows.empty() ? chunk->row_count : rows.size(); }
+    uint32_t get_row(uint32_t index) const { return rows.empty() ? index : rows[index]; }
+
+    const WriteChunk* chunk = nullptr;
+    /// Empty for all rows.
+    std::vector<uint32_t> rows;
+  };
+
+  /// Returns the rows to send again after concurrent DDL. A tablet that has refused a row refuses
+  /// all later ones of the call, so their order is kept.
+  std::vector<ChunkRows> send_parts(std::vector<ChunkRows> parts) {
+    catalog_time_ = check_write_catalog();
+    submit_parts(std::move(parts));
+    wait_for_results();
+    if (failed_row_ || error_ || refused_parts_.empty()) return {};
+    if (!has_later_catalog_commit(catalog_time_)) observe_catalog_commits();
+    if (!has_later_catalog_commit(catalog_time_)) {
+      throw_error({ErrorCode::kStaleCatalog, "this gateway has missed DDL"});
+    }
+    std::ranges::sort(refused_parts_, {},
+                      [](const ChunkRows& part) { return part.chunk->first_operation; });
+    return std::exchange(refused_parts_, {});
+  }
+
+  /// Only the response to a read has the timestamp of the commit that caused a refusal.
+  void observe_catalog_commits() const {
+    std::set<Oid> relation_ids;
+    for (const ChunkRows& part : refused_parts_) relation_ids.insert(part.chunk->relation_id);
+    for (const Oid relation_id : relation_ids) {
+      get_or_throw(get_backend_client().collect_rows(open_table(relation_id), {.limit = 1}));
+    }
+  }
+
+  static TableHandle open_table(Oid relation_id) {
+    return open_table_for_scan(OpenRelation(relation_id, NoLock).get_relation());
+  }
+
+  void submit_parts(std::vector<ChunkRows> all_parts) {
+    std::vector<ChunkRows> parts;
     size_t size_bytes = 0;
-    for (const WriteChunk& chunk : buffer_.get_chunks()) {
-      if (!chunks.empty() && (chunk.relation_id != chunks.front()->relation_id ||
-                              size_bytes + chunk.size_bytes > kMaxSubmissionBytes)) {
-        submit_batches(std::exchange(chunks, {}));
+    for (ChunkRows& part : all_parts) {
+      const WriteChunk& chunk = *part.chunk;
+      if (!parts.empty() && (chunk.relation_id != parts.front().chunk->relation_id ||
+                             size_bytes + chunk.size_bytes > kMaxSubmissionBytes)) {
+        submit_batches(std::exchange(parts, {}));
         size_bytes = 0;
       }
       if (failed_row_ || error_) return;
-      chunks.push_back(&chunk);
+      parts.push_back(std::move(part));
       size_bytes += chunk.size_bytes;
     }
-    submit_batches(std::move(chunks));
+    submit_batches(std::move(parts));
   }
 
-  void submit_batches(std::vector<const WriteChunk*> chunks) {
-    const Oid relation_id = chunks.front()->relation_id;
-    const TableHandle table = open_table_for_scan(OpenRelation(relation_id, NoLock).get_relation());
+  void submit_batches(std::vector<ChunkRows> parts) {
+    const Oid relation_id = parts.front().chunk->relation_id;
+    const TableHandle table = open_table(relation_id);
     std::vector<WriteBatch> batches;
-    for (const WriteChunk* chunk : chunks) batches.push_back(*buffer_.load_batch(*chunk));
+    for (const ChunkRows& part : parts) {
+      WriteBatch& batch = batches.emplace_back(*buffer_.load_batch(*part.chunk));
+      if (!part.rows.empty()) batch.rows = select_rows(batch.rows, part.rows);
+    }
     const Result<OperationId> submission = get_backend_client().submit_write(
-        get_write_session(), table, batches, {.timeout = get_commit_timeout()},
-        [this, chunks = std::move(chunks)](const WriteResult& result) {
-          record_result(chunks, result);
+        get_write_session(), table, batches,
+        {.timeout = get_commit_timeout(), .applied_catalog_time = catalog_time_},
+        [this, parts = std::move(parts)](const WriteResult& result) {
+          record_result(parts, result);
         });
     if (submission) return;
     if (submission.error().code != ErrorCode::kCancelled) {
@@ -85,20 +132,26 @@ class RowSender {
     error_ = submission.error();
   }
 
-  void record_result(std::span<const WriteChunk* const> chunks, const WriteResult& result) {
+  void record_result(std::span<const ChunkRows> parts, const WriteResult& result) {
     record_commit_timestamp(result.max_commit_timestamp);
-    if (!error_) error_ = result.error;
+    const bool is_refused = result.error && result.error->code == ErrorCode::kStaleCatalog &&
+                            !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
+    if (!error_ && !is_refused) error_ = result.error;
     auto outcome = result.outcomes.begin();
-    for (const WriteChunk* chunk : chunks) {
-      for (size_t row = 0; row < chunk->row_count; ++row, ++outcome) {
-        if (chunk->options.allowed_outcomes.has_outcome(*outcome)) {
+    for (const ChunkRows& part : parts) {
+      ChunkRows refused{part.chunk};
+      for (uint32_t index = 0; index < part.get_row_count(); ++index, ++outcome) {
+        if (part.chunk->options.allowed_outcomes.has_outcome(*outcome)) {
           ++(is_applied(*outcome) ? applied_count_ : skipped_count_);
         } else if (*outcome == RowOutcome::kUnknown) {
           ++unknown_count_;
-        } else if (!failed_row_ && *outcome != RowOutcome::kNotApplied) {
-          failed_row_ = {chunk, row, *outcome};
+        } else if (*outcome == RowOutcome::kNotApplied) {
+          if (is_refused) refused.rows.push_back(part.get_row(index));
+        } else if (!failed_row_) {
+          failed_row_ = {part.chunk, part.get_row(index), *outcome};
         }
       }
+      if (!refused.rows.empty()) refused_parts_.push_back(std::move(refused));
     }
   }
 
@@ -141,6 +194,9 @@ class RowSender {
   uint64_t unknown_count_ = 0;
   std::optional<FailedRow> failed_row_;
   std::optional<Error> error_;
+  /// These two belong to the current call of send_parts.
+  Timestamp catalog_time_;
+  std::vector<ChunkRows> refused_parts_;
 };
 
 }  // namespace
@@ -153,9 +209,6 @@ bool can_commit_per_row(const WriteBuffer& buffer) {
          });
 }
 
-uint64_t commit_per_row(WriteBuffer& buffer) {
-  check_write_catalog();
-  return RowSender(buffer).send_rows();
-}
+uint64_t commit_per_row(WriteBuffer& buffer) { return RowSender(buffer).send_rows(); }
 
 }  // namespace nyala

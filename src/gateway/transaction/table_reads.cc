@@ -19,8 +19,16 @@ namespace nyala {
 namespace {
 
 struct TableRead {
-  TableId table_id;
+  TableReadTimes get_times() const {
+    TableReadTimes result = times;
+    if (!get_transaction().get_writes().is_empty())
+      result.locked_time = std::min(result.locked_time, lock_time);
+    return result;
+  }
+
+  TableHandle table;
   TableReadTimes times;
+  Timestamp lock_time = kMaxTimestamp;
 };
 
 /// By relation.
@@ -40,7 +48,7 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
 }  // namespace
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
-  TableReadTimes& times = get_table_reads().try_emplace(relation_id, table->id).first->second.times;
+  TableReadTimes& times = get_table_reads().try_emplace(relation_id, table).first->second.times;
   times.any_time = std::min(times.any_time, snapshot);
   if (is_write_running()) times.copy_time = std::min(times.copy_time, snapshot);
   if (get_transaction().get_ddl().has_changes() && is_locked_against_writes(relation_id)) {
@@ -48,17 +56,28 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
   }
 }
 
+void record_table_lock(Oid relation_id, bool removes_rows) {
+  const auto entry = get_table_reads().find(relation_id);
+  if (entry == get_table_reads().end()) return;
+  TableRead& read = entry->second;
+  // A query before ADD COLUMN must not make a migration fail under a stream of writes.
+  if (read.lock_time != kMaxTimestamp || (!removes_rows && read.times.copy_time == kMaxTimestamp))
+    return;
+  const SnapshotTarget target{read.table};
+  read.lock_time = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
+}
+
 void clear_table_reads() { get_table_reads().clear(); }
 
 TableReadTimes get_table_read_times(Oid relation_id) {
   const auto read = get_table_reads().find(relation_id);
-  return read == get_table_reads().end() ? TableReadTimes() : read->second.times;
+  return read == get_table_reads().end() ? TableReadTimes() : read->second.get_times();
 }
 
 std::vector<Oid> list_locked_reads() {
   std::vector<Oid> relation_ids;
   for (const auto& [relation_id, read] : get_table_reads()) {
-    if (read.times.locked_time != kMaxTimestamp) relation_ids.push_back(relation_id);
+    if (read.get_times().locked_time != kMaxTimestamp) relation_ids.push_back(relation_id);
   }
   return relation_ids;
 }
@@ -83,7 +102,7 @@ bool has_read_truncated_rows(const std::map<Oid, TableHandle>& written_tables) {
     };
     // Otherwise the commit has the same effect as before the truncation.
     return std::ranges::any_of(written_tables | std::views::values, is_replaced) &&
-           is_replaced(get_or_throw(fetch_table(read.table_id, get_commit_timeout())));
+           is_replaced(get_or_throw(fetch_table(read.table->id, get_commit_timeout())));
   });
 }
 

@@ -13,13 +13,16 @@ namespace nyala {
 /// The earliest snapshots of a table's scans. Each is kMaxTimestamp if there was no such scan.
 struct TableReadTimes {
   Timestamp any_time = kMaxTimestamp;
-  /// While DDL of the transaction held a lock that excludes writers.
+  /// While DDL of the transaction held a lock that excludes writers. If the transaction has writes,
+  /// which may stem from an earlier scan, the time of record_table_lock counts too.
   Timestamp locked_time = kMaxTimestamp;
   /// By a statement that writes, and so may have copied the rows.
   Timestamp copy_time = kMaxTimestamp;
 };
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
+/// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
+void record_table_lock(Oid relation_id, bool removes_rows);
 /// Call it before the transaction's only statement is repeated. Raises no error.
 void clear_table_reads();
 /// Raises no error.
