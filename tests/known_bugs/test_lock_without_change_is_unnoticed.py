@@ -18,7 +18,8 @@ from sql.statements import try_statement
         ),
         (
             "UPDATE locks SET version = 1 WHERE id = 1",
-            "INSERT INTO locks VALUES (1) ON CONFLICT (id) DO UPDATE SET version = 2 WHERE locks.version = 1",
+            "INSERT INTO locks VALUES (1) ON CONFLICT (id) DO UPDATE SET version = 2"
+            " WHERE locks.version = 1",
         ),
     ],
 )

@@ -13,7 +13,8 @@ def test_statements_of_a_transaction_spill_to_files(session):
         session.execute(
             f"""
             DO $$ BEGIN FOR key IN {first_key}..{last_key} LOOP
-                INSERT INTO t VALUES (key / 2, 1) ON CONFLICT (id) DO UPDATE SET value = t.value + 1;
+                INSERT INTO t VALUES (key / 2, 1)
+                ON CONFLICT (id) DO UPDATE SET value = t.value + 1;
             END LOOP; END $$
             """
         )
@@ -46,7 +47,8 @@ def test_write_ignores_the_keys_of_a_dropped_range(create_cluster):
     with cluster.open_connection() as owner, cluster.open_connection("gateway-1") as feed:
         owner.execute(
             """
-            CREATE TABLE t (day int PRIMARY KEY, note text) PARTITION BY RANGE (day) WITH (tablets = 1);
+            CREATE TABLE t (day int PRIMARY KEY, note text)
+                PARTITION BY RANGE (day) WITH (tablets = 1);
             SELECT nyala.add_range_partition('t', day, day + 1) FROM generate_series(1, 5) day;
             INSERT INTO t SELECT generate_series(1, 5)
             """

@@ -30,7 +30,8 @@ def test_write_enforces_a_check_that_was_not_validated(comparison, condition):
 def test_update_enforces_a_check_whose_result_has_changed(comparison):
     comparison.create_table(
         "t",
-        "id int PRIMARY KEY, weight int CHECK (weight < current_setting('app.max')::int), total int",
+        "id int PRIMARY KEY, weight int CHECK (weight < current_setting('app.max')::int),"
+        " total int",
     )
     comparison.compare_statement("SET app.max = 9; INSERT INTO t VALUES (1, 5, 0); SET app.max = 1")
     assert comparison.compare_statement("UPDATE t SET total = 1") == "23514"
@@ -161,7 +162,8 @@ def test_error_shows_a_key_only_to_a_role_that_can_read_it(session, schema_name)
     role_name = f"role_{schema_name}"
     session.execute(
         f"""
-        CREATE TABLE patients (ssn text PRIMARY KEY DEFAULT 'secret', visits int CHECK (visits > 0));
+        CREATE TABLE patients (ssn text PRIMARY KEY DEFAULT 'secret',
+                               visits int CHECK (visits > 0));
         CREATE VIEW visit_counts AS SELECT visits FROM patients;
         INSERT INTO patients (visits) VALUES (1);
         CREATE ROLE {role_name};
