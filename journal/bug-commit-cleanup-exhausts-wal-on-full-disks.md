@@ -1,11 +1,12 @@
-# Forgetting old commits used up the WAL of full disks
+# Forgetting commits used up the WAL on full disks
 
 **Found by.** A tester of the core.
 
-**Symptom.** After many short sessions the disks filled. `DROP TABLE` then freed nothing.
+**Symptom.** Within a minute of the disks filling, an idle cluster could no longer drop a table.
 
-**Cause.** The steps that forget commit records may use the WAL's reserve, and left no room for the entry that closes a tablet.
+**Cause.** Each short session leaves a commit record, which the tablets forget after a minute with entries that a full disk does
+not refuse.
 
-**Fix.** A server with a full disk starts no such cleanup, except for a tablet that is being deleted.
+**Fix.** A full server does not start to forget commits.
 
-**Test.** `the_cleanup_of_commits_uses_no_space_of_a_full_disk` in `tests/client/transaction_test.cc`.
+**Test.** `commits_are_not_forgotten_at_the_expense_of_the_reserve` in `tests/master/full_disk_test.cc`.

@@ -97,6 +97,8 @@ void TransactionResolver::poll_commits() {
   std::erase_if(ping_times_, [&](const auto& ping) { return now - ping.second > kStagingTimeout; });
   // The rest of the WAL is needed to close the tablets whose deletion frees space.
   if (target_.host.is_disk_full()) return;
+  // Forgetting can wait, and would use up the WAL space that elections and deletions need.
+  if (target_.host.is_disk_full()) return;
   const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);
   for (const auto& [tablet_id, tablet] : target_.registry.get_tablets()) {
     if (tablet->get_summary().unforgotten_count != 0 && tablet->has_applied_earlier_terms()) {

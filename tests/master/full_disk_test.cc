@@ -96,5 +96,24 @@ TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   expect_scan_and_drop();
 }
 
+TEST_F(FullDiskTest, commits_are_not_forgotten_at_the_expense_of_the_reserve) {
+  start_with_rows(1);
+  Environment& environment = cluster_->create_client_environment("writer");
+  for (int client_count = 0; client_count < 100; ++client_count, run_for(500ms)) {
+    Client writer(environment, {.master_addresses = cluster_->get_master_addresses()});
+    const std::unique_ptr<Transaction> transaction = writer.create_transaction();
+    WriteBatch batch{.rows = {.row_count = 20, .columns = {Column({})}}};
+    for (int count = 0; count < 20; ++count) batch.rows.columns[0].append_int64(row_count_++);
+    ASSERT_TRUE(transaction->add_writes(table_, batch));
+    bool is_committed = false;
+    transaction->commit_writes({}, [&](const auto& result) { is_committed = result.has_value(); });
+    ASSERT_TRUE(wait_until([&] { return is_committed; }));
+  }
+  fill_disks();
+  write_until_refused();
+  run_for(2min);
+  expect_scan_and_drop();
+}
+
 }  // namespace
 }  // namespace nyala
