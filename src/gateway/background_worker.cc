@@ -1,10 +1,13 @@
 #include "gateway/background_worker.h"
 
+#include <span>
+
 #include "gateway/data_directory.h"
 #include "gateway/postgres.h"
 
 extern "C" {
 #include <postmaster/bgworker.h>
+#include <utils/guc_tables.h>
 }
 
 namespace nyala {
@@ -19,6 +22,17 @@ void register_background_worker(const char* name, const char* function_name,
   strlcpy(worker.bgw_function_name, function_name, BGW_MAXLEN);
   snprintf(worker.bgw_library_name, MAXPGPATH, "%s/%s", DataDir, gateway_files::kExtension);
   RegisterBackgroundWorker(&worker);
+}
+
+void connect_background_worker(Oid database_id) {
+  BackgroundWorkerInitializeConnectionByOid(database_id, InvalidOid, 0);
+  int setting_count = 0;
+  config_generic** settings = get_guc_variables(&setting_count);
+  for (config_generic* setting : std::span(settings, setting_count)) {
+    if (setting->source < PGC_S_GLOBAL || setting->source > PGC_S_DATABASE_USER) continue;
+    setting->source = setting->reset_source = PGC_S_DEFAULT;
+    SetConfigOption(setting->name, nullptr, PGC_SUSET, PGC_S_DEFAULT);
+  }
 }
 
 }  // namespace nyala

@@ -7,4 +7,8 @@ namespace nyala {
 void register_background_worker(const char* name, const char* function_name,
                                 int restart_delay_seconds);
 
+/// Connects as the bootstrap superuser, without the settings of ALTER ROLE and ALTER DATABASE.
+/// `database_id` may be InvalidOid. Requires PostgreSQL mode.
+void connect_background_worker(unsigned int database_id);
+
 }  // namespace nyala

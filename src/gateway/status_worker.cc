@@ -104,7 +104,7 @@ void refresh_master_addresses() {
   // The catalog worker renames the database at its start, and a gateway serves nobody before that.
   while (access(gateway_files::kReadyMarker, F_OK) != 0) wait_for_interval();
   pg_call([] {
-    BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
+    connect_background_worker(PostgresDbOid);
     SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
     SetConfigOption("search_path", "pg_catalog", PGC_SUSET, PGC_S_OVERRIDE);
   });

@@ -1,5 +1,7 @@
 """The replay of a statement does not depend on its session's state or its gateway's machine."""
 
+import nyala
+import pyarrow as pa
 import pytest
 from cluster_control import wait_until
 from faults.locales import LOCALE_NAME, install_locale
@@ -146,6 +148,7 @@ def test_a_restarted_catalog_worker_replays_like_the_first(create_cluster):
     (old_pid,) = reader.execute(f"SELECT {worker}").fetchone()
     try_statement(reader, f"SELECT pg_terminate_backend({old_pid})")
     wait_until(lambda: try_statement(reader, f"SELECT {old_pid} <> {worker}") == [(True,)])
+    nyala.connect(cluster.directory).create_table("salaries", pa.schema({"id": pa.int32()}), "id")
     session.execute("""
         SET ROLE developer;
         CREATE FUNCTION get_rate() RETURNS int SET plpgsql.check_asserts = off RETURN 2;
@@ -153,3 +156,11 @@ def test_a_restarted_catalog_worker_replays_like_the_first(create_cluster):
     """)
     assert try_statement(reader, "SELECT get_rate()") == [(2,)]
     assert try_statement(reader, "TABLE rates") == []
+    owner_query = "SELECT tableowner FROM pg_tables WHERE tablename = 'salaries'"
+    assert try_statement(reader, owner_query) == [("postgres",)]
+
+
+def test_an_unknown_collation_is_refused_although_its_column_exists(session):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY, a text)")
+    statement = 'ALTER TABLE t ADD IF NOT EXISTS a text COLLATE "unknown", ADD b int'
+    assert try_statement(session, statement) == "42704"

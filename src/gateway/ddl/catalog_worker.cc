@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
-#include <span>
 #include <sstream>
 
 #include "gateway/backend_client.h"
@@ -35,7 +34,6 @@ extern "C" {
 #include <storage/ipc.h>
 #include <storage/pmsignal.h>
 #include <tcop/tcopprot.h>
-#include <utils/guc_tables.h>
 }
 
 namespace nyala {
@@ -208,19 +206,6 @@ void leave_cluster(int, Datum) {
   }
 }
 
-/// Makes a restarted worker replay like the first one, which loads PL/pgSQL for the bootstrap, and
-/// starts before any ALTER ROLE or ALTER DATABASE. Requires PostgreSQL mode.
-void reset_worker_state() {
-  int setting_count = 0;
-  config_generic** settings = get_guc_variables(&setting_count);
-  for (config_generic* setting : std::span(settings, setting_count)) {
-    if (setting->source < PGC_S_GLOBAL || setting->source > PGC_S_DATABASE_USER) continue;
-    setting->source = setting->reset_source = PGC_S_DEFAULT;
-    SetConfigOption(setting->name, nullptr, PGC_SUSET, PGC_S_DEFAULT);
-  }
-  load_file("$libdir/plpgsql", false);
-}
-
 void check_gateway_ready(Port* port, int status) {
   if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
   if (!is_gateway_ready()) {
@@ -246,8 +231,9 @@ extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
   nyala::is_worker_process = true;
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
-  BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
-  nyala::reset_worker_state();
+  nyala::connect_background_worker(PostgresDbOid);
+  // Its settings must be known also to a restarted worker, which does not run the bootstrap.
+  load_file("$libdir/plpgsql", false);
   // The gateway's configuration must not hinder the worker.
   for (const auto& [name, value] : {std::pair{"default_transaction_read_only", "off"},
                                     {"default_transaction_isolation", "read committed"},

@@ -40,7 +40,7 @@ bool is_machine_collation(Oid collation_id) {
 
 void check_collations(const Node* statement) {
   foreach_node(List, name, pg_call([&] { return list_collation_names(statement); })) {
-    if (!pg_call([&] { return is_machine_collation(get_collation_oid(name, true)); })) continue;
+    if (!pg_call([&] { return is_machine_collation(get_collation_oid(name, false)); })) continue;
     throw_unsupported(
         fmt::format("a permanent object cannot use collation \"{}\", which belongs to this machine",
                     strVal(llast(name))),

@@ -6,7 +6,8 @@
 
 namespace nyala {
 
-/// Throws if `statement` names a collation that initdb has imported from the C library.
+/// Throws if `statement` names an unknown collation, or one of the C library's that initdb
+/// imported.
 void check_collations(const Node* statement);
 
 /// Throws if a command since `first_command_id` has stored a constant that lc_monetary has parsed.

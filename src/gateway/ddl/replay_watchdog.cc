@@ -165,6 +165,6 @@ extern "C" PGDLLEXPORT void nyala_run_replay_watchdog(Datum) {
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
   // Without a database, it needs no lock that a session could hold.
-  BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
+  nyala::connect_background_worker(InvalidOid);
   nyala::cpp_call(nyala::run_watchdog);
 }

@@ -100,7 +100,7 @@ std::map<TableId, Oid> list_tables() {
   // The catalog worker renames the database at its start.
   while (access(gateway_files::kReadyMarker, F_OK) != 0) wait_for_interval();
   pg_call([] {
-    BackgroundWorkerInitializeConnectionByOid(PostgresDbOid, InvalidOid, 0);
+    connect_background_worker(PostgresDbOid);
     SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
     SetConfigOption("transaction_timeout", "0", PGC_SUSET, PGC_S_OVERRIDE);
   });
