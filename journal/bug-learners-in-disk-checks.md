@@ -14,7 +14,7 @@ member acknowledged before it had its promotion, so a leader commits nothing bel
 voters, the learners must respond too.
 
 Whether this was the lost seed cannot be shown. The simulator now trusts a disk only if its replicas wait for a server that no
-longer exists, so another such wait fails its seed.
+longer exists, or a replica is damaged, so another such wait fails its seed.
 
 **Cost.** A rebooted voter of one or two also waits for a learner that is down.
 
