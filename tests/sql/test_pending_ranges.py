@@ -38,7 +38,8 @@ def test_the_functions_for_ranges_see_earlier_calls(session):
     session.execute(CREATE_TABLE)
     session.execute("""
         BEGIN;
-        SELECT nyala.add_range_partition('events', 6, 8), nyala.drop_range_partition('events', 5, 6),
+        SELECT nyala.add_range_partition('events', 6, 8),
+            nyala.drop_range_partition('events', 5, 6),
             nyala.add_range_partition('events', NULL::int, 6)
     """)
     query = "SELECT * FROM nyala.list_range_partitions('events')"
