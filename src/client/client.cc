@@ -196,6 +196,10 @@ bool Client::has_write_capacity() const { return context_->writes.has_capacity()
 
 OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                         Callback<Snapshot> on_result) {
+  for (const SnapshotTarget& target : targets) {
+    if (const Result<void> checked = context_->router.check_cluster(*target.table); !checked)
+      return start_failed_operation(*context_, std::move(on_result), checked.error());
+  }
   return context_->operations.start_operation(
       std::move(on_result), [&](Callback<Snapshot> on_done) {
         return std::make_shared<client_internal::LatestSnapshotOperation>(*context_, targets,
@@ -252,6 +256,10 @@ OperationId Client::get_rows(TableHandle table, const ColumnBatch& keys,
 
 OperationId Client::acquire_lease(std::vector<TableHandle> tables, Timestamp timestamp,
                                   Callback<std::unique_ptr<SnapshotLease>> on_result) {
+  for (const TableHandle& table : tables) {
+    if (const Result<void> checked = context_->router.check_cluster(*table); !checked)
+      return start_failed_operation(*context_, std::move(on_result), checked.error());
+  }
   return client_internal::acquire_lease(*context_, std::move(tables), timestamp,
                                         std::move(on_result));
 }

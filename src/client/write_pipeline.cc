@@ -225,6 +225,7 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
                       "the write buffer is full: max_buffered_write_bytes={}",
                       context_.options.max_buffered_write_bytes);
   }
+  RETURN_IF_ERROR(context_.router.check_cluster(*table));
   auto submission = std::make_shared<Submission>(context_.scheduler);
   ASSIGN_OR_RETURN(submission->first_sequence, choose_sequence(*session, options));
   submission->routes = context_.router.resolve_table(table);
