@@ -1,6 +1,6 @@
 """Faults that look like harmless ones, and the reverse.
 
-journal/bug-limits-of-disk-checks.md and journal/bug-restored-sole-voter-loses-writes.md explain why.
+journal/bug-limits-of-disk-checks.md and journal/bug-restored-sole-voter-loses-writes.md say why.
 """
 
 import shutil
