@@ -8,7 +8,7 @@ first later returned 101 too. And a row with an old ID survived `TRUNCATE ... RE
 **Cause:** A restart begins a second counter, which gateways used as soon as they had applied it. A commit followed the
 truncation under the older catalog.
 
-**Fix:** The first block of a counter is reserved only once the catalog is in force on all gateways. The truncation now
+**Fix:** The first block of such a counter is reserved only once the catalog is in force on all gateways. The truncation now
 [takes two phases](bug-truncate-lags-behind-its-ddl.md), and a commit to its tablets [needs its
 DDL](bug-blind-write-sees-half-of-ddl-transaction.md).
 

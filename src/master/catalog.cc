@@ -384,6 +384,8 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
     gateway.set_reader_id(update.registered_id());
     gateway.set_position(get_version());
   }
+  gateways_.set_enforced_position(
+      std::max(gateways_.enforced_position(), update.enforced_position()));
   gateways_.set_fenced_eviction_count(
       std::max(gateways_.fenced_eviction_count(), update.fenced_eviction_count()));
   // Masters that were recovered from old disks adopt the tablet servers' count.

@@ -186,6 +186,7 @@ void GatewayRegistry::require_position(uint64_t position) {
 }
 
 bool GatewayRegistry::is_position_in_force(uint64_t position, uint64_t own_reader_id) {
+  if (position <= get_records().enforced_position()) return true;
   return get_records().fenced_eviction_count() == get_records().eviction_count() &&
          std::ranges::all_of(get_records().gateways(), [&](const auto& gateway) {
            return gateway.reader_id() == own_reader_id || gateway.position() >= position ||
@@ -200,7 +201,13 @@ void GatewayRegistry::handle_tick() {
   pb::UpdateGateways update;
   evict_late_gateways(update);
   if (!update.is_eviction()) advance_fence(update);
-  if (!update.is_eviction() && update.fenced_eviction_count() == 0) return drop_abandoned_tables();
+  // A later leader could not learn this from a gateway that has failed since.
+  if (const uint64_t position = replica_.get_catalog().get_definition_position();
+      position > get_records().enforced_position() && !get_records().gateways().empty() &&
+      is_position_in_force(position, 0)) {
+    update.set_enforced_position(position);
+  }
+  if (update.ByteSizeLong() == 0) return drop_abandoned_tables();
   is_tick_proposal_pending_ = true;
   propose_update(update, [this](const Result<void>&) { is_tick_proposal_pending_ = false; });
 }

@@ -103,6 +103,20 @@ TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_a
   EXPECT_TRUE(run_ddl());
 }
 
+TEST_F(GatewayFenceTest, a_new_leading_master_knows_which_ddl_is_in_force) {
+  start_cluster(3, 3);
+  create_table("events", 4);
+  Gateway& gateway = start_gateway();
+  pb::WaitForDdlRequest request;
+  request.set_position(check_ok(run_ddl()).entry().position());
+  gateway.is_polling = false;
+  run_for(1s);
+  for (SimulatedNode* node : {&find_leading_master(), &get_tserver(0), &get_tserver(1)})
+    node->get_machine().kill_process();
+  run_for(10s);
+  EXPECT_TRUE(run_call(kWaitForDdlMethod, request, 3s));
+}
+
 TEST_F(GatewayFenceTest, ddl_does_not_wait_for_dead_servers_without_replicas) {
   start_cluster(1, 6);
   for (size_t index = 0; index < 3; ++index) get_tserver(index).get_machine().kill_process();

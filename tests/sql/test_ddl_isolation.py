@@ -162,8 +162,12 @@ def test_truncations_of_different_tables_do_not_conflict(gateway_pair, owner):
 
 @pytest.mark.parametrize("target", ["t", "archive"])
 @pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
-def test_copy_of_truncated_rows_does_not_commit(gateway_pair, owner, isolation, target):
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_copy_of_truncated_rows_does_not_commit(
+    gateway_pair, owner, isolation, target, atomic_commit
+):
     session = gateway_pair.open_session(1)
+    session.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     session.execute(f"BEGIN ISOLATION LEVEL {isolation}")
     session.execute(f"INSERT INTO {target} SELECT id + 100, value FROM t")
     owner.execute("TRUNCATE t" if target == "t" else "TRUNCATE t, archive")

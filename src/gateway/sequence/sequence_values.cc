@@ -34,6 +34,8 @@ constexpr int64_t kMaxBlockSize = UINT32_MAX;
 struct SequenceLabel {
   uint64_t cluster_sequence_id = 0;
   int64_t first_value = 0;
+  /// The sequence had another ID before.
+  bool is_restarted = false;
 };
 
 struct ValueBlock {
@@ -89,8 +91,8 @@ SequenceLabel read_label(Relation sequence) {
   const ObjectAddress address{RelationRelationId, RelationGetRelid(sequence), 0};
   const char* text = pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); });
   SequenceLabel label;
-  if (text == nullptr ||
-      !(std::istringstream(text) >> label.cluster_sequence_id >> label.first_value)) {
+  if (text == nullptr || !(std::istringstream(text) >> label.cluster_sequence_id >>
+                           label.first_value >> label.is_restarted)) {
     throw SqlError{.message =
                        fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
   }
@@ -158,9 +160,8 @@ ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& paramete
   const SequenceLabel label = read_label(sequence);
   pb::UpdateSequenceRequest request;
   pb::SequenceValue& reserved = *request.mutable_expected() = fetch_reserved_value(sequence, label);
-  // After a restart, other gateways take values from the previous counter until they have applied
-  // it.
-  if (!reserved.has_value() || reserved.value() == label.first_value) {
+  // After a restart, other gateways use the previous counter until they have applied it.
+  if (label.is_restarted && (!reserved.has_value() || reserved.value() == label.first_value)) {
     get_or_throw(wait_for_applied_ddl());
   }
   while (true) {
@@ -180,11 +181,13 @@ ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& paramete
 
 void assign_sequence_id(Oid sequence_id, uint64_t statement_id) {
   const OpenRelation sequence(sequence_id, NoLock);
+  const ObjectAddress address{RelationRelationId, sequence_id, 0};
+  const bool is_restarted =
+      pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   const std::string label = fmt::format(
-      "{} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
-      LocalSequenceRow(sequence.get_relation()).get_last_value());
+      "{} {} {:d}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
+      LocalSequenceRow(sequence.get_relation()).get_last_value(), is_restarted);
   pg_call([&] {
-    const ObjectAddress address{RelationRelationId, sequence_id, 0};
     SetSecurityLabel(&address, kAccessMethodName, label.c_str());
     CommandCounterIncrement();
   });

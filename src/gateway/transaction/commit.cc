@@ -18,7 +18,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Each attempt follows a change that replaced the tablets of a table, or a commit with DDL.
+/// Each attempt follows a change that replaced the tablets of a table.
 constexpr int kMaxRouteAttemptCount = 8;
 constexpr auto kTabletReadyTimeout = 5s;
 /// A retry may take this many times as long as the attempt before it, and still have its keys.
@@ -122,7 +122,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     cluster_transaction->lock_tablets(table, unchanged_since);
   }
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
-  for (int attempt_count = 1;; ++attempt_count) {
+  for (int attempt_count = 0;;) {
     const Result<bool> added = add_chunks(buffer, chunks, ddl.write_targets);
     if (added && (!*added || has_read_truncated_rows(ddl.write_targets))) return std::nullopt;
     // The masters refuse DDL that lacks an earlier entry.
@@ -139,7 +139,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                      catalog_time && has_later_catalog_commit(*catalog_time);
     if (is_outdated_catalog && std::chrono::steady_clock::now() < deadline) continue;
-    if (has_ddl || !is_outdated_route(result) || attempt_count >= kMaxRouteAttemptCount) {
+    if (has_ddl || !is_outdated_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
       return get_commit_result(std::move(result));
     }
     cluster_transaction->clear_writes();

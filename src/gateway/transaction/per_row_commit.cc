@@ -1,6 +1,7 @@
 #include "gateway/transaction/per_row_commit.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "gateway/backend_client.h"
@@ -8,6 +9,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
 
@@ -36,6 +38,7 @@ class RowSender {
   uint64_t send_rows() {
     std::optional<SqlError> failure;
     try {
+      if (has_copied_rows()) refuse_truncated_rows();
       std::vector<ChunkRows> parts;
       for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
       while (!parts.empty()) parts = send_parts(std::move(parts));
@@ -64,6 +67,18 @@ class RowSender {
     /// Empty for all rows.
     std::vector<uint32_t> rows;
   };
+
+  /// A write follows a truncation by itself, so a snapshot has to reveal one first.
+  void refuse_truncated_rows() const {
+    std::map<Oid, TableHandle> tables;
+    std::vector<SnapshotTarget> targets;
+    for (const WriteChunk& chunk : buffer_.get_chunks()) {
+      if (tables.contains(chunk.relation_id)) continue;
+      targets.push_back({tables[chunk.relation_id] = open_table(chunk.relation_id)});
+    }
+    get_or_throw(get_backend_client().get_latest_snapshot(targets));
+    if (has_read_truncated_rows(tables)) throw make_conflict_error();
+  }
 
   /// Returns the rows to send again after concurrent DDL. A tablet that has refused a row refuses
   /// all later ones of the call, so their order is kept.

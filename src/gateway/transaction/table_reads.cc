@@ -74,6 +74,12 @@ TableReadTimes get_table_read_times(Oid relation_id) {
   return read == get_table_reads().end() ? TableReadTimes() : read->second.get_times();
 }
 
+bool has_copied_rows() {
+  return std::ranges::any_of(get_table_reads() | std::views::values, [](const TableRead& read) {
+    return read.times.copy_time != kMaxTimestamp;
+  });
+}
+
 std::vector<Oid> list_locked_reads() {
   std::vector<Oid> relation_ids;
   for (const auto& [relation_id, read] : get_table_reads()) {
