@@ -21,8 +21,8 @@ REWRITTEN_QUERY_COUNT = 15
 def assert_error_is_not_lost(tables, query):
     """Requires a query that fails on heap tables.
 
-    Whether a failing expression is reached depends on the join plan, in PostgreSQL too. So the query
-    may succeed if it also does without pushdown.
+    Whether a failing expression is reached depends on the join plan, in PostgreSQL too. So the
+    query may succeed if it also does without pushdown.
     """
     if not isinstance(tables.get_outcome(query), str):
         with tables.use_setting("nyala.enable_pushdown", "off"):

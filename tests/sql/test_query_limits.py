@@ -31,8 +31,9 @@ def test_conjunction_of_key_disjunctions_needs_little_memory(small_cluster):
             assert read_peak_resident_bytes(session.info.backend_pid) < MEMORY_LIMIT_BYTES
 
 
-def test_row_scan_falls_back_if_its_filter_needs_too_much_memory(small_cluster):
-    session = small_cluster.open_connection()
+def test_row_scan_falls_back_if_its_filter_needs_too_much_memory(create_cluster):
+    # Each of three servers has room for its own groups, but not for the thresholds of all.
+    session = create_cluster(masters=1, memory_limit="256MiB").open_connection()
     execute_statements(
         session,
         "CREATE TABLE visits (id int PRIMARY KEY, url text)",

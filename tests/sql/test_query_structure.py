@@ -197,7 +197,8 @@ def test_sorted_group_beyond_the_limit_raises_no_error(assert_same_rows):
             "ANALYZE trips",
         ],
         *(
-            f"SELECT depot, {aggregate} FROM trips GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 {limit}"
+            f"SELECT depot, {aggregate} FROM trips GROUP BY 1 HAVING count(*) > 2"
+            f" ORDER BY 1 {limit}"
             for aggregate, limit in [
                 ("percentile_disc(0.5) WITHIN GROUP (ORDER BY 100 / stops)", "LIMIT 5"),
                 ("percentile_disc(0.5) WITHIN GROUP (ORDER BY 100 / stops)", "LIMIT 5 OFFSET 4"),
