@@ -10,8 +10,8 @@
 table is checked before it is planned (`function_privileges.cc`), and its plan is discarded when the role, a function or
 a membership changes.
 
-The check precedes the planner, so it also refuses a call that the planner would remove. It does not see the body of a
-SQL function that the planner inlines.
+The check precedes the planner, so it also refuses a call that the planner would remove. It is repeated after
+the planner has inlined SQL functions.
 
 **Cost:** Planning walks the query once more.
 

@@ -19,6 +19,7 @@ namespace nyala {
 namespace {
 
 planner_hook_type next_planner = nullptr;
+create_upper_paths_hook_type previous_upper_paths_hook = nullptr;
 object_access_hook_type previous_object_access_hook = nullptr;
 
 void require_execute_privilege(Oid function_id) {
@@ -90,22 +91,42 @@ bool collect_functions(Node* node, void* argument) {
   return expression_tree_walker(node, collect_functions, argument);
 }
 
-PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
-                            ParamListInfo parameters) {
-  QueryFunctions functions;
-  collect_functions(reinterpret_cast<Node*>(query), &functions);
+/// Returns true if the result depends on the current role.
+bool check_query_functions(void* node, bool uses_nyala_table = false) {
+  QueryFunctions functions{.uses_nyala_table = uses_nyala_table};
+  collect_functions(static_cast<Node*>(node), &functions);
   if (!functions.uses_nyala_table) functions.restricted_ids = NIL;
   foreach_oid(function_id, functions.restricted_ids) require_execute_privilege(function_id);
+  return functions.restricted_ids != NIL;
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
+                            ParamListInfo parameters) {
+  const bool depends_on_role = check_query_functions(query);
   PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
-  planned->dependsOnRole |= functions.restricted_ids != NIL;
+  planned->dependsOnRole |= depends_on_role;
   return planned;
+}
+
+/// By now the query has the bodies of the SQL functions that the planner has inlined.
+void check_inlined_functions(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
+                             RelOptInfo* output, void* extra) {
+  if (previous_upper_paths_hook != nullptr)
+    previous_upper_paths_hook(root, stage, input, output, extra);
+  if (stage != UPPERREL_FINAL || root->glob->invalItems == NIL) return;
+  root->glob->dependsOnRole |= check_query_functions(root->parse);
 }
 
 }  // namespace
 
+void check_write_functions(List* expressions, PlannedStmt* planned) {
+  planned->dependsOnRole |= check_query_functions(expressions, /*uses_nyala_table=*/true);
+}
+
 void install_function_privilege_checks() {
   next_planner = std::exchange(planner_hook, plan_statement);
   if (next_planner == nullptr) next_planner = standard_planner;
+  previous_upper_paths_hook = std::exchange(create_upper_paths_hook, check_inlined_functions);
   previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
   // A cached plan records no dependency on a built-in function or on a role's privileges.
   for (const int cache_id : {PROCOID, AUTHOID, AUTHMEMROLEMEM}) {

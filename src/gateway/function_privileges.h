@@ -2,7 +2,13 @@
 // replaces them or sends them to the tablet servers.
 #pragma once
 
+#include "gateway/postgres.h"
+
 namespace nyala {
+
+/// Checks the expressions of a write after their SQL functions were inlined. Requires PostgreSQL
+/// mode.
+void check_write_functions(List* expressions, PlannedStmt* planned);
 
 /// Call it after the planner hooks that rewrite a query.
 void install_function_privilege_checks();

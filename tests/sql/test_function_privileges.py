@@ -9,6 +9,8 @@ STATEMENTS = [
     "SELECT count(*) FROM orders WHERE abs(id) = 1",
     "SELECT id FROM orders WHERE amount * 2 = 4",
     "UPDATE orders SET amount = abs(amount) WHERE id = 1",
+    "SELECT count(*) FROM orders WHERE get_magnitude(id) = 1",
+    "UPDATE orders SET amount = get_magnitude(amount) WHERE id = 1",
 ]
 FUNCTIONS = "setval(regclass, bigint), pg_total_relation_size, sum(int), abs(int), int4mul"
 
@@ -18,6 +20,7 @@ def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluste
     session.execute("""
         CREATE ROLE analyst; CREATE SEQUENCE numbers;
         CREATE TABLE orders (id int PRIMARY KEY, amount int); INSERT INTO orders VALUES (1, 2);
+        CREATE FUNCTION get_magnitude(int) RETURNS int IMMUTABLE RETURN abs($1);
         GRANT ALL ON orders, numbers TO analyst
     """)
     for index, statement in enumerate(STATEMENTS):
@@ -29,7 +32,7 @@ def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluste
             try_statement(session, f"EXECUTE statement_{index}") for index in range(len(STATEMENTS))
         ]
 
-    expected_outcomes = [[(5,)], [(True,)], [(1,)], [(1,)], [(1,)], "UPDATE 1"]
+    expected_outcomes = [[(5,)], [(True,)], [(1,)], [(1,)], [(1,)], "UPDATE 1", [(1,)], "UPDATE 1"]
     assert run_statements("analyst") == expected_outcomes
     session.execute(f"RESET ROLE; REVOKE EXECUTE ON FUNCTION {FUNCTIONS} FROM PUBLIC")
     assert run_statements("analyst") == ["42501"] * len(STATEMENTS)
