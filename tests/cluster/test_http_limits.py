@@ -17,7 +17,8 @@ def test_large_requests_stay_within_the_memory_limit(create_cluster):
     for prefix in (
         f"POST /health HTTP/1.1\r\nHost: localhost\r\nContent-Length: {size}\r\n\r\n",
         f"GET /health HTTP/1.1\r\nHost: localhost\r\nContent-Length: {size}\r\n\r\n",
-        f"PUT /health HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n{size:x}\r\n",
+        f"PUT /health HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding:"
+        f" chunked\r\n\r\n{size:x}\r\n",
         "POST /health HTTP/1.0\r\n\r\n",
         "GET /health HTTP/1.1\r\nCookie: ",
         "GET /",

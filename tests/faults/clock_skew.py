@@ -9,7 +9,8 @@ def create_skewed_tables(cluster):
     with cluster.open_connection() as session:
         for name in ("fast", "slow"):
             session.execute(
-                f"CREATE TABLE {name} (id bigint PRIMARY KEY) WITH (tablets = 1, replication_factor = 1)"
+                f"CREATE TABLE {name} (id bigint PRIMARY KEY)"
+                f" WITH (tablets = 1, replication_factor = 1)"
             )
     (fast_server,) = get_server_names(cluster, "fast")
     assert get_server_names(cluster, "slow") != [fast_server]

@@ -40,7 +40,8 @@ def test_backup_pairs_rows_with_their_definitions(
     cluster = create_cluster(masters=1, tservers=1)
     session = cluster.open_connection()
     session.execute(f"""
-        CREATE TABLE migration (id int PRIMARY KEY, version int); INSERT INTO migration VALUES (1, 0);
+        CREATE TABLE migration (id int PRIMARY KEY, version int);
+        INSERT INTO migration VALUES (1, 0);
         {VIEW_CHANGE.format(0)}
     """)
     is_finished = Event()

@@ -44,9 +44,13 @@ def test_a_file_that_changes_between_passes_is_refused(cluster, connection, writ
     # The notes about this title fill the pipe, which blocks the command until they are read.
     titled_paths = [write_file("t" * 200 + ".csv", "Title\nid\n")] * 40
     command = [BUILD_DIRECTORY / "bin" / "nyala", "import", "--dir", cluster.directory, table]
-    with subprocess.Popen([*command, path, *titled_paths], stderr=subprocess.PIPE, bufsize=0, pipesize=4096) as process:
+    with subprocess.Popen(
+        [*command, path, *titled_paths], stderr=subprocess.PIPE, bufsize=0, pipesize=4096
+    ) as process:
         process.stderr.read(1)
-        write_file("new.csv" if is_renamed else path.name, "id,price,quantity\n1,501,11\n").replace(path)
+        write_file("new.csv" if is_renamed else path.name, "id,price,quantity\n1,501,11\n").replace(
+            path
+        )
         assert b"modified, replaced or removed" in process.stderr.read()
     assert (process.returncode, read_rows(connection, table)) == (1, [])
 

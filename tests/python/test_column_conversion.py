@@ -17,7 +17,14 @@ from interchange.table_helpers import create_table, read_rows
 TOKEN = uuid.UUID("d6223818-2474-49e8-9157-0085b55c108f")
 TIMES = pd.to_datetime(["2024-01-01 00:00:00.000000100", "2024-01-01 00:00:00.000000900"])
 ROUNDED_TIMES = ["2024-01-01 00:00:00", "2024-01-01 00:00:00.000001"]
-NANOSECOND_COLUMNS = [TIMES, list(TIMES), pl.Series(TIMES), pd.Series(TIMES, dtype=object), pd.Series(TIMES, dtype="category"), list(TIMES.tz_localize("UTC").tz_convert("Asia/Tokyo"))]
+NANOSECOND_COLUMNS = [
+    TIMES,
+    list(TIMES),
+    pl.Series(TIMES),
+    pd.Series(TIMES, dtype=object),
+    pd.Series(TIMES, dtype="category"),
+    list(TIMES.tz_localize("UTC").tz_convert("Asia/Tokyo")),
+]
 MIXED_DATES = [
     datetime.datetime(2024, 3, 5, 12, tzinfo=ZoneInfo("America/New_York")),
     datetime.date(2024, 3, 5),
@@ -74,7 +81,10 @@ STORED_COLUMNS = {
     "date": [
         (MIXED_DATES, ["2024-03-05"] * 3),
         (pd.Series(MIXED_DATES), ["2024-03-05"] * 3),
-        *((make([LATE_MIDNIGHT]), ["2045-07-01"]) for make in (list, pa.array, pd.Series, pl.Series)),
+        *(
+            (make([LATE_MIDNIGHT]), ["2045-07-01"])
+            for make in (list, pa.array, pd.Series, pl.Series)
+        ),
         (pa.array(["2024-03-05"], pa.string_view()), ["2024-03-05"]),
     ],
     "uuid": [
@@ -82,7 +92,10 @@ STORED_COLUMNS = {
         (pl.Series([TOKEN]), [str(TOKEN)]),
     ],
     "bytea": [(np.array([b"\x01\x00\x02", b"\x01\x00\x03"]), ["\\x010002", "\\x010003"])],
-    "float8": [([np.float16(0.5), 2049, pd.NA], ["0.5", "2049", None]), ([np.float16(0.5)], ["0.5"])],
+    "float8": [
+        ([np.float16(0.5), 2049, pd.NA], ["0.5", "2049", None]),
+        ([np.float16(0.5)], ["0.5"]),
+    ],
     "text": [
         (pl.Series(["idle", None], dtype=pl.Categorical), ["idle", None]),
         (pa.chunked_array(pl.Series(["idle"], dtype=pl.Enum(["moving", "idle"]))), ["idle"]),
@@ -134,11 +147,15 @@ def test_frames_are_converted_as_their_columns(connection, open_new_table):
 def test_a_float_becomes_the_text_of_sql(connection, open_new_table, type_name, dtype):
     table, name = open_new_table("id int PRIMARY KEY, value text")
     generator = random.Random(1)
-    numbers = [factor * 10.0**exponent for exponent in range(-7, 8) for factor in (1, -generator.random())]
+    numbers = [
+        factor * 10.0**exponent for exponent in range(-7, 8) for factor in (1, -generator.random())
+    ]
     values = np.array([*numbers, 4915112345678, 1e14, 1e15, -0.0, np.inf, np.nan], dtype)
     table.insert({"id": range(len(values)), "value": values})
     query = f"SELECT %s::float8[]::{type_name}[]::text[]"
-    assert read_values(connection, name) == connection.execute(query, [values.tolist()]).fetchone()[0]
+    assert (
+        read_values(connection, name) == connection.execute(query, [values.tolist()]).fetchone()[0]
+    )
 
 
 def test_a_row_without_a_range_has_its_index_in_the_call(cluster, connection):

@@ -18,7 +18,8 @@ def test_idle_scanner_with_small_tablet_keeps_snapshot(cluster, connection):
     connection.execute("""
         CREATE TABLE idle_months (id bigint, month int, note text, PRIMARY KEY (id, month))
         PARTITION BY RANGE (month) WITH (history_window = '8s');
-        SELECT nyala.add_range_partition('idle_months', month, month + 1) FROM generate_series(1, 2) month
+        SELECT nyala.add_range_partition('idle_months', month, month + 1)
+            FROM generate_series(1, 2) month
     """)
     table, *reader_tables = (
         nyala.connect(cluster.directory).open_table("idle_months") for _ in range(3)

@@ -35,7 +35,9 @@ def test_filters_match_sql(cluster, connection, type_name, values, has_order):
     for operand in values:
         for operator in EQUALITY + (ORDER if has_order else []):
             query = f"SELECT id FROM {name} WHERE value {operator.replace('==', '=')} '{operand}'"
-            assert scan_keys(operator, operand) == sorted(row[0] for row in connection.execute(query)), query
+            assert scan_keys(operator, operand) == sorted(
+                row[0] for row in connection.execute(query)
+            ), query
         assert scan_keys("in", {operand}) == scan_keys("==", operand)
     assert scan_keys("==", None) == [len(values)]
     for operator in [] if has_order else ORDER:

@@ -27,7 +27,8 @@ def call_function(dsn, function_id, argument):
 def test_function_with_the_state_of_one_gateway_is_refused(session, schema_dsn):
     session.execute("CREATE SEQUENCE numbers")
     [(nextval_id, absolute_id, sequence_id)] = session.execute(
-        "SELECT 'pg_catalog.nextval'::regproc::oid, 'int4abs'::regproc::oid, 'numbers'::regclass::oid"
+        "SELECT 'pg_catalog.nextval'::regproc::oid, 'int4abs'::regproc::oid,"
+        " 'numbers'::regclass::oid"
     )
     assert call_function(schema_dsn, absolute_id, -5) == 5
     assert call_function(schema_dsn, nextval_id, sequence_id) == "0A000"

@@ -14,7 +14,8 @@ READERS = {
 @pytest.fixture
 def owner(gateway_pair):
     gateway_pair.owner.execute(
-        "CREATE TABLE events (id int, day int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day) WITH (tablets = 1)"
+        "CREATE TABLE events (id int, day int, PRIMARY KEY (id, day))"
+        " PARTITION BY RANGE (day) WITH (tablets = 1)"
     )
     return gateway_pair.owner
 
