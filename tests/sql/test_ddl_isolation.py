@@ -23,14 +23,20 @@ REBUILDS = {
         DROP TABLE t; ALTER TABLE next RENAME TO t
     """,
     "copy and rename": """
-        INSERT INTO archive SELECT * FROM t; ALTER TABLE t RENAME TO previous; ALTER TABLE archive RENAME TO t
+        INSERT INTO archive SELECT * FROM t; ALTER TABLE t RENAME TO previous;
+        ALTER TABLE archive RENAME TO t
     """,
     "temporary copy": "CREATE TEMP TABLE saved AS TABLE t; TRUNCATE t; INSERT INTO t TABLE saved",
     "client copy": "SELECT * FROM t; TRUNCATE t; INSERT INTO t VALUES (1, 10)",
     "conversion": "UPDATE t SET value = value * 100; ALTER TABLE t RENAME value TO cents",
     "truncate": "INSERT INTO archive SELECT * FROM t; TRUNCATE t",
-    "drop a range": "INSERT INTO archive SELECT * FROM t WHERE id < 100; SELECT nyala.drop_range_partition('t', 0, 100)",
-    "export and drop": "ALTER TABLE t RENAME TO previous; SELECT * FROM previous; DROP TABLE previous",
+    "drop a range": """
+        INSERT INTO archive SELECT * FROM t WHERE id < 100;
+        SELECT nyala.drop_range_partition('t', 0, 100)
+    """,
+    "export and drop": """
+        ALTER TABLE t RENAME TO previous; SELECT * FROM previous; DROP TABLE previous
+    """,
     "check": "ALTER TABLE t ADD CHECK (value < 20) NOT VALID; DELETE FROM t WHERE value >= 20",
 }
 
@@ -41,7 +47,8 @@ def owner(gateway_pair):
         gateway_pair.owner,
         """
         CREATE TABLE t (id int PRIMARY KEY, value int) PARTITION BY RANGE (id);
-        SELECT nyala.add_range_partition('t', 0, 100); SELECT nyala.add_range_partition('t', 100, 200);
+        SELECT nyala.add_range_partition('t', 0, 100);
+        SELECT nyala.add_range_partition('t', 100, 200);
         CREATE TABLE archive (id int PRIMARY KEY, value int)
         """,
         "INSERT INTO t VALUES (1, 10)",
@@ -91,7 +98,8 @@ def test_removal_does_not_follow_a_swapped_table(gateway_pair, owner, removal):
     swap = gateway_pair.start_call(
         other.execute,
         """
-        ALTER TABLE archive RENAME TO previous; ALTER TABLE t RENAME TO archive; ALTER TABLE previous RENAME TO t
+        ALTER TABLE archive RENAME TO previous; ALTER TABLE t RENAME TO archive;
+        ALTER TABLE previous RENAME TO t
     """,
     )
     wait_until(lambda: gateway_pair.read_column("archive", 0))

@@ -52,7 +52,8 @@ def test_revoked_role_cannot_write_after_the_rows_of_the_revocation(
     owner, writer = gateway_pair.owner, gateway_pair.open_role_session(1)
     writer.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     owner.execute(f"""
-        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT ALL ON t TO {gateway_pair.name}
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+        GRANT ALL ON t TO {gateway_pair.name}
     """)
     with gateway_pair.pause_replay():
         revocation = gateway_pair.start_call(
@@ -117,7 +118,8 @@ def test_replaced_function_is_not_paired_with_reloaded_rows(gateway_pair):
 
 INNER = "CREATE OR REPLACE FUNCTION get_inner() RETURNS int IMMUTABLE RETURN {0}"
 OUTER = """
-    CREATE FUNCTION get_outer() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN get_inner(); END'
+    CREATE FUNCTION get_outer() RETURNS int STABLE LANGUAGE plpgsql
+    AS 'BEGIN RETURN get_inner(); END'
 """
 READER = """
     REVOKE ALL ON t FROM {role};
@@ -186,7 +188,8 @@ def test_ddl_with_writes_fails_no_transaction_that_it_does_not_affect(gateway_pa
 def test_commit_per_row_repeats_only_the_refused_rows(gateway_pair):
     owner, writer = gateway_pair.owner, gateway_pair.open_session(0)
     owner.execute("""
-        CREATE TABLE t (id int PRIMARY KEY, value int); INSERT INTO t SELECT generate_series(1, 100), 0
+        CREATE TABLE t (id int PRIMARY KEY, value int);
+        INSERT INTO t SELECT generate_series(1, 100), 0
     """)
     writer.execute("SET nyala.atomic_commit = off")
     # The gateway of the DDL applies it only after the other one has.
@@ -197,7 +200,8 @@ def test_commit_per_row_repeats_only_the_refused_rows(gateway_pair):
         wait_until(lambda: 0 in gateway_pair.read_column("t", 0))
         write = gateway_pair.start_statement(
             writer,
-            "INSERT INTO t SELECT generate_series(1, 100), 0 ON CONFLICT (id) DO UPDATE SET value = t.value + 1",
+            "INSERT INTO t SELECT generate_series(1, 100), 0"
+            " ON CONFLICT (id) DO UPDATE SET value = t.value + 1",
         )
     assert write.result() == "INSERT 0 100"
     assert gateway_pair.read_column("t", 1) == [1] * 101
@@ -226,7 +230,8 @@ def test_statement_without_effect_waits_for_earlier_ddl(gateway_pair):
     owner, reader = gateway_pair.owner, gateway_pair.open_role_session(1)
     statement = "DROP POLICY IF EXISTS all_rows ON t"
     owner.execute(f"""
-        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); GRANT SELECT ON t TO {gateway_pair.name};
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+        GRANT SELECT ON t TO {gateway_pair.name};
         ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY all_rows ON t USING (true);
         CREATE TABLE migrations (id int PRIMARY KEY)
     """)
@@ -262,7 +267,8 @@ def test_restarted_sequence_waits_for_the_previous_counter(create_cluster):
 def test_evicted_gateway_reports_no_error_of_its_older_catalog(gateway_pair):
     owner, role = gateway_pair.owner, gateway_pair.name
     owner.execute(f"""
-        CREATE TABLE t (id int PRIMARY KEY, driver text NOT NULL, speed int CONSTRAINT max_speed CHECK (speed < 100));
+        CREATE TABLE t (id int PRIMARY KEY, driver text NOT NULL,
+                        speed int CONSTRAINT max_speed CHECK (speed < 100));
         CREATE TABLE granted_table (id int PRIMARY KEY); GRANT ALL ON t TO {role}
     """)
     sqlstates = {
@@ -276,7 +282,8 @@ def test_evicted_gateway_reports_no_error_of_its_older_catalog(gateway_pair):
     assert {statement: try_statement(session, statement) for statement in sqlstates} == sqlstates
     with gateway_pair.pause_replay():
         owner.execute(f"""
-            CREATE TABLE new_table (id int PRIMARY KEY); GRANT SELECT ON granted_table, new_table TO {role};
+            CREATE TABLE new_table (id int PRIMARY KEY);
+            GRANT SELECT ON granted_table, new_table TO {role};
             ALTER TABLE t ADD new_column int, DROP CONSTRAINT max_speed, ALTER driver DROP NOT NULL;
             ALTER ROLE {role} PASSWORD 'new'
         """)
