@@ -26,6 +26,10 @@ class DeferredWrites {
   /// Discards the records at or before `timestamp`.
   void discard_through(Timestamp timestamp);
 
+  /// Makes the next write apply the records instead of adding one.
+  void mark_full() { is_full_ = true; }
+  bool is_full() const { return is_full_; }
+
   /// Returns the latest value that a record gives the cell. It is valid until discard_through.
   std::optional<ValueView> find_value(ColumnId column, size_t row) const;
   /// Returns every record. The result stays valid whatever happens to this object.
@@ -44,6 +48,7 @@ class DeferredWrites {
   UndoLog log_;
   std::shared_ptr<const ColumnLayout> layout_;
   size_t record_count_ = 0;
+  bool is_full_ = false;
   Timestamp first_timestamp_;
   /// The rows of the records, modulo its size.
   std::bitset<kRowFilterBits> row_filter_;

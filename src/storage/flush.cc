@@ -55,6 +55,8 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
   if (state.failure != nullptr) failure_ = *state.failure;
   layout_ = state.flush_layout = state.layout;
   timestamp_ = state.flush_time = state.log_time;
+  state.undo_cells.clear_cells();
+  state.deferred_cells.clear_cells();
   servable_ = state.servable =
       state.servable.apply_policy(state.policy, state.timestamps.get_log_time());
   state.timestamps.discard_shifts(servable_, state.durable.log_time);

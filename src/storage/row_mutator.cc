@@ -10,13 +10,15 @@ constexpr size_t kInitialPageCapacity = 8;
 /// A block defers at most one write for this many rows of a full block, which bounds what a scan
 /// must apply. A block that gets more between two flushes is worth its pages.
 constexpr size_t kRowsPerDeferredWrite = 8;
+/// Replaces an intermediate version of a string in an undo record.
+constexpr ValueView kPlaceholderValue = std::string_view("-");
 
 }  // namespace
 
 [[gnu::always_inline]] inline bool RowMutator::should_defer(const Block& block,
                                                             const WritePlan& plan) const {
   if (block.deferred != nullptr) [[unlikely]] {
-    return block.deferred->get_layout().get() == &layout_ &&
+    return block.deferred->get_layout().get() == &layout_ && !block.deferred->is_full() &&
            block.deferred->get_record_count() * kRowsPerDeferredWrite <
                state_.context.options.rows_per_block;
   }
@@ -99,13 +101,26 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   return RowOutcome::kInserted;
 }
 
+[[gnu::always_inline]] inline bool RowMutator::track_overwrite(OverwrittenCells& cells,
+                                                               RowLocation location,
+                                                               const ColumnInfo& column,
+                                                               const ValueView& value) const {
+  return get_string_size(value) >= OverwrittenCells::kMinStringBytes &&
+         !cells.add_cell(caller_timestamp_, location.block->id, column.slot, location.row);
+}
+
 [[gnu::always_inline]] inline void RowMutator::overwrite_cell(RowLocation location,
                                                               const ColumnInfo& column,
                                                               const ValueView& value,
                                                               Timestamp timestamp) {
   const ValueView previous = location.block->slots[column.slot].page.get_value(location.row);
   if (is_same_value(previous, value)) return;
-  undo_.add_cell(column.id, previous);
+  // No snapshot and no flush reads a version between two undo records of undo_cells. A merge may
+  // copy the placeholder, but this record makes it replay the cell. A deferred record has an
+  // earlier `timestamp`, and keeps its version.
+  const bool is_intermediate =
+      timestamp == timestamp_ && track_overwrite(state_.undo_cells, location, column, previous);
+  undo_.add_cell(column.id, is_intermediate ? kPlaceholderValue : previous);
   location.block->set_cell(column, location.row, value, timestamp);
 }
 
@@ -117,6 +132,10 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   }
   undo_.add_cell(column.id, value);
   location.block->record_deferred_cell(column, value, timestamp_);
+  if (track_overwrite(state_.deferred_cells, location, column, value) &&
+      location.block->deferred != nullptr) {
+    location.block->deferred->mark_full();
+  }
 }
 
 void RowMutator::finish_undo_record(RowLocation location, Timestamp timestamp) {

@@ -21,6 +21,7 @@ class RowMutator {
         lock_(lock),
         layout_(*state.get_writer_layout()),
         timestamp_(time.store_timestamp),
+        caller_timestamp_(time.timestamp),
         last_write_(static_cast<int64_t>(time.timestamp.value)),
         decision_(decision),
         undo_(undo) {}
@@ -57,11 +58,15 @@ class RowMutator {
                       Timestamp timestamp) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void finish_undo_record(RowLocation location, Timestamp timestamp)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// Adds the cell to `cells` if `value` is a long string. Returns true if it was there already.
+  bool track_overwrite(OverwrittenCells& cells, RowLocation location, const ColumnInfo& column,
+                       const ValueView& value) const;
 
   StoreState& state_;
   StoreLock& lock_;
   const ColumnLayout& layout_;
   const Timestamp timestamp_;
+  const Timestamp caller_timestamp_;
   const ValueView last_write_;
   RowDecision& decision_;
   UndoRecordBuilder& undo_;

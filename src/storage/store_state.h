@@ -9,6 +9,7 @@
 
 #include "storage/file_usage.h"
 #include "storage/history_retention.h"
+#include "storage/overwritten_cells.h"
 #include "storage/rowset.h"
 #include "storage/shared_context.h"
 #include "storage/timestamp_map.h"
@@ -91,6 +92,9 @@ struct StoreState final : CacheMember {
   /// at its timestamp, and releases the pages of the columns that its layout has dropped.
   Timestamp flush_time ABSL_GUARDED_BY(mutex);
   std::shared_ptr<const ColumnLayout> flush_layout ABSL_GUARDED_BY(mutex);
+  /// The cells that got an undo record, or a deferred one, after flush_time.
+  OverwrittenCells undo_cells ABSL_GUARDED_BY(mutex);
+  OverwrittenCells deferred_cells ABSL_GUARDED_BY(mutex);
 
   /// Of the best merge at the end of the last maintenance operation.
   double merge_score ABSL_GUARDED_BY(mutex) = 0;

@@ -69,8 +69,8 @@ class TabletStoreTest : public ::testing::Test {
     return batch;
   }
 
-  void write_batch(const WriteBatch& batch) {
-    now_ = add_duration(now_, 100ms);
+  void write_batch(const WriteBatch& batch, Duration time_step = 100ms) {
+    now_ = add_duration(now_, time_step);
     std::vector<RowOutcome> outcomes;
     check_ok(store_->apply_operations(now_, encode_batch(batch), outcomes));
     EXPECT_EQ(model_.apply_batch(now_, batch), outcomes);
@@ -125,6 +125,57 @@ TEST_F(TabletStoreTest, key_repeated_in_one_write_keeps_its_last_value_across_fl
   flush_store();
   check_ok(restart_store());
   for (const Timestamp timestamp : {first_write - 1, first_write, now_ - 1, now_}) {
+    expect_model_contents(timestamp);
+  }
+}
+
+TEST_F(TabletStoreTest, intermediate_versions_of_a_string_take_no_memory) {
+  constexpr size_t kTextSize = 100'000;
+  write_rows(kInsert, make_keys(0, 1000), 5);
+  // Without room for dirty pages, writes are deferred.
+  for (const size_t dirty_page_limit : {SIZE_MAX, size_t{0}}) {
+    flush_store();
+    machine_.context->set_dirty_page_limit(dirty_page_limit);
+    write_rows(kUpdate, {999});
+    const Timestamp before_writes = now_;
+    write_rows(kUpdate, std::vector<int64_t>(50, 7), kTextSize);
+    for (size_t index = 0; index < 50; ++index)
+      write_batch(make_batch(kUpdate, {7}, kTextSize), 0s);
+    EXPECT_LT(store_->get_status().buffer_bytes, 10 * kTextSize);
+    expect_model_contents(before_writes);
+    expect_model_contents(now_);
+  }
+}
+
+TEST_F(TabletStoreTest, strings_overwritten_at_one_timestamp_survive_flushes_and_merges) {
+  const auto overwrite_rows = [&] {
+    for (size_t count = random_.draw_below(4); count > 0; --count) {
+      const auto key = static_cast<int64_t>(700 + random_.draw_below(3));
+      write_batch(make_batch(random_.draw_below(5) == 0 ? kDelete : kUpsert, {key, key}, 300), 0s);
+    }
+  };
+  std::vector<Timestamp> timestamps;
+  for (size_t round = 0; round < 30; ++round) {
+    machine_.context->set_dirty_page_limit(round % 2 == 0 ? SIZE_MAX : 0);
+    write_rows(kUpsert, make_keys(0, 1000), 130);
+    write_rows(kDelete, make_keys(0, 600));
+    flush_store();
+    overwrite_rows();
+    machine_.environment->before_file_operation = overwrite_rows;
+    check_ok(store_->run_compaction());
+    overwrite_rows();
+    // The restart loses the writes that overlap the flush.
+    const TableModel flushed_model = model_;
+    flush_store();
+    expect_model_contents(now_);
+    check_ok(restart_store());
+    model_ = flushed_model;
+    expect_model_contents(now_);
+    overwrite_rows();
+    timestamps.push_back(now_);
+  }
+  for (const Timestamp timestamp : timestamps) {
+    expect_model_contents(timestamp - 1);
     expect_model_contents(timestamp);
   }
 }

@@ -13,6 +13,8 @@ constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged, and the memory that
 /// is consumed between two calls of TabletOwner::admit_apply.
 constexpr size_t kMaxTaskBytes = 256 << 10;
+/// A small entry can overwrite a long string, so a task also ends at this growth of the buffers.
+constexpr size_t kMaxTaskBufferBytes = 4 << 20;
 /// The cost of an entry apart from its payload.
 constexpr size_t kEntryOverheadBytes = 32;
 
@@ -45,12 +47,17 @@ Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entri
   AppliedBatch batch{std::move(entries)};
   batch.results.reserve(batch.entries.size());
   size_t remaining_bytes = kMaxTaskBytes;
+  const TabletStore& store = *state.get_store();
+  size_t min_buffer_bytes = SIZE_MAX;
   while (true) {
     if (state.has_executable_work()) {
       RETURN_IF_ERROR(
           state.execute_held_work(ApplyMode::kMayBlock, remaining_bytes, batch.deferred_results));
     }
     if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
+    const size_t buffer_bytes = store.get_status().buffer_bytes;
+    min_buffer_bytes = std::min(min_buffer_bytes, buffer_bytes);
+    if (buffer_bytes - min_buffer_bytes > kMaxTaskBufferBytes) return batch;
     const LogEntry& entry = batch.entries[batch.results.size()];
     RETURN_IF_ERROR(state.apply_entry(entry, ApplyMode::kMayBlock, batch.results.emplace_back()));
   }
