@@ -13,5 +13,6 @@ too. Withholding only the appends was rejected, because heartbeats of the lost t
 
 **Cost.** One more sync per election of a sole voter.
 
-**Test.** `src/raft/testdata/sole_voter.txt`. The simulator now moves sole voters. Crashes at random times found nothing in 1,200 seeds, so
-it cuts the power shortly after the election.
+**Test.** `src/raft/testdata/sole_voter.txt`. The simulator now moves sole voters. Crashes at random times found nothing in 1,200 seeds, and
+after a power loss the disk check learns the term from the learner. So it fails the WAL writes of a restarted source, and then kills it.
+Without the fix, 24 of 600 seeds fail.

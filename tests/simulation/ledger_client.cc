@@ -62,7 +62,7 @@ void LedgerClient::run_operation() {
   const double choice = random_.draw_fraction();
   if (choice < 0.35) return read_randomly();
   if (choice < 0.45) return compare_and_set(draw_key(), 3);
-  if (choice < 0.55) return write_natively(*session_, draw_key());
+  if (choice < 0.55) return write_natively(*session_, draw_key(), [this] { schedule_operation(); });
   if (choice < 0.58 && ledger_.changes_catalog) return commit_with_catalog_change();
   if (choice < 0.60 && ledger_.changes_catalog) return change_scratch_table();
   LedgerTransaction& record = begin_transaction();
@@ -123,11 +123,6 @@ void LedgerClient::read_randomly() {
   read.keys = {draw_element(random_, writes).key};
   if (random_.draw_bool(0.3)) read.keys.push_back(draw_key());
   read_rows(std::move(read), [this, key = draw_element(random_, writes).key](const LedgerRead&) {
-    // The writer is another client, which does not know the timestamp of the read.
-    if (workload_.scenario.max_clock_skew > 0s && key.key < kFirstClaimKey &&
-        !workload_.is_stopped && random_.draw_bool(0.5)) {
-      return write_natively(*follow_up_session_, key);
-    }
     read_rows({.keys = {key}}, [this](const LedgerRead&) { schedule_operation(); });
   });
 }
@@ -190,25 +185,45 @@ void LedgerClient::add_marker(LedgerTransaction& record) {
 }
 
 // Two rows of one tablet are one log entry, and so commit together.
-void LedgerClient::write_natively(WriteSession& session, LedgerKey key) {
+void LedgerClient::write_natively(WriteSession& session, LedgerKey key, Task on_done) {
+  // A transaction may be adding these.
+  auto transaction_batches = std::exchange(batches_, {});
   LedgerTransaction& record = begin_transaction();
   add_write(record, {draw_element(random_, {Kind::kAdd, Kind::kRaiseVersion}), key,
                      static_cast<int64_t>(random_.draw_below(1 << 30))});
   add_marker(record);
   const std::vector<WriteBatch> batches{batches_[0].rows, batches_[1].rows};
-  check_ok(session.submit_write(batches_[0].table, batches, {},
-                                [this, &record](const WriteResult& result) {
-                                  if (result.error) {
-                                    workload_.check_error("ledger_write", *result.error);
-                                    if (result.outcomes[0] == RowOutcome::kNotApplied)
-                                      record.outcome = Outcome::kNotApplied;
-                                  } else {
-                                    record.outcome = Outcome::kCommitted;
-                                    record.commit_timestamp = result.max_commit_timestamp;
-                                    record.acknowledgement_time = workload_.simulation.get_time();
-                                  }
-                                  schedule_operation();
-                                }));
+  check_ok(session.submit_write(
+      batches_[0].table, batches, {},
+      [this, &record, on_done = std::move(on_done)](const WriteResult& result) mutable {
+        if (result.error) {
+          workload_.check_error("ledger_write", *result.error);
+          if (result.outcomes[0] == RowOutcome::kNotApplied) record.outcome = Outcome::kNotApplied;
+        } else {
+          record.outcome = Outcome::kCommitted;
+          record.commit_timestamp = result.max_commit_timestamp;
+          record.acknowledgement_time = workload_.simulation.get_time();
+        }
+        on_done();
+      }));
+  batches_ = std::move(transaction_batches);
+}
+
+// The read tends to wait for the decision. The writer is another client, which does not know its
+// timestamp.
+void LedgerClient::follow_commit(LedgerKey read_key, LedgerKey written_key) {
+  auto on_rows = [this, written_key](Result<LedgerRead> read) {
+    if (!read) return workload_.check_error("ledger_read", read.error());
+    read->end_time = workload_.simulation.get_time();
+    ledger_.history.reads.push_back(*std::move(read));
+    if (!workload_.is_stopped) write_natively(*follow_up_session_, written_key, [] {});
+  };
+  process_.schedule_task(
+      workload_.scenario.simulation.max_network_delay, [this, read_key, on_rows] {
+        read_ledger(client_, ledger_,
+                    {.keys = {read_key}, .start_time = workload_.simulation.get_time()}, false,
+                    ReplicaPreference::kLeader, on_rows);
+      });
 }
 
 void LedgerClient::change_scratch_table() {
@@ -286,6 +301,9 @@ void LedgerClient::start_commit(LedgerTransaction& record, CommitOptions options
                                 Task on_rejected) {
   const int64_t marker = record.writes.back().key.key;
   spdlog::debug("commit begins: marker={}", marker);
+  if (workload_.scenario.max_clock_skew > 0s && record.writes[1].key.key < kFirstClaimKey) {
+    follow_commit(record.writes[0].key, record.writes[1].key);
+  }
   auto on_result = [this, &record, marker, on_rejected = std::move(on_rejected)](
                        const Result<CommitResult>& result) mutable {
     ++finished_commit_count_;

@@ -34,7 +34,8 @@ class LedgerClient {
   void add_random_writes(LedgerTransaction& record, size_t count);
   /// The marker is in the tablet of the first write, so that some transactions have only one.
   void add_marker(LedgerTransaction& record);
-  void write_natively(WriteSession& session, LedgerKey key);
+  void write_natively(WriteSession& session, LedgerKey key, Task on_done);
+  void follow_commit(LedgerKey read_key, LedgerKey written_key);
   void commit_with_catalog_change();
   void change_scratch_table();
   /// `on_rejected` replaces the next operation if a row is rejected.

@@ -102,7 +102,7 @@ Result<void> check_real_time_order(const LedgerTransaction& transaction,
   }
   for (const LedgerWrite& write : transaction.writes) {
     for (const auto [other, other_write] : writes_by_key.at(write.key)) {
-      if (other->start_time <= known_time || other->commit_timestamp > transaction.commit_timestamp)
+      if (other->start_time < known_time || other->commit_timestamp > transaction.commit_timestamp)
         continue;
       return make_error(ErrorCode::kInternal,
                         "P2: a write precedes a commit that was known before it began: {} "

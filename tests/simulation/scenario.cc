@@ -114,7 +114,10 @@ void draw_variants(Random& random, Scenario& scenario) {
   if (random.draw_bool(0.4)) scenario.max_clock_skew = kMaxClockSkew;
   if (random.draw_bool(0.3) && scenario.range_count > 0)
     scenario.has_truncation = scenario.drops_range = true;
-  if (random.draw_bool(0.15)) use_sole_voters(scenario);
+  if (!random.draw_bool(0.15)) return;
+  use_sole_voters(scenario);
+  // Other faults often end a move early.
+  if (random.draw_bool(0.6)) scenario.fault_interval = 1h;
 }
 
 std::string describe_link(const LastingLink& link) {

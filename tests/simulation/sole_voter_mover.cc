@@ -13,8 +13,9 @@ SoleVoterMover::SoleVoterMover(ClientProcess& process, SimulatedCluster& cluster
       cluster_(cluster),
       random_(hash_bytes("sole voter", process.workload.scenario.simulation.seed)) {
   // With lost packets, one tablet shows a commit long before another has the decision.
-  cluster_.get_simulation().set_send_delay("client0", 200ms, 0.1);
-  start_move();
+  for (const char* host_name : {"client0", "client1"})
+    cluster_.get_simulation().set_send_delay(host_name, 30ms, 0.3);
+  schedule_step(0s, 6s, &SoleVoterMover::start_move);
 }
 
 void SoleVoterMover::schedule_step(Duration min_delay, Duration max_delay,
@@ -40,22 +41,32 @@ void SoleVoterMover::pause_masters() {
 
 void SoleVoterMover::restart_source() {
   source_->get_machine().kill_process();
-  source_->get_machine().set_disk_delay(400ms);
-  election_deadline_ = cluster_.get_simulation().get_time() + 5s;
-  wait_for_election();
+  start_deadline_ = cluster_.get_simulation().get_time() + 5s;
+  wait_for_start();
 }
 
-void SoleVoterMover::wait_for_election() {
-  const bool has_won =
-      source_->get_server() != nullptr && source_->get_metric("nyala_raft_elections_won_total") > 0;
-  if (!has_won && cluster_.get_simulation().get_time() < election_deadline_) {
-    return schedule_step(10ms, 20ms, &SoleVoterMover::wait_for_election);
+// The source then campaigns, and cannot write its new term.
+void SoleVoterMover::wait_for_start() {
+  const bool is_ready = source_->get_server() != nullptr && source_->get_server()->is_ready();
+  if (!is_ready && cluster_.get_simulation().get_time() < start_deadline_) {
+    return schedule_step(200us, 400us, &SoleVoterMover::wait_for_start);
   }
-  schedule_step(100ms, 500ms, &SoleVoterMover::cut_source_power);
+  source_->get_machine().set_disk_delay(1s);
+  source_->get_machine().set_copy_on_write(true);
+  source_->get_machine().set_disk_full(true);
+  schedule_step(300ms, 900ms, &SoleVoterMover::kill_source);
 }
 
-void SoleVoterMover::cut_source_power() {
-  source_->get_machine().cut_power();
+void SoleVoterMover::kill_source() {
+  source_->get_machine().kill_process();
+  undo_faults();
+  // A learner would tell the source of the term that it has lost.
+  for (const SimulatedNode& node : cluster_.get_tservers())
+    node.get_machine().set_paused(&node != source_);
+  schedule_step(1500ms, 3s, &SoleVoterMover::resume_learners);
+}
+
+void SoleVoterMover::resume_learners() {
   undo_faults();
   schedule_step(1s, 3s, &SoleVoterMover::finish_move);
 }
@@ -74,7 +85,10 @@ void SoleVoterMover::set_source_mode(pb::ServerMode mode) {
 }
 
 void SoleVoterMover::undo_faults() {
+  if (source_ == nullptr) return;
+  source_->get_machine().set_disk_full(false);
   source_->get_machine().set_disk_delay({});
+  for (const SimulatedNode& node : cluster_.get_tservers()) node.get_machine().set_paused(false);
   for (const SimulatedNode& node : cluster_.get_masters()) node.get_machine().set_paused(false);
 }
 

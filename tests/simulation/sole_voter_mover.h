@@ -19,8 +19,9 @@ class SoleVoterMover {
   void start_move();
   void pause_masters();
   void restart_source();
-  void wait_for_election();
-  void cut_source_power();
+  void wait_for_start();
+  void kill_source();
+  void resume_learners();
   void finish_move();
   void set_source_mode(pb::ServerMode mode);
   void undo_faults();
@@ -29,7 +30,7 @@ class SoleVoterMover {
   SimulatedCluster& cluster_;
   Random random_;
   const SimulatedNode* source_ = nullptr;
-  MonotonicTime election_deadline_;
+  MonotonicTime start_deadline_;
   client_internal::Lifetime lifetime_;
 };
 
