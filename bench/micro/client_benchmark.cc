@@ -104,6 +104,7 @@ class MockCluster {
     register_mock(kWriteMethod, &MockCluster::handle_write);
     register_mock(kLatestSnapshotMethod, &MockCluster::handle_latest_snapshot);
     register_mock(kVoterStateMethod, &MockCluster::handle_voter_state);
+    register_mock(kCloseTimestampMethod, &MockCluster::handle_close_timestamp);
     register_mock(kScanMethod, &MockCluster::handle_scan);
     register_mock(kReadChunkMethod, &MockCluster::handle_read_chunk);
     return address;
@@ -130,6 +131,10 @@ class MockCluster {
   VoterStateResponse handle_voter_state(const VoterStateRequest& request) {
     return {.server_id = {environment_->get_random().draw_uint64()},
             .voters = std::vector(request.tablets.size(), TabletVoter{VoterRole::kFollower, 3})};
+  }
+
+  CloseTimestampResponse handle_close_timestamp(const CloseTimestampRequest& request) {
+    return {.covered_tablets = request.tablets};
   }
 
   ScanResponse handle_scan(const ScanRequest& request) {
