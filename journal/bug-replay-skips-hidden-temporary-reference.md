@@ -1,16 +1,17 @@
-# Gateways skip DDL that names a temporary table in an array
+# Gateways skipped DDL that named a temporary table in an array
 
-**Found by.** A reading of the code while the other skipped statements were fixed.
+**Found by:** A reading of the code while related bugs were fixed.
 
-**How it showed.** A view with `'{scratch}'::regclass[]`, where `scratch` is temporary, is acknowledged, and is missing
-on other gateways and after a restart.
+**Symptom:** A view with `'{scratch}'::regclass[]`, where `scratch` is temporary, was acknowledged, and was missing on
+other gateways and after a restart.
 
-**Cause.** PostgreSQL records no dependency for the elements of an array, so the origin does not notice the temporary
-table. A statement that fails on a gateway without sessions is skipped and logged.
+**Cause:** PostgreSQL records no dependency for the elements of an array, so the origin did not notice the temporary
+table.
 
-**Fix.** **Open**, and not yet attempted. The general fix is to rehearse the replay at the origin with the temporary
-schema hidden.
+**Fix:** If the text may name a temporary relation of the session, the origin first runs the statement in a
+subtransaction in which those relations are renamed, and rolls that back. A statement that succeeds only with them gives
+0A000. Unsetting the temporary schema was rejected, because PostgreSQL's relation cache would keep that state.
 
-**Cost.** None.
+**Cost:** Such a statement runs twice.
 
-**Test.** `tests/known_bugs/test_replay_skips_hidden_temporary_reference.py`.
+**Test:** `tests/sql/test_temporary_references.py`.

@@ -1,5 +1,8 @@
 #include "gateway/ddl/temporary_objects.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "gateway/catalog_scan.h"
@@ -11,6 +14,7 @@ extern "C" {
 #include <catalog/pg_depend.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_shdepend.h>
+#include <commands/tablecmds.h>
 #include <storage/proc.h>
 #include <storage/procarray.h>
 #include <utils/snapmgr.h>
@@ -40,6 +44,13 @@ std::set<Oid> list_roles_and_types(const std::vector<LockInstanceData>& locks) {
     }
   }
   return ids;
+}
+
+/// Returns the runs of ASCII letters and digits in lower case, which quoting does not change.
+std::set<std::string> list_words(std::string_view text) {
+  std::string words = absl::AsciiStrToLower(text);
+  std::ranges::replace_if(words, std::not_fn(absl::ascii_isalnum), ' ');
+  return absl::StrSplit(words, ' ', absl::SkipEmpty());
 }
 
 }  // namespace
@@ -114,6 +125,28 @@ bool has_new_temporary_dependency(CommandId first_command_id) {
     InvalidateCatalogSnapshot();
   });
   return !read_catalog_rows<FormData_pg_depend>(DependRelationId, is_new_and_temporary).empty();
+}
+
+std::vector<Oid> find_named_temporary_relations(std::string_view text) {
+  if (!OidIsValid(MyProc->tempNamespaceId)) return {};
+  const std::set<std::string> words = list_words(text);
+  std::vector<Oid> relation_ids;
+  for (const auto& row : read_catalog_rows<FormData_pg_class>(RelationRelationId)) {
+    if (row.relnamespace == MyProc->tempNamespaceId &&
+        std::ranges::includes(words, list_words(NameStr(row.relname)))) {
+      relation_ids.push_back(row.oid);
+    }
+  }
+  return relation_ids;
+}
+
+void hide_relations(const std::vector<Oid>& relation_ids) {
+  pg_call([&] {
+    for (const Oid id : relation_ids) {
+      RenameRelationInternal(id, psprintf("nyala_hidden_%u", id), true, false);
+      CommandCounterIncrement();
+    }
+  });
 }
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "gateway/postgres.h"
@@ -36,5 +37,11 @@ std::set<int> find_dependent_sessions(const std::vector<TemporaryObject>& object
 /// True if a command of this transaction since `first_command_id` has made an object depend on a
 /// temporary schema or its contents.
 bool has_new_temporary_dependency(CommandId first_command_id);
+
+/// Returns the temporary relations of this session whose names may occur in `text`.
+std::vector<Oid> find_named_temporary_relations(std::string_view text);
+
+/// Renames relations and their row types, so that a statement no longer finds them.
+void hide_relations(const std::vector<Oid>& relation_ids);
 
 }  // namespace nyala

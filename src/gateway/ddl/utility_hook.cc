@@ -49,6 +49,11 @@ class ClusterStatementScope {
   Node* outer_statement_;
 };
 
+[[noreturn]] void throw_temporary_object_error() {
+  throw_unsupported("a permanent object cannot be defined with a temporary object",
+                    "Only tables, views and sequences can be temporary. Say TEMPORARY.");
+}
+
 /// Other gateways cannot replay a statement that uses a temporary object.
 void run_without_temporary_objects(Node* statement, const std::string& text,
                                    const RunStatement& run_statement) {
@@ -63,8 +68,7 @@ void run_without_temporary_objects(Node* statement, const std::string& text,
       OidIsValid(MyProc->tempNamespaceId) || absl::StrContainsIgnoreCase(text, "_temp_");
   if (has_accessed_temporary_object ||
       (can_reach_temporary_schema && has_new_temporary_dependency(first_command_id))) {
-    throw_unsupported("a permanent object cannot be defined with a temporary object",
-                      "Only tables, views and sequences can be temporary. Say TEMPORARY.");
+    throw_temporary_object_error();
   }
 }
 
@@ -140,8 +144,35 @@ bool can_change_other_tables(Node* statement) {
          IsA(statement, DropOwnedStmt);
 }
 
+/// Runs a statement in PostgreSQL, which may change its tree. Requires C++ mode.
+using RunPlannedStatement = std::function<void(PlannedStmt*)>;
+
+/// PostgreSQL records no dependency for some uses of a relation, such as an element of a regclass
+/// array. A probe without the session's temporary relations finds those. Changes nothing.
+bool fails_without_temporary_relations(const PlannedStmt* planned, const std::string& text,
+                                       const RunPlannedStatement& run_planned) {
+  if (IsA(planned->utilityStmt, TruncateStmt)) return false;
+  const std::vector<Oid> relation_ids = find_named_temporary_relations(text);
+  if (relation_ids.empty()) return false;
+  bool has_failed = false;
+  catch_permanent_error([&] {
+    run_with_local_settings([&] {
+      set_setting("client_min_messages", "error");
+      set_setting("check_function_bodies", "off");
+      hide_relations(relation_ids);
+      auto* copy = static_cast<PlannedStmt*>(pg_call([&] { return copyObjectImpl(planned); }));
+      has_failed = true;
+      run_cluster_statement(copy->utilityStmt, [&] { run_planned(copy); });
+      has_failed = false;
+    });
+    throw SqlError{.message = "the probe is rolled back"};
+  });
+  return has_failed;
+}
+
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
-                          const RunStatement& run_statement) {
+                          const RunPlannedStatement& run_planned) {
+  const RunStatement run_statement = [&] { run_planned(planned); };
   Node* statement = planned->utilityStmt;
   if (is_catalog_worker()) {
     drop_dependent_objects(statement);
@@ -163,6 +194,8 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
       IsA(statement, TruncateStmt) &&
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
   const bool has_quota = has_log_quota();
+  const bool has_failed_probe =
+      fails_without_temporary_relations(planned, logged.text, run_planned);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     run_without_temporary_objects(statement, logged.text,
@@ -173,6 +206,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   } else {
     run_checked_statement();
   }
+  if (has_failed_probe) throw_temporary_object_error();
   check_money_constants(first_command_id);
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
   // changes no definition either, so other gateways need no lock for it.
@@ -189,8 +223,8 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* destination,
                      QueryCompletion* completion) {
-  const auto run_in_postgres = [&] {
-    next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
+  const auto run_in_postgres = [&](PlannedStmt* statement) {
+    next_utility_hook(statement, query_string, is_read_only_tree, context, parameters, environment,
                       destination, completion);
   };
   if (IsA(planned->utilityStmt, CopyStmt)) {
@@ -208,13 +242,15 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
     return !is_bootstrapping() &&
            classify_statement(planned->utilityStmt) == StatementScope::kCluster;
   });
-  if (!has_cluster_scope) return run_in_postgres();
+  if (!has_cluster_scope) return run_in_postgres(planned);
 
   planned = copyObject(planned);
   cpp_call([&] {
-    const RunStatement run_statement = [&] { pg_call(run_in_postgres); };
-    if (is_subcommand) return run_subcommand(planned->utilityStmt, run_statement);
-    run_logged_statement(planned, query_string, run_statement);
+    const auto run_planned = [&](PlannedStmt* statement) {
+      pg_call([&] { run_in_postgres(statement); });
+    };
+    if (is_subcommand) return run_subcommand(planned->utilityStmt, [&] { run_planned(planned); });
+    run_logged_statement(planned, query_string, run_planned);
   });
 }
 
