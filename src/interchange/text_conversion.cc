@@ -221,13 +221,14 @@ void FormatDetector::observe_values(const arrow::Array& array, Type type) {
       decimal_comma_count_ += with_comma && !with_point;
       ambiguous_number_count_ += with_point && with_comma && with_point != with_comma;
     } else {
-      const auto allows_order = [&](DateOrder order) {
-        return parse_datetime(text, {TypeKind::kTimestampTz}, {.date_order = order}).has_value();
+      const auto parse_in_order = [&](DateOrder order) {
+        return parse_datetime(text, {TypeKind::kTimestampTz}, {.date_order = order});
       };
-      const bool allows_day_first = allows_order(DateOrder::kDayFirst);
-      const bool allows_month_first = allows_order(DateOrder::kMonthFirst);
-      needs_day_first_ |= allows_day_first && !allows_month_first;
-      needs_month_first_ |= allows_month_first && !allows_day_first;
+      const auto day_first = parse_in_order(DateOrder::kDayFirst);
+      const auto month_first = parse_in_order(DateOrder::kMonthFirst);
+      day_first_count_ += day_first && !month_first;
+      month_first_count_ += month_first && !day_first;
+      ambiguous_date_count_ += day_first && month_first && *day_first != *month_first;
     }
   }
 }
@@ -246,8 +247,13 @@ NumberStyle FormatDetector::choose_number_style(char delimiter) const {
 }
 
 std::optional<DateOrder> FormatDetector::find_date_order() const {
-  if (needs_day_first_ == needs_month_first_) return std::nullopt;
-  return needs_day_first_ ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
+  // The first 13 days of a month have 11 dates with two readings for the one that decides.
+  constexpr size_t kMaxAmbiguousDateRatio = 11;
+  if ((day_first_count_ > 0) == (month_first_count_ > 0) ||
+      ambiguous_date_count_ > kMaxAmbiguousDateRatio * (day_first_count_ + month_first_count_)) {
+    return std::nullopt;
+  }
+  return day_first_count_ > 0 ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
 }
 
 std::string format_cell(const Column& column, size_t row) {

@@ -48,15 +48,16 @@ class FormatDetector {
   void observe_values(const arrow::Array& array, Type type);
   /// Returns the style of the column in a CSV file with `delimiter`.
   NumberStyle choose_number_style(char delimiter) const;
-  /// Returns nothing unless some values need one order and none needs the other.
+  /// Returns nothing unless more than a few outliers need one order, and no value needs the other.
   std::optional<DateOrder> find_date_order() const;
 
  private:
   size_t decimal_point_count_ = 0;
   size_t decimal_comma_count_ = 0;
   size_t ambiguous_number_count_ = 0;
-  bool needs_day_first_ = false;
-  bool needs_month_first_ = false;
+  size_t day_first_count_ = 0;
+  size_t month_first_count_ = 0;
+  size_t ambiguous_date_count_ = 0;
 };
 
 /// Returns PostgreSQL's text of a date, timestamp, bytea or uuid value that is not NULL.

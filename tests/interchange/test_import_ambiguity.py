@@ -36,6 +36,18 @@ def test_one_cell_does_not_rescale_its_column(cluster, connection, write_file):
         assert read_rows(connection, table) == ["(0,1.250)", "(1,0.500)", "(2,0.250)"]
 
 
+def test_one_cell_does_not_decide_the_date_order(cluster, connection, write_file):
+    table = create_table(connection, "day date PRIMARY KEY")
+    months = [f"{month:02}/01/{year}" for year in (2023, 2024) for month in range(1, 13)]
+    path = write_file("months.csv", "\n".join(["day", *months, "13/01/2024"]))
+    assert_refused(cluster, ["import", table, path], "--date-order")
+    for date_format in ("%d/%m/%Y", "%m/%d/%Y"):
+        days = [datetime.date(2024, 1, day) for day in range(1, 14)]
+        lines = ["day", *(day.strftime(date_format) for day in days)]
+        cluster.run_command("import", table, write_file("days.csv", "\n".join(lines)))
+        assert sorted(connection.execute(f"TABLE {table}")) == [(day,) for day in days]
+
+
 @pytest.mark.parametrize("is_renamed", [True, False])
 def test_a_file_that_changes_between_passes_is_refused(cluster, connection, write_file, is_renamed):
     table = create_table(connection, "id int PRIMARY KEY, quantity int, price int")
