@@ -9,8 +9,7 @@ One invalid value also ended the statistics worker at each start, so later table
 
 **Fix.** `find_json_member` accepts any whitespace and escapes and takes the last duplicate, and results are normalized
 with the import's parser, now in `common/json_text.cc`. Group keys and LIKE pad a char(n). Samples treat an invalid
-value as NULL, and the worker survives an error in one table. A pushed member of invalid JSON stays arbitrary, where
-reading the column raises an error.
+value as NULL, and the worker survives an error in one table.
 
 **Cost.** A member search reads the whole object, and `->>` of an object or array parses it. Padding copies each char(n)
 value or dictionary entry. A filter on the first of three members of 500,000 rows took 68 ms instead of 27 (medians of

@@ -45,7 +45,8 @@ void append_quoted(std::string_view text, std::string& output) {
 }
 
 /// Each parse function consumes one element, and returns false if it is invalid. The output is
-/// meaningful for jsonb only.
+/// meaningful only for jsonb with `kHasOutput`.
+template <bool kHasOutput>
 class JsonParser {
  public:
   JsonParser(std::string_view text, bool is_jsonb) : text_(text), is_jsonb_(is_jsonb) {}
@@ -87,7 +88,7 @@ class JsonParser {
     if (consume_token("\"")) {
       std::string value;
       if (!parse_string(value)) return false;
-      append_quoted(value, output);
+      if (kHasOutput) append_quoted(value, output);
       return true;
     }
     for (const std::string_view literal : {"true", "false", "null"}) {
@@ -112,14 +113,14 @@ class JsonParser {
   bool parse_object(std::string& output, int depth) {
     // jsonb orders keys by length, then by bytes, and keeps the last value of a key.
     std::map<std::pair<size_t, std::string>, std::string> members;
-    while (!consume_token("}")) {
+    for (bool is_first = true; !consume_token("}"); is_first = false) {
       std::string key;
       std::string value;
-      if ((!members.empty() && !consume_token(",")) || !consume_token("\"") || !parse_string(key) ||
+      if ((!is_first && !consume_token(",")) || !consume_token("\"") || !parse_string(key) ||
           !consume_token(":") || !parse_value(value, depth + 1)) {
         return false;
       }
-      members[{key.size(), key}] = is_jsonb_ ? std::move(value) : "";
+      if (kHasOutput) members[{key.size(), key}] = std::move(value);
     }
     output += '{';
     for (std::string_view separator; const auto& [key, value] : members) {
@@ -167,7 +168,8 @@ class JsonParser {
           (is_escape && !kEscapeLetters.contains(text_[0]))) {
         return false;
       }
-      value += is_escape ? kEscapedCharacters[kEscapeLetters.find(text_[0])] : text_[0];
+      if (kHasOutput)
+        value += is_escape ? kEscapedCharacters[kEscapeLetters.find(text_[0])] : text_[0];
       text_.remove_prefix(1);
     }
     return true;
@@ -223,11 +225,15 @@ class JsonParser {
 }  // namespace
 
 Result<void> validate_json(std::string_view text) {
-  return JsonParser(text, /*is_jsonb=*/false).parse_document().transform([](const auto&) {});
+  return JsonParser<false>(text, /*is_jsonb=*/false).parse_document().transform([](const auto&) {});
+}
+
+Result<void> validate_jsonb(std::string_view text) {
+  return JsonParser<false>(text, /*is_jsonb=*/true).parse_document().transform([](const auto&) {});
 }
 
 Result<std::string> make_canonical_jsonb(std::string_view text) {
-  return JsonParser(text, /*is_jsonb=*/true).parse_document();
+  return JsonParser<true>(text, /*is_jsonb=*/true).parse_document();
 }
 
 }  // namespace nyala

@@ -11,6 +11,7 @@ namespace nyala {
 
 /// Each requires valid UTF-8.
 Result<void> validate_json(std::string_view text);
+Result<void> validate_jsonb(std::string_view text);
 /// Returns the text that PostgreSQL prints for the jsonb value `text`.
 Result<std::string> make_canonical_jsonb(std::string_view text);
 

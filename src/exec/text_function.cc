@@ -4,6 +4,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "common/json_text.h"
 #include "common/utf8.h"
 #include "exec/json_members.h"
 #include "exec/kernels.h"
@@ -149,15 +150,23 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
     if (!maps_entries) return strings.get_string(index);
     return strings.dictionary.entries[&strings == &varying ? index : 0];
   };
+  // 0.2.0 imported invalid JSON. The member of a valid document is valid, and a NULL is empty.
+  const bool validates_json =
+      expression_.kind == kJsonMember && expression_.arguments[0].kind != kJsonMember;
+  bool has_invalid_json = false;
   (maps_entries ? RowSet::make_full(count) : batch.rows).for_each_row([&](size_t index) {
     if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) return;
-    results[index] = compute_text(get_argument(left, index),
-                                  is_unary ? "" : get_argument(right, index), batch.arena);
+    const std::string_view text = get_argument(left, index);
+    has_invalid_json |= validates_json && !text.empty() && !validate_jsonb(text);
+    results[index] = compute_text(text, is_unary ? "" : get_argument(right, index), batch.arena);
   });
   if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the text of a scan's expression is too large: memory_limit_bytes={}",
                       batch.memory_limit_bytes);
+  }
+  if (has_invalid_json) {
+    return make_error(ErrorCode::kUnsupported, "a scan cannot read a member of invalid JSON");
   }
   if (!maps_entries) return make_array_operand(results, Layout::kStrings);
   Operand mapped = varying;

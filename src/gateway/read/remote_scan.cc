@@ -220,7 +220,8 @@ void define_scan_settings() {
 
 bool is_evaluation_error(const Error& error) {
   return error.code == ErrorCode::kNumericOverflow || error.code == ErrorCode::kDivisionByZero ||
-         error.code == ErrorCode::kDatetimeOverflow || error.code == ErrorCode::kLimitExceeded;
+         error.code == ErrorCode::kDatetimeOverflow || error.code == ErrorCode::kLimitExceeded ||
+         error.code == ErrorCode::kUnsupported;
 }
 
 void set_filter(ScanPlan& plan, std::vector<Expression> conjuncts, const Schema& schema) {
