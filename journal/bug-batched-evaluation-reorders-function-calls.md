@@ -11,5 +11,6 @@
 not both the source and the row's expressions are volatile.
 
 **Cost:** The other compare-and-set statements read each row by itself.
+`bug-default-volatility-reads-row-by-row.md` narrows that.
 
 **Test:** `test_functions_run_row_by_row` in `tests/sql/test_write_functions.py`.

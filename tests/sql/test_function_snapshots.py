@@ -53,6 +53,22 @@ def test_calls_share_a_snapshot_as_in_postgres(
     assert outcome.result() == [(expected_difference,)]
 
 
+def test_builtin_query_functions_of_one_expression_share_a_snapshot(session, open_session):
+    session.execute("""
+        CREATE TABLE debit (id int PRIMARY KEY);
+        CREATE FUNCTION is_unchanged() RETURNS boolean LANGUAGE plpgsql AS $$BEGIN
+            RETURN table_to_xml('debit', true, false, '')::text = table_to_xml(
+                'debit', true, false, pg_advisory_xact_lock(pg_backend_pid())::text)::text;
+        END$$""")
+    process_id = session.info.backend_pid
+    with ThreadPoolExecutor() as executor, open_session() as writer:
+        writer.execute(f"SELECT pg_advisory_lock({process_id})")
+        outcome = executor.submit(try_statement, session, "SELECT is_unchanged()")
+        wait_until(lambda: writer.execute(f"SELECT pg_blocking_pids({process_id})").fetchone()[0])
+        writer.execute("INSERT INTO debit VALUES (1)")
+    assert outcome.result() == [(True,)]
+
+
 def test_snapshot_covers_the_queries_of_constraints_and_builtin_functions(session):
     session.execute("""
         CREATE TABLE depots (id int PRIMARY KEY);

@@ -76,6 +76,7 @@ std::vector<TableId> last_omitted_tables;
 std::vector<StatementState*> statements;
 /// The outermost is first.
 std::vector<SnapshotScope> scopes;
+bool borrows_spi_snapshots = false;
 
 constexpr char kTimestampSetting[] = "nyala.snapshot_timestamp";
 char* requested_timestamp_setting = nullptr;
@@ -223,7 +224,8 @@ bool is_opening_cursor() {
 
 void start_executor(QueryDesc* query, int flags) {
   // The function hook would prevent inlining, so it is unknown whether a SQL function is STABLE.
-  if (query->dest != nullptr && query->dest->mydest == DestSQLFunction &&
+  const CommandDest destination = query->dest != nullptr ? query->dest->mydest : DestNone;
+  if ((destination == DestSQLFunction || (destination == DestSPI && borrows_spi_snapshots)) &&
       !IsolationUsesXactSnapshot() &&
       !std::ranges::contains(scopes, query->snapshot, &SnapshotScope::postgres_snapshot)) {
     cpp_call([&] { borrow_snapshot(query->snapshot); });
@@ -344,6 +346,8 @@ void mark_nested_statements(PlannedStmt* planned) {
   mark->cacheId = kNestedStatementsCacheId;
   planned->invalItems = lcons(mark, planned->invalItems);
 }
+
+void enable_spi_snapshot_borrowing() { borrows_spi_snapshots = true; }
 
 UtilitySnapshotScope::UtilitySnapshotScope() {
   if (IsTransactionBlock() && !requested_timestamp && get_transaction_snapshot()) {

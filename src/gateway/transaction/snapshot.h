@@ -27,6 +27,10 @@ bool has_requested_timestamp();
 /// Declares that `planned` can call a function that runs queries. Requires PostgreSQL mode.
 void mark_nested_statements(PlannedStmt* planned);
 
+/// Makes the session's SPI queries share a snapshot whenever they share PostgreSQL's. No hook
+/// reports the call of a built-in function that runs such queries from a PL/pgSQL expression.
+void enable_spi_snapshot_borrowing();
+
 /// Makes the STABLE functions that a utility statement calls share a snapshot while it exists. Like
 /// a query, the statement takes the transaction's snapshot and leases it for the locked tables.
 class UtilitySnapshotScope {

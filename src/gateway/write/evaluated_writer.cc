@@ -296,7 +296,7 @@ RowRequest EvaluatedWriter::make_row_request(std::vector<std::string> keys) cons
           .columns = read_columns_,
           .operation_limit = get_transaction().get_writes().get_operation_count(),
           .snapshot = checks_->snapshot,
-          .check_subtransaction_id = GetCurrentSubTransactionId()};
+          .check_subtransaction_id = writes_.get_subtransaction_id()};
 }
 
 void EvaluatedWriter::flush_rows() {

@@ -82,6 +82,11 @@ bool calls_stateful_function(void* node) { return calls_function(node, is_statef
 
 bool calls_query_function(void* node) { return calls_function(node, is_query_function); }
 
+bool calls_builtin_query_function(void* node) {
+  return calls_function(node,
+                        [](Oid id) { return id < FirstNormalObjectId && is_query_function(id); });
+}
+
 bool may_run_queries(void* node) { return has_possible_query(static_cast<Node*>(node), nullptr); }
 
 bool calls_volatile_query_function(void* node) {

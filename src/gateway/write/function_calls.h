@@ -17,6 +17,8 @@ bool calls_stateful_function(void* node);
 bool calls_query_function(void* node);
 /// The same, but it trusts no IMMUTABLE declaration and no constraint of a domain.
 bool may_run_queries(void* node);
+/// True for a function such as table_to_xml, which queries under its caller's snapshot.
+bool calls_builtin_query_function(void* node);
 /// True if a function can run statements under snapshots of their own, writes included.
 bool calls_volatile_query_function(void* node);
 /// True if a function can change a table or the catalog. Of the built-in ones, only setval can.

@@ -110,15 +110,22 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
 
 /// Records what the functions of the statement require of its execution. `source` is not planned.
 void classify_function_calls(WritePlan& plan, Query* source, Relation relation) {
-  List* source_parts = lappend(is_insertion(plan.command) ? list_checks(relation) : NIL, source);
+  List* insert_checks = is_insertion(plan.command) ? list_checks(relation) : NIL;
+  List* source_parts = lappend(list_copy(insert_checks), source);
   List* row_parts = list_affected_checks(relation, plan.assignments);
   for (const List* expressions : {plan.assignments, plan.conditions, plan.returning}) {
     row_parts = list_concat(row_parts, expressions);
   }
   plan.has_volatile_source = calls_volatile_query_function(source_parts);
-  plan.can_queue_rows = !plan.has_volatile_source &&
-                        !(calls_stateful_function(row_parts) &&
-                          contain_volatile_functions(reinterpret_cast<Node*>(source_parts)));
+  if (plan.has_volatile_source) {
+    // The queued rows are evaluated inside a function of the source as soon as that uses a table.
+    plan.can_queue_rows = !source->hasSubLinks && !may_run_queries(insert_checks) &&
+                          !may_run_queries(row_parts) &&
+                          !contain_mutable_functions(reinterpret_cast<Node*>(row_parts));
+  } else {
+    plan.can_queue_rows = !calls_stateful_function(row_parts) ||
+                          !contain_volatile_functions(reinterpret_cast<Node*>(source_parts));
+  }
 }
 
 PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
@@ -138,12 +145,15 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
 
   WritePlan plan = split_statement(query, relation, key_attributes);
   classify_function_calls(plan, query, relation);
+  const List* deferred_columns = list_stateful_returning_columns(plan, query);
+  if (deferred_columns != NIL) plan.can_queue_rows = false;
   PlannedStmt* planned = next_planner(query, query_string, 0, parameters);
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
   plan.returning = plan_expressions(plan.returning, planned);
   defer_subqueries(plan, planned->planTree);
   plan_blind_write(plan, relation, key_attributes);
+  defer_returning_columns(plan, planned->planTree, deferred_columns);
   table_close(relation, NoLock);
 
   planned->commandType = command_type;
@@ -160,6 +170,9 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
   check_common_table_expressions(query, is_nyala_write);
   const bool can_function_write = !is_nyala_write && calls_volatile_user_function(query);
   const bool has_nested_statements = !is_nyala_write && may_run_queries(query);
+  if (has_nested_statements && query->rtable == NIL && calls_builtin_query_function(query)) {
+    enable_spi_snapshot_borrowing();
+  }
   PlannedStmt* planned = is_nyala_write
                              ? plan_write(query, query_string, parameters)
                              : next_planner(query, query_string, cursor_options, parameters);

@@ -4,11 +4,11 @@
 
 namespace nyala {
 
-void ReturningRows::initialize_projection(List* returning, Relation relation, EState* executor,
-                                          TupleTableSlot* result_slot, Tuplestorestate* output) {
-  projection_ = ExecBuildProjectionInfo(returning, GetPerTupleExprContext(executor), result_slot,
-                                        nullptr, RelationGetDescr(relation));
-  null_row_ = create_row_slot(relation, executor);
+void ReturningRows::initialize_projection(List* returning, Relation relation, PlanState* node,
+                                          Tuplestorestate* output) {
+  projection_ = ExecBuildProjectionInfo(returning, GetPerTupleExprContext(node->state),
+                                        node->ps_ResultTupleSlot, node, RelationGetDescr(relation));
+  null_row_ = create_row_slot(relation, node->state);
   output_ = output;
 }
 

@@ -7,9 +7,9 @@ namespace nyala {
 
 class ReturningRows {
  public:
-  /// Results have the descriptor of `result_slot`, which is virtual, and are added to `output`.
-  void initialize_projection(List* returning, Relation relation, EState* executor,
-                             TupleTableSlot* result_slot, Tuplestorestate* output);
+  /// Results have the descriptor of the result slot of `node`, and are added to `output`.
+  void initialize_projection(List* returning, Relation relation, PlanState* node,
+                             Tuplestorestate* output);
 
   /// Evaluates the result for the current source row. A row that does not exist is null. Does
   /// nothing for a statement without RETURNING.

@@ -84,6 +84,26 @@ Node* substitute_parameters(Node* node, void* source) {
   return expression_tree_mutator(node, substitute_parameters, source);
 }
 
+/// Makes an expression of the target list of the plan `source` read its inputs from new columns.
+Node* export_variables(Node* node, Plan* source) {
+  if (node == nullptr) return nullptr;
+  if (!IsA(node, Var)) return expression_tree_mutator(node, export_variables, source);
+  TargetEntry* entry = makeTargetEntry(reinterpret_cast<Expr*>(node),
+                                       list_length(source->targetlist) + 1, nullptr, false);
+  source->targetlist = lappend(source->targetlist, entry);
+  return reinterpret_cast<Node*>(makeVarFromTargetEntry(OUTER_VAR, entry));
+}
+
+/// Replaces the references to the source column `column->resno` by `column->expr`.
+Node* substitute_column(Node* node, TargetEntry* column) {
+  if (node == nullptr) return nullptr;
+  if (IsA(node, Var) && castNode(Var, node)->varno == OUTER_VAR &&
+      castNode(Var, node)->varattno == column->resno) {
+    return reinterpret_cast<Node*>(column->expr);
+  }
+  return expression_tree_mutator(node, substitute_column, column);
+}
+
 /// True if `node` has the OLD or NEW value of a view's column that is not a column of the table.
 bool has_returning_expression(Node* node, void* = nullptr) {
   if (node == nullptr) return false;
@@ -406,6 +426,36 @@ void defer_subqueries(WritePlan& plan, Plan* source) {
     if (parameter == nullptr || entry->resno <= list_length(plan.source_attributes)) continue;
     entry->expr = reinterpret_cast<Expr*>(
         makeNullConst(parameter->paramtype, parameter->paramtypmod, parameter->paramcollid));
+  }
+}
+
+List* list_stateful_returning_columns(const WritePlan& plan, const Query* source) {
+  List* column_numbers = NIL;
+  foreach_node(Var, variable, pull_var_clause(reinterpret_cast<Node*>(plan.returning), 0)) {
+    if (variable->varno == OUTER_VAR &&
+        calls_stateful_function(list_nth(source->targetList, variable->varattno - 1))) {
+      column_numbers = lappend_int(column_numbers, variable->varattno);
+    }
+  }
+  return column_numbers;
+}
+
+void defer_returning_columns(WritePlan& plan, Plan* source, const List* column_numbers) {
+  foreach_int(column_number, column_numbers) {
+    TargetEntry* column = list_nth_node(TargetEntry, source->targetlist, column_number - 1);
+    auto* expression = reinterpret_cast<Node*>(column->expr);
+    if (IsA(expression, Var)) {
+      // A node below the top of the plan, such as a branch of a union, runs the subquery.
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("this statement cannot call a VOLATILE function in a subquery of RETURNING"),
+              errhint("Call the function outside the subquery, or declare it STABLE."));
+    }
+    if (IsA(expression, Const)) continue;
+    column->expr = reinterpret_cast<Expr*>(export_variables(expression, source));
+    plan.returning =
+        castNode(List, substitute_column(reinterpret_cast<Node*>(plan.returning), column));
+    column->expr = reinterpret_cast<Expr*>(
+        makeNullConst(exprType(expression), exprTypmod(expression), exprCollation(expression)));
   }
 }
 

@@ -14,4 +14,10 @@ WritePlan split_statement(Query* query, Relation relation, List* key_attributes)
 /// PostgreSQL does. `source`, the plan of the source query, would run them for its first row.
 void defer_subqueries(WritePlan& plan, Plan* source);
 
+/// Returns the numbers of the columns of `source`, which is not planned, that are subqueries of
+/// RETURNING and call a stateful function.
+List* list_stateful_returning_columns(const WritePlan& plan, const Query* source);
+/// Moves the planned expressions of those columns to RETURNING, which follows the write of the row.
+void defer_returning_columns(WritePlan& plan, Plan* source, const List* column_numbers);
+
 }  // namespace nyala

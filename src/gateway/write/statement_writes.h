@@ -36,6 +36,8 @@ class StatementWrites {
   const Schema& get_schema() const { return local_table_->schema; }
   /// Null if this transaction created or truncated the table.
   const TableHandle& get_table() const { return table_; }
+  Oid get_user_id() const { return user_id_; }
+  SubTransactionId get_subtransaction_id() const { return origin_.subtransaction_id; }
   CommandId get_command_id() const { return origin_.command_id; }
   /// The operations of the statement and of its functions are those from this index on.
   OperationIndex get_first_operation() const { return first_operation_; }

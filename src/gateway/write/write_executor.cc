@@ -32,9 +32,11 @@ WriteExecutor::~WriteExecutor() { get_transaction().remove_running_write(*this);
 void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
   if (command_id <= writes_.get_command_id() || buffering_error_) return;
   try {
-    // Only a function that is not VOLATILE itself, but calls one that is, can find such rows.
-    if (writes_.get_relation() == relation && evaluated_writer_ &&
-        evaluated_writer_->has_waiting_rows()) {
+    const bool has_waiting_rows = evaluated_writer_ && evaluated_writer_->has_waiting_rows();
+    if (has_waiting_rows && plan_.has_volatile_source) {
+      flush_rows_in_function();
+    } else if (has_waiting_rows && writes_.get_relation() == relation) {
+      // The source calls a function that is not VOLATILE itself, but calls one that is.
       throw_unsupported(
           fmt::format("a VOLATILE function used table \"{}\" in the middle of a write to it",
                       RelationGetRelationName(relation)),
@@ -45,6 +47,15 @@ void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
   } catch (const SqlError& error) {
     buffering_error_ = error;
     throw;
+  } catch (const PostgresError&) {
+    const ErrorData* error = pg_call(CopyErrorData);
+    const auto copy_text = [](const char* text) { return text != nullptr ? text : ""; };
+    buffering_error_ = {.sqlstate = error->sqlerrcode,
+                        .message = copy_text(error->message),
+                        .detail = copy_text(error->detail),
+                        .table_name = copy_text(error->table_name),
+                        .constraint_name = copy_text(error->constraint_name)};
+    throw;
   } catch (...) {
     buffering_error_ = {.sqlstate = ERRCODE_QUERY_CANCELED,
                         .message = "the statement was interrupted while it buffered its rows"};
@@ -52,14 +63,23 @@ void WriteExecutor::report_table_use(Relation relation, CommandId command_id) {
   }
 }
 
+// The function may be SECURITY DEFINER. After an error, the rollback restores the role.
+void WriteExecutor::flush_rows_in_function() {
+  Oid function_user_id = InvalidOid;
+  int security_context = 0;
+  GetUserIdAndSecContext(&function_user_id, &security_context);
+  SetUserIdAndSecContext(writes_.get_user_id(), security_context);
+  flush_rows();
+  SetUserIdAndSecContext(function_user_id, security_context);
+}
+
 void WriteExecutor::report_read(CommandId command_id, Timestamp timestamp) {
   writes_.report_read(command_id, timestamp);
 }
 
-void WriteExecutor::set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output) {
+void WriteExecutor::set_returning_output(PlanState* node, Tuplestorestate* output) {
   pg_call([&] {
-    returning_.initialize_projection(plan_.returning, writes_.get_relation(), executor_,
-                                     result_slot, output);
+    returning_.initialize_projection(plan_.returning, writes_.get_relation(), node, output);
   });
 }
 
@@ -113,6 +133,7 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
 }
 
 void WriteExecutor::flush_rows() {
+  if (buffering_error_) throw SqlError(*buffering_error_);
   if (blind_writer_) blind_writer_->flush_rows();
   if (evaluated_writer_) evaluated_writer_->flush_rows();
   if (buffering_error_) throw SqlError(*buffering_error_);

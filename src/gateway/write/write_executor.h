@@ -26,7 +26,7 @@ class WriteExecutor final : public RunningWrite {
   void report_read(CommandId command_id, Timestamp timestamp) override;
 
   /// See ReturningRows::initialize_projection.
-  void set_returning_output(TupleTableSlot* result_slot, Tuplestorestate* output);
+  void set_returning_output(PlanState* node, Tuplestorestate* output);
 
   /// Resets the executor's per-tuple memory afterwards.
   void write_row(TupleTableSlot* source_slot);
@@ -38,6 +38,7 @@ class WriteExecutor final : public RunningWrite {
   /// Returns false if an earlier source row had the same key, or a function has written that row.
   bool register_key();
   void flush_rows();
+  void flush_rows_in_function();
 
   const WritePlan& plan_;
   EState* executor_;

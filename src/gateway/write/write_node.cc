@@ -40,8 +40,7 @@ void run_statement(WriteState& state) {
   const OpenRelation relation(state.plan.relation_id, NoLock);
   const bool is_immediate = get_transaction().get_sole_write() == node.state->es_plannedstmt;
   WriteExecutor executor(state.plan, relation.get_relation(), node.state, is_immediate);
-  if (state.results != nullptr)
-    executor.set_returning_output(node.ps_ResultTupleSlot, state.results);
+  if (state.results != nullptr) executor.set_returning_output(&node, state.results);
   while (true) {
     TupleTableSlot* source_slot = pg_call([&] { return ExecProcNode(outerPlanState(&node)); });
     if (TupIsNull(source_slot)) break;
