@@ -22,6 +22,7 @@ extern "C" {
 #include <catalog/objectaccess.h>
 #include <libpq/auth.h>
 #include <postmaster/postmaster.h>
+#include <storage/proc.h>
 #include <tcop/tcopprot.h>
 #include <tcop/utility.h>
 #include <utils/guc_tables.h>
@@ -129,12 +130,12 @@ class GenerationProbe {
     for (const OperationId id : operations_) client_.get_async_client().cancel_operation(id);
   }
 
-  void run_probe() {
-    const auto deadline = Clock::now() + kProbeTimeout;
+  void run_probe(Duration timeout = kProbeTimeout) {
+    const auto deadline = Clock::now() + timeout;
     for (Duration delay = kHedgeDelay;; delay = std::min(2 * delay, kMaxHedgeDelay)) {
       if (!ask_tablet()) ask_all_servers();
       if (delay > kHedgeDelay) ask_masters();
-      const auto hedge_time = Clock::now() + delay;
+      const auto hedge_time = std::min(Clock::now() + delay, deadline);
       const auto is_answered = [&] {
         return is_confirmed() || answers_->is_fenced || answers_->is_confirmed_without_tablet;
       };
@@ -211,6 +212,13 @@ bool is_independent_error(int sqlstate) {
   return std::ranges::contains(kCategories, ERRCODE_TO_CATEGORY(sqlstate));
 }
 
+/// PostgreSQL stops the timer of statement_timeout before it reports an error.
+Duration get_error_probe_timeout() {
+  if (StatementTimeout == 0) return kProbeTimeout;
+  return std::clamp<Duration>(std::chrono::milliseconds(StatementTimeout), kMaxHedgeDelay,
+                              kProbeTimeout);
+}
+
 /// Implements ErrorFilter.
 std::optional<SqlError> confirm_error(int sqlstate) {
   if (is_independent_error(sqlstate) ||
@@ -221,7 +229,7 @@ std::optional<SqlError> confirm_error(int sqlstate) {
   const absl::Cleanup restore_check = [check = current_check] { current_check = check; };
   try {
     begin_check();
-    if (!is_confirmed()) GenerationProbe().run_probe();
+    if (!is_confirmed()) GenerationProbe().run_probe(get_error_probe_timeout());
   } catch (const SqlError& refusal) {
     return refusal;
   }
