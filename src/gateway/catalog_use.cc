@@ -105,6 +105,14 @@ bool has_row_security(Oid relation_id) {
   return is_enabled;
 }
 
+bool can_use_schema(Oid schema_id, Oid role_id) {
+  bool is_missing = false;
+  return pg_call([&] {
+    return object_aclcheck_ext(NamespaceRelationId, schema_id, role_id, ACL_USAGE, &is_missing) ==
+           ACLCHECK_OK;
+  });
+}
+
 }  // namespace
 
 void install_catalog_use_hooks() {
@@ -131,6 +139,13 @@ void clear_invalidations() {
 
 CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions)
     : version_(version), permissions_(permissions) {
+  foreach_node(RTEPermissionInfo, permission, permissions) {
+    const Oid schema_id = pg_call([&] { return get_rel_namespace(permission->relid); });
+    if (!can_use_schema(schema_id, user_id_) &&
+        version.invalidation_count == current_version.invalidation_count) {
+      inaccessible_schema_ids_.push_back(schema_id);
+    }
+  }
   if (planned == nullptr) return;
   foreach_node(PlanInvalItem, item, planned->invalItems) {
     if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
@@ -167,9 +182,8 @@ bool CatalogUse::has_permissions() const {
     // A view needs no privilege for the schemas of its tables.
     if (!OidIsValid(original->checkAsUser) &&
         (has_role_changed || is_object_invalidated(version_, NAMESPACEOID, schema_id)) &&
-        pg_call([&] {
-          return object_aclcheck(NamespaceRelationId, schema_id, user_id_, ACL_USAGE);
-        }) != ACLCHECK_OK) {
+        !std::ranges::contains(inaccessible_schema_ids_, schema_id) &&
+        !can_use_schema(schema_id, user_id_)) {
       return false;
     }
   }
@@ -178,6 +192,7 @@ bool CatalogUse::has_permissions() const {
 
 bool CatalogUse::has_same_objects(const CatalogUse& other) const {
   return user_id_ == other.user_id_ && objects_ == other.objects_ &&
+         inaccessible_schema_ids_ == other.inaccessible_schema_ids_ &&
          pg_call([&] { return equal(permissions_, other.permissions_); });
 }
 

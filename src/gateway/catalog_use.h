@@ -50,6 +50,9 @@ class CatalogUse {
   CatalogVersion version_;
   Oid user_id_ = GetUserId();
   List* permissions_;
+  /// The schemas of the relations for which the role had no USAGE privilege at `version_`. It needs
+  /// none for the relations of a view or of a function with a parsed body.
+  std::vector<Oid> inaccessible_schema_ids_;
   /// The cache ID and hash value of each function and type.
   std::vector<std::pair<int, uint32_t>> objects_;
 };

@@ -183,11 +183,14 @@ def test_copy_of_truncated_rows_does_not_commit(
     assert try_statement(owner, f"TABLE {target}") == []
 
 
-def test_restarted_identity_meets_no_earlier_value(gateway_pair):
+@pytest.mark.parametrize(
+    "restart", ["TRUNCATE t RESTART IDENTITY", "TRUNCATE t; SELECT setval('t_id_seq', 1, false)"]
+)
+def test_restarted_identity_meets_no_earlier_value(gateway_pair, restart):
     owner, session = gateway_pair.owner, gateway_pair.open_session(1)
     execute_statements(owner, "CREATE TABLE t (id serial PRIMARY KEY)", "INSERT INTO t VALUES (0)")
     session.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
-    truncation = gateway_pair.start_call(owner.execute, "TRUNCATE t RESTART IDENTITY")
+    truncation = gateway_pair.start_call(owner.execute, restart)
     wait_until(lambda: not gateway_pair.read_column("t", 0))
     assert try_statement(session, "COMMIT") == "40001"
     truncation.result()

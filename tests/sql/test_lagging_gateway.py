@@ -185,6 +185,25 @@ def test_ddl_with_writes_fails_no_transaction_that_it_does_not_affect(gateway_pa
     assert gateway_pair.read_column("t", 0) == [0, 1, 10]
 
 
+@pytest.mark.parametrize("source", ["invoker_view", "list_ids()"])
+def test_new_membership_fails_no_query_that_needs_no_schema_privilege(gateway_pair, source):
+    owner, role = gateway_pair.owner, gateway_pair.name
+    owner.execute(f"""
+        CREATE SCHEMA {role}_private; CREATE TABLE {role}_private.t (id int PRIMARY KEY);
+        CREATE VIEW invoker_view WITH (security_invoker) AS TABLE {role}_private.t;
+        CREATE FUNCTION list_ids() RETURNS SETOF int STABLE
+            BEGIN ATOMIC SELECT id FROM {role}_private.t; END;
+        CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1);
+        GRANT ALL ON t, invoker_view, {role}_private.t TO {role};
+        INSERT INTO {role}_private.t VALUES (1)
+    """)
+    session = gateway_pair.open_role_session(1)
+    session.execute(f"BEGIN; INSERT INTO t SELECT * FROM {source}")
+    owner.execute(f"CREATE ROLE {role}_group ROLE {role}; INSERT INTO t VALUES (10)")
+    assert try_statement(session, "COMMIT") == "COMMIT"
+    owner.execute(f"DROP SCHEMA {role}_private CASCADE")
+
+
 def test_commit_per_row_repeats_only_the_refused_rows(gateway_pair):
     owner, writer = gateway_pair.owner, gateway_pair.open_session(0)
     owner.execute("""
@@ -246,19 +265,27 @@ def test_statement_without_effect_waits_for_earlier_ddl(gateway_pair):
         assert try_statement(reader, "TABLE t") == "40001"
 
 
-def test_restarted_sequence_waits_for_the_previous_counter(create_cluster):
+@pytest.mark.parametrize(
+    ("restart_statement", "reserved_value"),
+    [
+        ("SELECT setval('numbers', 100)", 100),
+        ("SELECT setval('numbers', 100); SELECT nextval('numbers')", 1100),
+    ],
+)
+def test_restarted_sequence_waits_for_the_previous_counter(
+    create_cluster, restart_statement, reserved_value
+):
     cluster = create_cluster(masters=1, tservers=1, gateways=3)
     first, second, third = (cluster.open_connection(f"gateway-{index}") for index in range(3))
     first.execute("CREATE SEQUENCE numbers")
     second.execute("BEGIN; SELECT nextval('numbers')")
     with ThreadPoolExecutor() as executor:
-        restart = executor.submit(first.execute, "SELECT setval('numbers', 100)")
-        wait_until(
-            lambda: try_statement(third, "SELECT pg_sequence_last_value('numbers')") == [(100,)]
-        )
-        assert try_statement(third, "SELECT nextval('numbers')") == [(101,)]
+        restart = executor.submit(first.execute, restart_statement)
+        query = "SELECT pg_sequence_last_value('numbers')"
+        wait_until(lambda: try_statement(third, query) == [(reserved_value,)])
+        assert try_statement(third, "SELECT nextval('numbers')") == [(reserved_value + 1,)]
         assert (
-            try_statement(second, "SELECT nextval('numbers') FROM generate_series(1, 150)")
+            try_statement(second, "SELECT max(nextval('numbers')) FROM generate_series(1, 1500)")
             == "40001"
         )
         restart.result()

@@ -63,6 +63,8 @@ class LocalSequenceRow {
   LocalSequenceRow& operator=(const LocalSequenceRow&) = delete;
 
   int64_t get_last_value() const { return row_->last_value; }
+  /// False until the gateway's first block after CREATE SEQUENCE or ALTER SEQUENCE.
+  bool is_called() const { return row_->is_called; }
 
   std::optional<int64_t> take_value(int64_t increment) {
     const int64_t remaining_count = row_->log_cnt ^ get_epoch();
@@ -161,7 +163,7 @@ ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& paramete
   pb::UpdateSequenceRequest request;
   pb::SequenceValue& reserved = *request.mutable_expected() = fetch_reserved_value(sequence, label);
   // After a restart, other gateways use the previous counter until they have applied it.
-  if (label.is_restarted && (!reserved.has_value() || reserved.value() == label.first_value)) {
+  if (label.is_restarted && !LocalSequenceRow(sequence).is_called()) {
     get_or_throw(wait_for_applied_ddl());
   }
   while (true) {
