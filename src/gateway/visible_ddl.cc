@@ -43,6 +43,7 @@ std::vector<CatalogUse> write_uses;
 /// From the planning of a statement until its start.
 std::optional<CatalogVersion> planning_version;
 Timestamp own_commit_time;
+bool is_plan_outdated = false;
 
 planner_hook_type next_planner_hook = nullptr;
 ExecutorStart_hook_type next_start_hook = nullptr;
@@ -58,13 +59,6 @@ Statement::~Statement() { std::erase(statements, this); }
 
 Timestamp get_observed_commit_time() {
   return get_backend_client().get_async_client().get_statistics().catalog_commit_time;
-}
-
-[[noreturn]] void throw_concurrent_ddl(std::string detail) {
-  throw SqlError{.sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
-                 .message = "could not serialize access because of concurrent DDL",
-                 .detail = std::move(detail),
-                 .hint = "Retry the transaction."};
 }
 
 /// Requires PostgreSQL mode.
@@ -97,7 +91,8 @@ void wait_until_applied(Timestamp commit_time) {
     if (get_shared_state().applied_position >= last_position)
       return commits.add_commit(commit_time);
     const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    if (pg_call(is_blocking_catalog_worker) || elapsed_time > kMaxWait) {
+    is_plan_outdated = pg_call(is_blocking_catalog_worker);
+    if (is_plan_outdated || elapsed_time > kMaxWait) {
       throw_concurrent_ddl(
           "The transaction uses rows of another, whose DDL this gateway has not applied yet.");
     }
@@ -116,6 +111,7 @@ void check_catalog_use(CatalogUse& use, Timestamp commit_time) {
   if (use.get_commit_time() < commit_time &&
       get_registration().applied_commits.may_have_commit(use.get_commit_time(), commit_time) &&
       !use.revalidate_objects()) {
+    is_plan_outdated = true;
     throw_concurrent_ddl(
         "The transaction uses rows of another, which has changed a privilege, role, function or "
         "type that it depends on.");
@@ -192,7 +188,7 @@ bool check_permissions(List* range_table, List* permissions, bool reports_error)
 
 void handle_transaction_event(XactEvent event, void*) {
   if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
-  write_uses.clear();
+  clear_write_uses();
   planning_version.reset();
   clear_invalidations();
   if (event == XACT_EVENT_ABORT) own_commit_time = {};
@@ -218,6 +214,13 @@ void install_visible_ddl_hooks() {
   install_catalog_use_hooks();
 }
 
+void throw_concurrent_ddl(std::string detail) {
+  throw SqlError{.sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
+                 .message = "could not serialize access because of concurrent DDL",
+                 .detail = std::move(detail),
+                 .hint = "Retry the transaction."};
+}
+
 void wait_for_visible_ddl() { wait_until_applied(get_observed_commit_time()); }
 
 void check_read_catalog(Timestamp snapshot) {
@@ -240,6 +243,13 @@ Timestamp check_write_catalog() {
     applied_time = std::min(applied_time, use.get_commit_time());
   }
   return std::max(applied_time, commit_time);
+}
+
+bool has_outdated_plan() { return is_plan_outdated; }
+
+void clear_write_uses() {
+  write_uses.clear();
+  is_plan_outdated = false;
 }
 
 bool has_later_catalog_commit(Timestamp applied_catalog_time) {

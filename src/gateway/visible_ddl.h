@@ -2,12 +2,17 @@
 // Requires C++ mode unless stated. See journal/transactional-ddl.md.
 #pragma once
 
+#include <string>
+
 #include "common/ids.h"
 
 namespace nyala {
 
 /// Requires PostgreSQL mode. The hooks must run before any that processes invalidations.
 void install_visible_ddl_hooks();
+
+/// Throws SQLSTATE 40001.
+[[noreturn]] void throw_concurrent_ddl(std::string detail);
 
 /// Waits until the gateway has applied the DDL of every transaction whose rows this backend may
 /// have read. The backend's locks then show that the DDL changed none of its relations. Throws
@@ -19,6 +24,11 @@ void check_read_catalog(Timestamp snapshot);
 /// The same for the statements that have written in this transaction. Returns the value for
 /// CommitOptions::applied_catalog_time.
 Timestamp check_write_catalog();
+/// True if one of these checks has failed in this transaction, and new plans would pass it. Raises
+/// no error.
+bool has_outdated_plan();
+/// Call it before the transaction's only write is planned again. Raises no error.
+void clear_write_uses();
 /// True if a tablet has reported a commit with DDL after `applied_catalog_time`.
 bool has_later_catalog_commit(Timestamp applied_catalog_time);
 

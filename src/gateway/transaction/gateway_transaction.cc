@@ -5,9 +5,11 @@
 #include "gateway/error_bridge.h"
 #include "gateway/local_features.h"
 #include "gateway/transaction/commit.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/per_row_commit.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/visible_ddl.h"
 
 extern "C" {
 #include <commands/tablecmds.h>
@@ -95,7 +97,16 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   if (!has_changes()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
   const CommitScope commit_scope;
-  const std::optional<uint64_t> applied_count = send_changes();
+  std::optional<uint64_t> applied_count;
+  try {
+    applied_count = send_changes();
+  } catch (const SqlError& error) {
+    if (sole_write_ == nullptr || error.sqlstate != ERRCODE_T_R_SERIALIZATION_FAILURE ||
+        !has_outdated_plan()) {
+      throw;
+    }
+    record_conflict();
+  }
   writes_.clear_writes();
   row_locks_.clear_locks();
   if (!applied_count) {

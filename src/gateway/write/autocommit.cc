@@ -8,8 +8,10 @@
 #include "gateway/error_bridge.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/visible_ddl.h"
 #include "gateway/write/client_protocol.h"
 #include "gateway/write/function_calls.h"
+#include "gateway/write/replanning.h"
 #include "gateway/write/session_locks.h"
 #include "gateway/write/write_node.h"
 
@@ -64,13 +66,13 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
 }
 
 /// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
-void retry_conflicts(const PlannedStmt* sole_write, absl::FunctionRef<bool()> run_attempt) {
+void retry_conflicts(const QueryDesc* sole_write, absl::FunctionRef<bool()> run_attempt) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   start_tracking_session_locks();
   PG_TRY();
   {
     for (int retry_count = 0;; ++retry_count) {
-      get_transaction().begin_attempt(sole_write);
+      get_transaction().begin_attempt(sole_write == nullptr ? nullptr : sole_write->plannedstmt);
       if (run_attempt()) break;
       restore_session_locks();
       if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
@@ -116,9 +118,18 @@ std::optional<uint64_t> commit_attempt(Tuplestorestate* results) {
   return skipped_count;
 }
 
+void replace_outdated_plan(QueryDesc* query) {
+  if (!replan_write(query) || !is_write_node(query->plannedstmt->planTree) ||
+      has_side_effects(query->plannedstmt)) {
+    cpp_call([] {
+      throw_concurrent_ddl("The statement cannot be repeated under the changed definitions.");
+    });
+  }
+}
+
 void run_sole_write(QueryDesc* query) {
   bool is_first_attempt = true;
-  retry_conflicts(query->plannedstmt, [&] {
+  retry_conflicts(query, [&] {
     if (std::exchange(is_first_attempt, false)) {
       next_run_hook(query, ForwardScanDirection, 0);
     } else {
@@ -126,6 +137,7 @@ void run_sole_write(QueryDesc* query) {
     }
     const std::optional<uint64_t> skipped_count = commit_attempt(ActivePortal->holdStore);
     query->estate->es_processed -= skipped_count.value_or(0);
+    if (!skipped_count && has_outdated_plan()) replace_outdated_plan(query);
     return skipped_count.has_value();
   });
 }

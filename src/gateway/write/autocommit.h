@@ -2,7 +2,8 @@
 // the client gets a result, and runs it again after a conflict. Requires PostgreSQL mode.
 //
 // Three kinds of statements differ in how an attempt is undone:
-//   - A write that calls no function with side effects changes only the write buffer.
+//   - A write that calls no function with side effects changes only the write buffer. If its
+//     commit meets concurrent DDL, it also gets a new plan.
 //   - Any other plan that calls one runs in a subtransaction, and so does COPY of a query.
 //   - DO, CALL, EXECUTE and EXPLAIN end their transaction as a procedure does.
 #pragma once

@@ -1,0 +1,21 @@
+# A blind autocommit write failed beside a migration
+
+**Found by:** a load test of the fixes to DDL isolation. The bug was never released.
+
+**Symptom:** Beside transactions that altered and wrote their table, 35 of 4,552 autocommit updates failed with 40001. In
+0.3.0 none did.
+
+**Cause:** A tablet [refuses a write under an older catalog](bug-blind-write-sees-half-of-ddl-transaction.md). The statement
+then waited for the DDL while it held the table lock that the replay needed, and so had to fail.
+
+**Fix:** The statement ends its executor, releases its locks, waits for the replay, and is parsed and planned again
+(`write/replanning.cc`). It gets the outcome that PostgreSQL gives after a lock wait, such as the new default or 42703. The
+first attempt released only the relation locks and still failed, because the replay waits for the virtual transaction IDs
+of a table's users. That lock is now released too.
+
+As in 0.3.0, a statement still gets 40001 if it reads the table or if the table was dropped. So do `COPY FROM`, a statement
+with a function that can write, and one whose result columns have changed: none of these can be repeated in place.
+
+**Cost:** None without concurrent DDL.
+
+**Test:** `tests/sql/test_writes_during_ddl.py`.

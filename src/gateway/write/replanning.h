@@ -1,0 +1,15 @@
+// Replaces the plan of an autocommit write that concurrent DDL has outdated.
+// Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Releases the locks of `query`, waits until the gateway has applied the DDL that they blocked,
+/// and starts `query` again with a new plan. `query` must be the statement of ActivePortal, and the
+/// transaction must have no changes. Returns false if the statement cannot be repeated, in which
+/// case the caller must raise an error.
+bool replan_write(QueryDesc* query);
+
+}  // namespace nyala
