@@ -10,10 +10,6 @@ restart would then wait for the masters, or for all peers, which it does not tod
 it with `nyala server maintenance`, which waits for full replication. Test:
 `a_rebooted_server_with_a_dead_peer_waits_until_the_operator_trusts_it`.
 
-The same holds if the voter with the longest log has damaged files after a power loss of all. The others cannot tell whether they
-have forgotten those entries, and it cannot campaign, so they wait for `nyala trust-disk`. The simulator showed this in 1 of 2,500
-seeds once it no longer trusted every node. Its log is intact, so letting it lead without its files would end the wait. That was not tried.
-
 **A resumed snapshot of a machine's memory is not detected.** The process, its boot record and its disk return together. If the other
 holder of a later write is down, the remaining voter sees what it would see after a pause of the same length, and a majority must
 survive a pause. Treating each long pause as a reboot would turn a pause and one failure into an outage.

@@ -8,7 +8,7 @@ namespace nyala {
 using enum MessageKind;
 
 bool RaftGroup::can_lead() const {
-  if (!has_data_ || !may_campaign_ || is_unverified() ||
+  if (!(has_data_ ? may_campaign_ : is_handing_over_log_) || is_unverified() ||
       log_.get_last_id() < hard_state_.vote_floor)
     return false;
   // A voter whose removal has not committed may hold the only log that can win (section 4.2.2),

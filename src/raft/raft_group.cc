@@ -243,7 +243,12 @@ void RaftGroup::abandon_data() {
   }
 }
 
+void RaftGroup::end_log_handover() {
+  if (std::exchange(is_handing_over_log_, false) && (is_leader() || !leader_id_)) become_follower();
+}
+
 void RaftGroup::replace_log(RaftLog log, bool has_data) {
+  end_log_handover();
   if (has_data_) abandon_data();
   hard_state_.vote_floor = get_voting_position();
   hard_state_.committed_configuration_index = {};

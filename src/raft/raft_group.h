@@ -181,6 +181,10 @@ class RaftGroup {
   void evict_through(LogIndex index) { log_.evict_through(std::min(index, durable_index_)); }
   /// Marks the state machine as lost. The log is kept, but no longer grows.
   void abandon_data();
+  /// Lets a replica without data campaign and lead, so that it can replicate its log.
+  void begin_log_handover() { is_handing_over_log_ = true; }
+  /// Reverts begin_log_handover, and ends its campaign or leadership.
+  void end_log_handover();
   /// Reverts abandon_data. The leader learns of it from the answer to its next copy offer.
   void restore_data() { has_data_ = true; }
   /// Replaces the log with an empty one, for a copied checkpoint or a tombstone.
@@ -357,6 +361,7 @@ class RaftGroup {
   RaftLog log_;
   bool has_data_;
   bool may_campaign_ = true;
+  bool is_handing_over_log_ = false;
   LogIndex commit_index_;
   LogIndex durable_index_;
   std::variant<Follower, Candidate, Leader> role_;

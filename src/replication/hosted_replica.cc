@@ -79,7 +79,7 @@ ReplicaStatus HostedReplica::get_status() const {
       .tablet_id = tablet_id_,
       .state = get_state(),
       .term = get_term(),
-      .is_leader = is_leader(),
+      .is_leader = is_leader() && group_.has_data(),
       .leader_id = group_.get_leader_id(),
       .last_index = group_.get_log().get_last_index(),
       .last_term = group_.get_log().get_last_id().term,
@@ -91,7 +91,7 @@ ReplicaStatus HostedReplica::get_status() const {
     status.configuration = group_.get_log().get_configuration_at(status.commit_index);
     status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
   }
-  if (!is_leader()) return status;
+  if (!status.is_leader) return status;
   for (const Progress& progress : group_.get_progress()) {
     status.progress.push_back(
         {progress.server_id, progress.match_index, group_.is_caught_up(progress)});
@@ -353,7 +353,10 @@ void HostedReplica::report_status_change() {
 }
 
 void HostedReplica::handle_tick() {
-  if (auto* failed = phase_.find_phase<phase::Failed>()) reopen_if_due(*failed);
+  if (auto* failed = phase_.find_phase<phase::Failed>()) {
+    if (!group_.has_data()) hand_over_log(*failed);
+    reopen_if_due(*failed);
+  }
   if (dropped_append_ && !context_.wal->is_disk_full()) {
     // The rejection of this probe has the leader send the entries again.
     const DroppedAppend dropped = *std::exchange(dropped_append_, std::nullopt);

@@ -183,6 +183,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void stop_state_machine(Task on_stopped);
   /// Enters phase::Failed, and decides between reopening and a copy.
   void enter_failure(Error failure);
+  /// A damaged replica may have the only log that can win an election. If no leader appears, it
+  /// leads until that log has committed, once per failure.
+  void hand_over_log(phase::Failed& failed);
   void reopen_if_due(phase::Failed& failed);
   /// Switches durably to new data, or none, and then removes the old directory.
   void replace_data(StoredState state, CopiedReplica data, Task on_durable);

@@ -21,6 +21,10 @@ constexpr size_t kMaxIoFailureCount = 7;
 constexpr uint64_t kFailureCountResetTicks = 600 * kTicksPerFailureTimeout;
 /// Damaged files are opened again if the group has had no leader, and so no copy, for this long.
 constexpr uint64_t kCopySourceTimeoutTicks = 5 * kTicksPerFailureTimeout;
+/// A damaged replica campaigns for this long before it opens its files again.
+constexpr uint64_t kHandoverCampaignTicks = 2 * kTicksPerFailureTimeout;
+constexpr uint64_t kTicksPerHandoverCampaign = kTicksPerFailureTimeout / 2;
+constexpr uint64_t kMaxHandoverLeaderTicks = 5 * kTicksPerFailureTimeout;
 
 }  // namespace
 
@@ -148,12 +152,29 @@ void HostedReplica::enter_failure(Error failure) {
       context_.tick_count + delay_ticks + (is_damaged ? kCopySourceTimeoutTicks : 0)});
 }
 
+void HostedReplica::hand_over_log(phase::Failed& failed) {
+  context_.schedule_worker(*this);
+  if (is_leader()) {
+    if (++failed.leader_tick_count > kMaxHandoverLeaderTicks || group_.has_committed_in_term()) {
+      group_.end_log_handover();
+    }
+  } else if (has_leader() || failed.leader_tick_count > 0 || context_.is_resigning) {
+    group_.end_log_handover();
+  } else if (context_.tick_count + kHandoverCampaignTicks >= failed.reopen_tick &&
+             context_.tick_count % kTicksPerHandoverCampaign == 0 &&
+             group_.get_configuration().count_voters() > 1) {
+    group_.begin_log_handover();
+    start_campaign();
+  }
+}
+
 void HostedReplica::reopen_if_due(phase::Failed& failed) {
   if (!group_.has_data() && (has_leader() || is_copying_)) {
     failed.reopen_tick =
         std::max(failed.reopen_tick, context_.tick_count + kCopySourceTimeoutTicks);
   }
   if (context_.tick_count < failed.reopen_tick || !operations_.is_empty()) return;
+  group_.end_log_handover();
   phase_.enter_phase(phase::Opening{std::move(failed.failure)});
   open_replica();
 }

@@ -46,6 +46,8 @@ struct Stopping {
 struct Failed {
   Error failure;
   uint64_t reopen_tick = 0;
+  /// The ticks for which it has led, to hand over its log.
+  uint64_t leader_tick_count = 0;
 };
 /// Removed from its group. Keeps its term, its vote and its last log position.
 struct Tombstone {};

@@ -254,13 +254,8 @@ class Simulator {
   /// bug.
   void trust_waiting_replicas() {
     for (const auto* nodes : {&cluster_.get_masters(), &cluster_.get_tservers()}) {
-      // A damaged replica may have the longest log, and cannot campaign.
-      const bool has_damaged_replica = std::ranges::any_of(*nodes, [](const SimulatedNode& node) {
-        return node.get_metric("nyala_failed_replicas") > 0;
-      });
       for (const SimulatedNode& node : *nodes) {
-        if (!has_damaged_replica &&
-            !SimulatedCluster::awaits_only_down_servers(environment_, node)) {
+        if (!SimulatedCluster::awaits_only_down_servers(environment_, node)) {
           continue;
         }
         workload_.statistics["trusted_replicas"] +=
