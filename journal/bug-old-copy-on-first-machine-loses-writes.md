@@ -13,7 +13,7 @@ state request, and all voters must answer before the disk votes. So each of them
 meet, and that takes a new identity. Incarnations and WAL positions cannot do this, because the old copy overtakes them by
 restarting. A counter in the lineage replaces the proposed list of retired IDs.
 
-A voter that joined later, and has never heard the newer lineage, does not refuse the old one.
+Voters that join later needed [another fix](bug-later-voters-accept-old-copy.md).
 
 **Cost.** 8 bytes in each frame. A disk check after a reboot can take 0.5 s longer.
 

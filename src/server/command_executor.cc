@@ -68,6 +68,7 @@ Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& 
     case pb::TabletCommand::kChangeMembership: {
       ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
+      if (command.change_membership().has_promote_learner()) core_.get_witness().share_lineages();
       leader->change_configuration(change, make_completion(tablet_id));
       return {};
     }

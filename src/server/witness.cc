@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr RpcMethod kCheckClaimMethod{251};
 /// A one-way pb::IncarnationClaim with the recipient's ID and its refused lineage.
 constexpr RpcMethod kRefuseLineageMethod{253};
+/// A one-way pb::WitnessState whose claims have only IDs and lineages.
+constexpr RpcMethod kShareLineagesMethod{254};
 constexpr uint32_t kWitnessFormatVersion = 1;
 constexpr Duration kSaveInterval = 2s;
 constexpr Duration kGracePeriod = 1s;
@@ -57,6 +59,8 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
                               std::bind_front(&Witness::handle_claim, this));
   rpc_server.register_handler(kRefuseLineageMethod, PeerRole::kServer,
                               std::bind_front(&Witness::handle_lineage_refusal, this));
+  rpc_server.register_handler(kShareLineagesMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_shared_lineages, this));
   // The first save creates the reserve file, without which a full disk could store no lineage.
   is_dirty_ = !state;
   environment_.get_loop().start_timer(state ? kSaveInterval : Duration(),
@@ -90,6 +94,35 @@ void Witness::handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcRe
   if (claim && claim->server_id() == identity.server_id() &&
       claim->lineage() == identity.lineage() && identity.is_incarnation_accepted()) {
     callbacks_.on_lineage_refusal();
+  }
+}
+
+void Witness::share_lineages() {
+  const std::vector<PeerStatus> peers = callbacks_.get_peers();
+  pb::WitnessState shared;
+  for (const PeerStatus& peer : peers) {
+    const auto known = durable_lineages_.find(peer.server_id);
+    if (peer.is_alive || !peer.shares_group || known == durable_lineages_.end() ||
+        known->second == 0) {
+      continue;
+    }
+    pb::IncarnationClaim& claim = *shared.add_claims();
+    claim.set_server_id(peer.server_id.value);
+    claim.set_lineage(known->second);
+  }
+  if (shared.claims().empty()) return;
+  for (const PeerStatus& peer : peers) {
+    if (peer.is_alive && peer.shares_group) {
+      rpc_client_.send_message(peer.address, kShareLineagesMethod, shared.SerializeAsString());
+    }
+  }
+}
+
+void Witness::handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&) {
+  const auto shared = parse_message<pb::WitnessState>(state_bytes.get_view());
+  if (!shared) return;
+  for (const pb::IncarnationClaim& claim : shared->claims()) {
+    admit_lineage({claim.server_id()}, claim.lineage(), {});
   }
 }
 
@@ -162,6 +195,7 @@ void Witness::collect_peer_positions() {
 
 void Witness::run_periodic_save() {
   collect_peer_positions();
+  share_lineages();
   start_save();
   environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
 }

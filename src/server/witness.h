@@ -45,6 +45,9 @@ class Witness {
 
   /// Implements ReplicaHostOptions::admit_lineage, and tells an outdated peer at `address`.
   LineageVerdict admit_lineage(ServerId server_id, uint64_t lineage, std::string_view address);
+  /// Sends the lineages of the silent group members to the others, which may have joined later and
+  /// never have heard them.
+  void share_lineages();
   /// Makes every claim and lineage of `server_id` outdated.
   void refuse_server(ServerId server_id) { admit_lineage(server_id, UINT64_MAX, {}); }
 
@@ -61,6 +64,7 @@ class Witness {
  private:
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const;
+  void handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&);
   void record_durable_lineages(const pb::WitnessState& state);
   void collect_peer_positions();
   void run_periodic_save();

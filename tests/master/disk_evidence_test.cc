@@ -118,6 +118,40 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_refused_after_the_disk_has_run_on_anothe
   expect_rebuilt(node, old_id);
 }
 
+TEST_F(DiskEvidenceTest, an_old_copy_is_refused_by_voters_that_joined_after_the_move) {
+  options_.master.repair_grace_period = 1h;
+  start_cluster(1, 5);
+  table_ = create_replicated_table("events", 5);
+  add_rows();
+  SimulatedNode& node = get_tserver(2);
+  kill_masters();
+  node.get_machine().kill_process();
+  SimulatedNode& second_machine = cluster_->add_tserver();
+  restart_with_disk(second_machine, node.get_machine().save_disk());
+  run_for(10s);
+  second_machine.get_machine().kill_process();
+
+  // The new identities of servers 3 and 4 never run at the same time as the second machine.
+  check_ok(get_master(0).start_server());
+  for (const size_t index : {3, 4}) {
+    restart_with_disk(get_tserver(index), nullptr);
+    run_for(30s);
+  }
+  kill_masters();
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  check_ok(second_machine.start_server());
+  run_for(10s);
+  second_machine.get_server()->prepare_shutdown([] {});
+  run_for(5s);
+  add_rows();
+  for (const size_t index : {0, 1, 5}) get_tserver(index).get_machine().kill_process();
+
+  for (const size_t index : {2, 3, 4}) check_ok(get_tserver(index).start_server());
+  EXPECT_EQ(count_rows(table_, {.timeout = 20s}).value_or(row_count_), row_count_);
+  for (const size_t index : {0, 1}) check_ok(get_tserver(index).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_joins_as_a_new_one) {
   options_.master.balance_delay = 1h;
   start_with_rows(1);
