@@ -169,8 +169,20 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   response.set_has_data(identity.cluster_id() != 0 || callbacks_.has_data());
   const bool is_own_copy =
       response.has_started() && request->claim().server_id() == identity.server_id();
+  // Two copies of a directory claim the same incarnation. The catalog chooses between those of a
+  // tablet server: peers that each kept the first token could refuse both.
+  if (identity.role() == pb::ServerIdentity::ROLE_TABLET_SERVER) {
+    known.set_token(request->claim().token());
+  }
   response.set_is_disk_outdated(is_own_copy || is_claim_outdated(known, request->claim()));
   if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
+  // Storing the claim of a copy would outdate the next start of its running original.
+  if (std::ranges::any_of(callbacks_.get_peers(), [&](const PeerStatus& peer) {
+        return peer.is_alive && peer.server_id.value == request->claim().server_id();
+      })) {
+    return responder.send_error(
+        {ErrorCode::kUnavailable, "a peer with the claimed server_id is still up"});
+  }
   response.set_master_count(callbacks_.count_led_masters());
   known = request->claim();
   is_dirty_ = true;

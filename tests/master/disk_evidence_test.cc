@@ -172,6 +172,46 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_joins_as_a_new_one) {
   }
 }
 
+TEST_F(DiskEvidenceTest, a_refused_copy_does_not_outdate_the_next_start_of_its_original) {
+  options_.master.balance_delay = 1h;
+  start_with_rows(1);
+  SimulatedNode& original = get_tserver(0);
+  const uint64_t server_id = get_server_status(original).server_id();
+  for (const int start_count : {1, 2}) {
+    run_for(20s);
+    // A start that reaches nobody raises the copy's incarnation once more.
+    SimulatedNode& copy = cluster_->add_tserver();
+    set_disconnected(copy, cluster_->get_tservers(), true);
+    restart_with_disk(copy, original.get_machine().save_disk());
+    if (start_count == 2) reboot_machine(copy);
+    cluster_->get_simulation().unblock_links();
+    run_for(20s);
+    reboot_machine(original);
+    run_for(20s);
+    ASSERT_EQ(get_server_status(original).server_id(), server_id);
+  }
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(DiskEvidenceTest, a_copy_that_never_started_does_not_outdate_its_stopped_original) {
+  options_.master.balance_delay = 1h;
+  start_with_rows(1);
+  SimulatedNode& original = get_tserver(0);
+  const uint64_t server_id = get_server_status(original).server_id();
+  original.get_machine().kill_process();
+  kill_masters();
+  run_for(5s);
+  // The copy presents its claim to the peers, and ends while it waits for the masters.
+  SimulatedNode& copy = cluster_->add_tserver();
+  restart_with_disk(copy, original.get_machine().save_disk());
+  run_for(500ms);
+  copy.get_machine().kill_process();
+  check_ok(get_master(0).start_server());
+  check_ok(original.start_server());
+  run_for(20s);
+  EXPECT_EQ(get_server_status(original).server_id(), server_id);
+}
+
 TEST_F(DiskEvidenceTest, the_copy_of_a_running_master_takes_a_new_identity) {
   start_with_rows(3);
   get_master(2).get_machine().kill_process();
@@ -182,6 +222,9 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_master_takes_a_new_identity) {
   EXPECT_EQ(get_master_id(get_master(1)), original_id);
   EXPECT_NE(get_master_id(get_master(2)), original_id);
   EXPECT_EQ(get_status().problems_size(), 0);
+  reboot_machine(get_master(1));
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  EXPECT_EQ(get_master_id(get_master(1)), original_id);
 }
 
 TEST_F(DiskEvidenceTest, masters_that_were_all_restored_and_rebooted_do_not_serve) {
