@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstddef>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -68,23 +70,43 @@ void remove_obsolete_records(const std::string& directory, const std::string& bo
   }
 }
 
+/// A mapping keeps the lock that map_record_copy takes.
+bool is_record_unused(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  const bool is_unused = flock(descriptor, LOCK_SH | LOCK_NB) == 0;
+  close(descriptor);
+  return is_unused;
+}
+
+uint64_t read_wal_position(const std::string& contents) {
+  uint64_t position = 0;
+  std::memcpy(&position, &contents[offsetof(BootRecord, wal_position)], sizeof position);
+  return position;
+}
+
 /// Replaces the file, so that a running copy of the same server cannot write to this record.
 Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
-                                                    const std::string& data_directory) {
+                                                    const std::string& data_directory,
+                                                    uint64_t wal_position) {
+  const bool is_unused = is_record_unused(path);
   std::string contents = read_file(path);
   std::error_code ignored_error;
-  // The record of a copy in another directory neither proves nor refutes this one.
-  if (contents.size() <= sizeof(BootRecord) ||
-      !fs::equivalent(contents.substr(sizeof(BootRecord)), data_directory, ignored_error)) {
-    contents.clear();
-  }
+  // The record of another directory never refutes this one, which may belong to a copy of the whole
+  // cluster. It can prove that this one has all that the ended process wrote.
+  const bool is_applicable =
+      contents.size() > sizeof(BootRecord) &&
+      (fs::equivalent(contents.substr(sizeof(BootRecord)), data_directory, ignored_error) ||
+       (is_unused && read_wal_position(contents) <= wal_position));
+  if (!is_applicable) contents.clear();
   contents.resize(sizeof(BootRecord));
   contents += fs::absolute(data_directory, ignored_error).string();
   std::string temporary_path = path + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_system_error("create", temporary_path);
   void* address = MAP_FAILED;
-  if (write(descriptor, contents.data(), contents.size()) == std::ssize(contents) &&
+  if (flock(descriptor, LOCK_EX) == 0 &&
+      write(descriptor, contents.data(), contents.size()) == std::ssize(contents) &&
       rename(temporary_path.c_str(), path.c_str()) == 0) {
     address = mmap(nullptr, sizeof(BootRecord), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   }
@@ -104,7 +126,7 @@ std::string get_default_runtime_directory() { return fmt::format("/dev/shm/nyala
 
 Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_directory,
                                                     const std::string& data_directory,
-                                                    ServerId server_id) {
+                                                    ServerId server_id, uint64_t wal_position) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   const std::string path =
@@ -114,7 +136,7 @@ Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_d
                                    : create_private_directory(runtime_directory);
   Result<std::shared_ptr<BootRecord>> record = created.and_then([&] {
     remove_obsolete_records(runtime_directory, boot_id);
-    return map_record_copy(path, data_directory);
+    return map_record_copy(path, data_directory, wal_position);
   });
   if (record) return record;
   // A record that missed this process's writes would later prove an old image to be current.

@@ -18,9 +18,11 @@ class BootRecordTest : public testing::Test {
   BootRecordTest() { NYALA_CHECK(mkdtemp(root_.data()) != nullptr); }
   ~BootRecordTest() override { fs::remove_all(root_); }
 
-  std::shared_ptr<BootRecord> map_record(const std::string& directory_name, ServerId server_id) {
+  std::shared_ptr<BootRecord> map_record(const std::string& directory_name, ServerId server_id,
+                                         uint64_t wal_position = 0) {
     fs::create_directory(root_ + directory_name);
-    return check_ok(map_boot_record(root_ + "/runtime", root_ + directory_name, server_id));
+    return check_ok(
+        map_boot_record(root_ + "/runtime", root_ + directory_name, server_id, wal_position));
   }
 
   std::string root_ = fs::temp_directory_path() / "nyala-boot-record-XXXXXX";
@@ -36,6 +38,17 @@ TEST_F(BootRecordTest, keeps_the_record_of_a_directory_that_another_server_canno
 TEST_F(BootRecordTest, does_not_apply_to_a_copy_in_another_directory) {
   map_record("/original", {1})->wal_position = 7;
   EXPECT_EQ(map_record("/copy", {1})->wal_position, 0);
+}
+
+TEST_F(BootRecordTest, follows_a_directory_that_was_moved_after_its_last_write) {
+  map_record("/original", {1})->wal_position = 7;
+  EXPECT_EQ(map_record("/moved", {1}, 7)->wal_position, 7);
+}
+
+TEST_F(BootRecordTest, does_not_apply_to_a_complete_copy_while_the_original_runs) {
+  const std::shared_ptr<BootRecord> original = map_record("/original", {1});
+  original->wal_position = 7;
+  EXPECT_EQ(map_record("/copy", {1}, 7)->wal_position, 0);
 }
 
 TEST_F(BootRecordTest, removes_the_records_of_earlier_boots) {

@@ -74,7 +74,8 @@ Result<void> ServerCore::open_host() {
   host_options.admit_lineage = std::bind_front(&Witness::admit_lineage, &witness_);
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
-  ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id()));
+  ASSIGN_OR_RETURN(auto boot_record,
+                   options_.open_boot_record(get_server_id(), host->get_wal_position().value));
   host_ = std::move(host);
   host_->set_relay_addresses(relay_addresses_);
   verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));
