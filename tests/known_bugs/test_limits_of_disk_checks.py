@@ -1,14 +1,17 @@
 """Faults that look like harmless ones, and the reverse.
 
-journal/bug-limits-of-disk-checks.md and journal/bug-restored-sole-voter-loses-writes.md say why.
+journal/bug-limits-of-disk-checks.md, journal/bug-restored-sole-voter-loses-writes.md and
+journal/bug-unreachable-witnesses.md say why.
 """
 
 import shutil
+from contextlib import suppress
 
 import nyala
+import psycopg
 import pytest
 from cluster.checked_load import get_cluster_status, wait_until_healthy
-from cluster_control import poll_until
+from cluster_control import poll_until, wait_until
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
 
@@ -56,3 +59,84 @@ def test_a_recent_image_of_a_sole_voter_is_refused_after_a_reboot(
     except nyala.Error:
         return
     assert_equal(1, row_count)
+
+
+def create_orders(cluster):
+    """Returns a table with one row, whose route the client has cached."""
+    cluster.open_connection().execute(
+        "CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)"
+    )
+    orders = nyala.connect(cluster.directory, timeout_seconds=20).open_table("orders")
+    orders.insert({"id": [1]})
+    wait_until_healthy(cluster)
+    return orders
+
+
+@timing_dependent_bug
+def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(create_cluster):
+    cluster = create_cluster("--master-flag=--repair-grace-seconds=1", masters=1)
+    orders = create_orders(cluster)
+    cluster.kill_nodes("tserver-0", "tserver-1")
+    wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"])
+
+    def recover_tablets():
+        cluster.run_command("recover", "--accept-data-loss", check=False)
+        return get_cluster_status(cluster)["health"]["unavailable_count"] == 0
+
+    wait_until(recover_tablets)
+    cluster.open_connection().execute("INSERT INTO orders VALUES (2)")
+    cluster.kill_nodes("master-0", "tserver-2")
+    cluster.start_nodes("tserver-0", "tserver-1", wait=False)
+    with suppress(nyala.Error):
+        assert_equal(2, orders.scan().read_all().num_rows)
+
+
+@timing_dependent_bug
+def test_a_voter_without_its_witness_file_refuses_the_old_copy_of_a_moved_directory(
+    create_cluster, runtime_directory, tmp_path
+):
+    cluster = create_cluster(masters=1)
+    orders = create_orders(cluster)
+    cluster.kill_nodes("master-0", "tserver-1")
+    # The first machine keeps the old copy and its boot record.
+    save_images(cluster, "tserver-1")
+    records = runtime_directory.glob("boot-record-*")
+    boot_record = next(path for path in records if b"tserver-1" in path.read_bytes())
+    old_boot_record = boot_record.rename(tmp_path / "old-boot-record")
+    cluster.start_nodes("tserver-1")
+    cluster.kill_nodes("tserver-2")
+    orders.insert({"id": [2]})
+
+    cluster.kill_nodes("tserver-0")
+    restore_images(cluster, "tserver-1")
+    old_boot_record.rename(boot_record)
+    (cluster.directory / "tserver-2" / "witness").write_bytes(b"damaged")
+    cluster.start_nodes("tserver-1", "tserver-2", wait=False)
+    with suppress(nyala.Error):
+        assert_equal(2, orders.scan().read_all().num_rows)
+
+
+@timing_dependent_bug
+def test_a_restored_master_does_not_serve_after_hearing_only_a_stale_tablet_server(
+    create_cluster, runtime_directory
+):
+    cluster = create_cluster(masters=1)
+    session = cluster.open_connection(options="-c statement_timeout=20s")
+    session.execute("CREATE SEQUENCE numbers")
+
+    def draw_numbers():
+        return set(session.execute("SELECT nextval('numbers') FROM generate_series(1, 5000)"))
+
+    cluster.kill_nodes("tserver-2", "master-0")
+    save_images(cluster, "master-0")
+    cluster.start_nodes("master-0")
+    used_numbers = draw_numbers()
+    cluster.pause_nodes("tserver-0", "tserver-1")
+    try:
+        restore_images(cluster, "master-0")
+        shutil.rmtree(runtime_directory)
+        cluster.start_nodes("master-0", "tserver-2", wait=False)
+        with suppress(psycopg.OperationalError):
+            assert_equal(0, len(used_numbers & draw_numbers()))
+    finally:
+        cluster.kill_nodes("tserver-0", "tserver-1")
