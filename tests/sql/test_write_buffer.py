@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import pytest
 from sql.statements import try_statement
 from sql.write_comparison import fetch_rows
 
@@ -42,7 +43,8 @@ def test_join_after_a_write_finds_all_stored_rows(comparison):
         comparison.compare_statement(statement)
 
 
-def test_write_ignores_the_keys_of_a_dropped_range(create_cluster):
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_write_ignores_the_keys_of_a_dropped_range(create_cluster, atomic_commit):
     cluster = create_cluster(masters=1, gateways=2)
     with cluster.open_connection() as owner, cluster.open_connection("gateway-1") as feed:
         owner.execute(
@@ -53,6 +55,7 @@ def test_write_ignores_the_keys_of_a_dropped_range(create_cluster):
             INSERT INTO t SELECT generate_series(1, 5)
             """
         )
+        feed.execute(f"SET nyala.atomic_commit = {atomic_commit}")
         for day, statement, expected in [
             (1, "UPDATE t SET note = 'late' WHERE day IN (1, 5)", "UPDATE 1"),
             (2, "DELETE FROM t WHERE day = 2", "DELETE 0"),

@@ -9,6 +9,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
@@ -86,6 +87,8 @@ class RowSender {
     catalog_time_ = check_write_catalog();
     submit_parts(std::move(parts));
     wait_for_results();
+    skip_dropped_rows(unrouted_parts_);
+    if (!error_ && !unrouted_parts_.empty()) error_ = routing_error_;
     if (failed_row_ || error_ || refused_parts_.empty()) return {};
     if (!has_later_catalog_commit(catalog_time_)) observe_catalog_commits();
     if (!has_later_catalog_commit(catalog_time_)) {
@@ -126,6 +129,30 @@ class RowSender {
     submit_batches(std::move(parts));
   }
 
+  /// Skips the updates and deletions of keys that lie outside the newest ranges. Returns
+  /// false if there are none.
+  bool skip_dropped_rows(std::vector<ChunkRows>& parts) {
+    const uint64_t previous_skipped_count = skipped_count_;
+    for (ChunkRows& part : std::exchange(parts, {})) {
+      const TableHandle table = get_backend_client().get_async_client().get_newest_table(
+          open_table(part.chunk->relation_id));
+      const auto batch = buffer_.load_batch(*part.chunk);
+      const std::optional<uint32_t> key_index = table->partition_schema.range_key_index;
+      if (key_index && batch->spec.kind > OperationKind::kUpsert) {
+        std::vector<uint32_t> rows =
+            find_rows_in_ranges(view_ranges(*table), *key_index, batch->rows);
+        std::erase_if(rows, [&](uint32_t row) {
+          return !part.rows.empty() && !std::ranges::binary_search(part.rows, row);
+        });
+        skipped_count_ += part.get_row_count() - rows.size();
+        if (rows.empty()) continue;
+        part.rows = std::move(rows);
+      }
+      parts.push_back(std::move(part));
+    }
+    return skipped_count_ != previous_skipped_count;
+  }
+
   void submit_batches(std::vector<ChunkRows> parts) {
     const Oid relation_id = parts.front().chunk->relation_id;
     const TableHandle table = open_table(relation_id);
@@ -137,10 +164,12 @@ class RowSender {
     const Result<OperationId> submission = get_backend_client().submit_write(
         get_write_session(), table, batches,
         {.timeout = get_commit_timeout(), .applied_catalog_time = catalog_time_},
-        [this, parts = std::move(parts)](const WriteResult& result) {
-          record_result(parts, result);
-        });
+        [this, parts](const WriteResult& result) { record_result(parts, result); });
     if (submission) return;
+    if (submission.error().code == ErrorCode::kNotFound && skip_dropped_rows(parts)) {
+      if (!parts.empty()) submit_batches(std::move(parts));
+      return;
+    }
     if (submission.error().code != ErrorCode::kCancelled) {
       throw_submission_error(relation_id, *table, submission.error());
     }
@@ -151,7 +180,10 @@ class RowSender {
     record_commit_timestamp(result.max_commit_timestamp);
     const bool is_refused = result.error && result.error->code == ErrorCode::kStaleCatalog &&
                             !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
-    if (!error_ && !is_refused) error_ = result.error;
+    const bool is_unrouted = result.error && result.error->code == ErrorCode::kSchemaMismatch &&
+                             !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
+    if (is_unrouted) routing_error_ = result.error;
+    if (!error_ && !is_refused && !is_unrouted) error_ = result.error;
     auto outcome = result.outcomes.begin();
     for (const ChunkRows& part : parts) {
       ChunkRows refused{part.chunk};
@@ -161,12 +193,13 @@ class RowSender {
         } else if (*outcome == RowOutcome::kUnknown) {
           ++unknown_count_;
         } else if (*outcome == RowOutcome::kNotApplied) {
-          if (is_refused) refused.rows.push_back(part.get_row(index));
+          if (is_refused || is_unrouted) refused.rows.push_back(part.get_row(index));
         } else if (!failed_row_) {
           failed_row_ = {part.chunk, part.get_row(index), *outcome};
         }
       }
-      if (!refused.rows.empty()) refused_parts_.push_back(std::move(refused));
+      if (!refused.rows.empty())
+        (is_refused ? refused_parts_ : unrouted_parts_).push_back(std::move(refused));
     }
   }
 
@@ -209,6 +242,9 @@ class RowSender {
   uint64_t unknown_count_ = 0;
   std::optional<FailedRow> failed_row_;
   std::optional<Error> error_;
+  /// The rows whose tablets no longer exist, and the error for those that cannot be skipped.
+  std::vector<ChunkRows> unrouted_parts_;
+  std::optional<Error> routing_error_;
   /// These two belong to the current call of send_parts.
   Timestamp catalog_time_;
   std::vector<ChunkRows> refused_parts_;
