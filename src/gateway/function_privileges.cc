@@ -57,6 +57,8 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
 
 struct QueryFunctions {
   bool uses_nyala_table = false;
+  /// Selects the aggregates of all query levels, instead of all functions of one level.
+  bool is_aggregate_search = false;
   /// The built-in functions that are not volatile, and whose privileges are not the default.
   List* restricted_ids = NIL;
 };
@@ -75,25 +77,27 @@ bool add_restricted_function(Oid function_id, void* argument) {
 
 bool collect_functions(Node* node, void* argument) {
   if (node == nullptr) return false;
+  const bool is_aggregate_search = static_cast<QueryFunctions*>(argument)->is_aggregate_search;
   if (IsA(node, RangeTblEntry)) {
     static_cast<QueryFunctions*>(argument)->uses_nyala_table |=
         is_nyala_relation(castNode(RangeTblEntry, node)->relid);
     return false;
   }
   if (IsA(node, Query)) {
-    return query_tree_walker(castNode(Query, node), collect_functions, argument,
-                             QTW_EXAMINE_RTES_BEFORE);
+    return query_tree_walker(
+        castNode(Query, node), collect_functions, argument,
+        QTW_EXAMINE_RTES_BEFORE | (is_aggregate_search ? 0 : QTW_IGNORE_RC_SUBQUERIES));
   }
-  // PostgreSQL checks no privilege for these.
-  if (!IsA(node, CoerceViaIO) && !IsA(node, RowCompareExpr)) {
+  // PostgreSQL checks no privilege for an I/O conversion or a row comparison.
+  if (is_aggregate_search ? IsA(node, Aggref)
+                          : !IsA(node, CoerceViaIO) && !IsA(node, RowCompareExpr)) {
     check_functions_in_node(node, add_restricted_function, argument);
   }
   return expression_tree_walker(node, collect_functions, argument);
 }
 
 /// Returns true if the result depends on the current role.
-bool check_query_functions(void* node, bool uses_nyala_table = false) {
-  QueryFunctions functions{.uses_nyala_table = uses_nyala_table};
+bool check_query_functions(void* node, QueryFunctions functions) {
   collect_functions(static_cast<Node*>(node), &functions);
   if (!functions.uses_nyala_table) functions.restricted_ids = NIL;
   foreach_oid(function_id, functions.restricted_ids) require_execute_privilege(function_id);
@@ -102,31 +106,45 @@ bool check_query_functions(void* node, bool uses_nyala_table = false) {
 
 PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
                             ParamListInfo parameters) {
-  const bool depends_on_role = check_query_functions(query);
+  // The rewrites for pushdown replace aggregates.
+  const bool depends_on_role = check_query_functions(query, {.is_aggregate_search = true});
   PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
   planned->dependsOnRole |= depends_on_role;
   return planned;
 }
 
-/// By now the query has the bodies of the SQL functions that the planner has inlined.
-void check_inlined_functions(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
+/// By now the query has the bodies of the SQL functions that the planner has inlined, and lacks the
+/// expressions that it has found to be unused.
+void check_planned_functions(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
                              RelOptInfo* output, void* extra) {
   if (previous_upper_paths_hook != nullptr)
     previous_upper_paths_hook(root, stage, input, output, extra);
-  if (stage != UPPERREL_FINAL || root->glob->invalItems == NIL) return;
-  root->glob->dependsOnRole |= check_query_functions(root->parse);
+  if (stage != UPPERREL_FINAL) return;
+  List* expressions = lappend(NIL, root->parse);
+  // Only their relations have the expressions of the branches of a flattened UNION ALL.
+  foreach_node(AppendRelInfo, branch, root->append_rel_list) {
+    const RelOptInfo* relation = root->simple_rel_array[branch->child_relid];
+    if (relation == nullptr) continue;
+    expressions = lappend(expressions, relation->reltarget->exprs);
+    for (const List* conditions : {relation->baserestrictinfo, relation->joininfo}) {
+      foreach_node(RestrictInfo, condition, conditions) {
+        expressions = lappend(expressions, condition->clause);
+      }
+    }
+  }
+  root->glob->dependsOnRole |= check_query_functions(expressions, {});
 }
 
 }  // namespace
 
 void check_write_functions(List* expressions, PlannedStmt* planned) {
-  planned->dependsOnRole |= check_query_functions(expressions, /*uses_nyala_table=*/true);
+  planned->dependsOnRole |= check_query_functions(expressions, {.uses_nyala_table = true});
 }
 
 void install_function_privilege_checks() {
   next_planner = std::exchange(planner_hook, plan_statement);
   if (next_planner == nullptr) next_planner = standard_planner;
-  previous_upper_paths_hook = std::exchange(create_upper_paths_hook, check_inlined_functions);
+  previous_upper_paths_hook = std::exchange(create_upper_paths_hook, check_planned_functions);
   previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
   // A cached plan records no dependency on a built-in function or on a role's privileges.
   for (const int cache_id : {PROCOID, AUTHOID, AUTHMEMROLEMEM}) {

@@ -15,6 +15,31 @@ STATEMENTS = [
 FUNCTIONS = "setval(regclass, bigint), pg_total_relation_size, sum(int), abs(int), int4mul"
 
 
+def test_only_executed_functions_need_the_privilege(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    session.execute("""
+        CREATE ROLE analyst;
+        CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1);
+        CREATE VIEW plain AS SELECT id, abs(id) FROM orders;
+        CREATE VIEW limited AS TABLE plain LIMIT 5;
+        CREATE VIEW united AS TABLE plain UNION ALL SELECT id, id FROM orders;
+        GRANT ALL ON orders, plain, limited, united TO analyst;
+        REVOKE EXECUTE ON FUNCTION abs(int) FROM PUBLIC
+    """)
+    session.execute("SET ROLE analyst")
+    for view in ("plain", "limited", "united"):
+        assert try_statement(session, f"SELECT max(id) FROM {view}") == [(1,)]
+        for query in (
+            f"SELECT max(abs) FROM {view}",
+            f"SELECT id FROM {view} WHERE abs = 1",
+            f"SELECT count(*) FROM {view} GROUP BY abs",
+            f"SELECT FROM orders JOIN {view} v ON abs = orders.id",
+            f"DELETE FROM orders WHERE EXISTS (SELECT FROM {view} WHERE abs = 1)",
+        ):
+            assert try_statement(session, query) == "42501", query
+    assert try_statement(session, "WITH unused AS (TABLE plain) SELECT 1") == [(1,)]
+
+
 def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     session.execute("""

@@ -102,7 +102,7 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
   List* invalidation_items = NIL;
   Expr* result = expression_planner_with_deps(reinterpret_cast<Expr*>(expressions), &relation_ids,
                                               &invalidation_items);
-  if (invalidation_items != NIL) check_write_functions(castNode(List, result), planned);
+  check_write_functions(castNode(List, result), planned);
   planned->relationOids = list_concat(planned->relationOids, relation_ids);
   planned->invalItems = list_concat(planned->invalItems, invalidation_items);
   return castNode(List, result);
