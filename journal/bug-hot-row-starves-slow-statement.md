@@ -11,6 +11,6 @@ next attempt.
 timeout on the tablet would have delayed the release after a crash. The proposal to ping for the whole `commit_timeout`
 would let a retry that waits for an advisory lock block other writers until they time out.
 
-**Cost:** Other writers of those rows wait. A statement that needs more than 20 s per attempt can still fail with 55P03.
+**Cost:** Other writers of those rows wait. `bug-slow-statement-starves-and-blocks-writers.md` lifts the limit of 20 s.
 
 **Test:** `test_hot_row_does_not_starve_a_slow_statement` in `tests/sql/test_statement_attempts.py`.

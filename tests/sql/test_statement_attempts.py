@@ -86,11 +86,15 @@ def test_copy_of_a_write_is_retried(writer, open_session, query):
     assert fetch_rows(writer, "TABLE t") == [(1, 3)]
 
 
-def test_hot_row_does_not_starve_a_slow_statement(writer, open_session):
+@pytest.mark.parametrize("duration", [1.5, 21])
+def test_hot_row_does_not_starve_a_slow_statement(writer, open_session, duration):
     other_session = open_session()
+    other_session.execute("SET nyala.commit_timeout = '50s'")
     increment_count = 0
     with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(try_statement, writer, f"{INCREMENT} RETURNING id, pg_sleep(1.5)")
+        result = pool.submit(
+            try_statement, writer, f"{INCREMENT} RETURNING id, pg_sleep({duration})"
+        )
         while not result.done():
             increment_count += other_session.execute(INCREMENT).rowcount
             time.sleep(0.05)

@@ -64,8 +64,8 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
   register_scan(state.state, table_, state.plan->allParam != nullptr);
   if (!are_row_locks_checked() || has_requested_timestamp()) return;
   // The versions of written rows are compared with this snapshot, so it must cover their commits.
-  for (const TableHandle& table : get_transaction().get_writes().list_updated_tables()) {
-    if (table->id != table_->id) register_scan(state.state, table, /*is_parameterized=*/false);
+  for (const SnapshotTarget& target : get_transaction().get_writes().list_updated_targets()) {
+    if (target.table->id != table_->id) register_updated_rows(state.state);
   }
 }
 

@@ -23,8 +23,10 @@ constexpr int kMaxRouteAttemptCount = 8;
 constexpr auto kTabletReadyTimeout = 5s;
 /// A retry may take this many times as long as the attempt before it, and still have its keys.
 constexpr int kReservationFactor = 3;
-/// Below the default timeout of the writers that wait for those keys.
+/// Below the default timeout of the writers that wait for those keys. A slow statement exceeds it
+/// to get the minimum factor, since it could otherwise never commit.
 constexpr Duration kMaxReservationDuration = 20s;
+constexpr int kMinReservationFactor = 2;
 
 /// Reused by all commits of the backend, which lets a retry use the keys that it reserved.
 Transaction* cluster_transaction = nullptr;
@@ -115,7 +117,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         std::optional<Duration> attempt_duration) {
   const Duration reservation_duration =
-      std::min(kReservationFactor * attempt_duration.value_or(0s), kMaxReservationDuration);
+      std::clamp(kMaxReservationDuration, kMinReservationFactor * attempt_duration.value_or(0s),
+                 kReservationFactor * attempt_duration.value_or(0s));
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
   for (const auto& [table, unchanged_since] : ddl.locked_tables) {

@@ -50,6 +50,7 @@ struct StatementState {
   bool is_nested = false;
   /// The tables that will be read at this snapshot are not all known in advance.
   bool needs_all_tables = false;
+  bool covers_updated_rows = false;
   /// Every one of `tables` is leased.
   bool is_leased = false;
 };
@@ -108,11 +109,25 @@ const std::shared_ptr<SharedSnapshot>& get_shared_transaction_snapshot() {
   return get_snapshots().current;
 }
 
+/// True if writing a relation of PostgreSQL's own can call functions that the plan does not have.
+bool has_write_functions(Oid relation_id) {
+  const OpenRelation open_relation(relation_id, NoLock);
+  const Relation relation = open_relation.get_relation();
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  return relation->rd_rel->relkind != RELKIND_RELATION || relation->trigdesc != nullptr ||
+         (constraints != nullptr &&
+          (constraints->num_check > 0 || constraints->has_generated_stored));
+}
+
 /// A plan depends on an object other than a relation if it calls a user-defined function. Its
 /// result relations are PostgreSQL's own tables, whose constraints and triggers it does not list.
 bool can_run_nested_statements(const EState* executor_state) {
   const PlannedStmt* planned = executor_state->es_plannedstmt;
-  return planned->invalItems != NIL || planned->resultRelations != NIL;
+  foreach_int(index, planned->resultRelations) {
+    if (has_write_functions(list_nth_node(RangeTblEntry, planned->rtable, index - 1)->relid))
+      return true;
+  }
+  return planned->invalItems != NIL;
 }
 
 bool can_repeat_scan(const PlannedStmt* planned) {
@@ -155,9 +170,10 @@ StatementState& get_statement(EState* executor_state) {
   return statement;
 }
 
-void confirm_snapshot(SharedSnapshot& shared, const std::vector<TableHandle>& tables) {
+void confirm_snapshot(SharedSnapshot& shared, const std::vector<TableHandle>& tables,
+                      bool covers_updated_rows = false) {
   std::vector<SnapshotTarget> targets;
-  targets.reserve(tables.size());
+  if (covers_updated_rows) targets = get_transaction().get_writes().list_updated_targets();
   for (const TableHandle& table : tables) targets.push_back({table});
   shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
 }
@@ -195,7 +211,7 @@ void take_statement_snapshot(StatementState& statement) {
     confirm_available_tables(shared, statement.tables);
     if (statement.shared == get_snapshots().current) lease_locked_tables();
   }
-  if (!shared.snapshot) confirm_snapshot(shared, statement.tables);
+  if (!shared.snapshot) confirm_snapshot(shared, statement.tables, statement.covers_updated_rows);
   lease_tables(shared, statement.tables);
   statement.is_leased = true;
   last_timestamp = shared.snapshot->timestamp;
@@ -369,6 +385,12 @@ void register_scan(EState* statement, const TableHandle& table, bool is_paramete
   if (std::ranges::contains(state.tables, table)) return;
   state.tables.push_back(table);
   state.is_leased = false;
+}
+
+void register_updated_rows(EState* statement) {
+  StatementState& state = get_statement(statement);
+  state.has_single_scan = false;
+  state.covers_updated_rows = true;
 }
 
 std::optional<Snapshot> get_scan_snapshot(EState* statement) {

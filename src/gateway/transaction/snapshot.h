@@ -44,6 +44,8 @@ class UtilitySnapshotScope {
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized);
+/// Makes the statement's snapshot cover the rows that the transaction has updated, too.
+void register_updated_rows(EState* statement);
 
 /// Returns the snapshot for a registered scan. Returns nothing if that is the statement's only
 /// scan: it then reads the latest snapshot, which saves a round trip, and must call

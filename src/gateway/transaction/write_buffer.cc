@@ -97,16 +97,27 @@ void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions o
   chunk.command_id = command_id;
   chunk.subtransaction_id = origin.subtransaction_id;
   relation_chunks_[relation_id].push_back(chunks_.size() - 1);
-  if (options.has_stored_table && chunk.kind != OperationKind::kInsert) {
-    updated_relation_ids_.insert(relation_id);
+  if (!options.has_stored_table || chunk.kind == OperationKind::kInsert) return;
+  constexpr size_t kMaxUpdatedKeyCount = 256;
+  const auto [entry, is_new] = updated_row_plans_.try_emplace(relation_id);
+  auto& keys = entry->second.keys;
+  if (is_new) keys.emplace();
+  if (!keys || keys->size() + chunk.row_count > kMaxUpdatedKeyCount) return keys.reset();
+  const std::shared_ptr<const WriteBatch> stored_batch = load_batch(chunk);
+  for (size_t row = 0; row < chunk.row_count; ++row) {
+    std::string key;
+    append_row_key(key, stored_batch->rows, chunk.key_column_count, row);
+    const auto position = std::ranges::lower_bound(*keys, key);
+    if (position == keys->end() || *position != key) keys->insert(position, std::move(key));
   }
 }
 
-std::vector<TableHandle> WriteBuffer::list_updated_tables() const {
-  std::vector<TableHandle> tables;
-  tables.reserve(updated_relation_ids_.size());
-  for (const Oid id : updated_relation_ids_) tables.push_back(get_stored_table(id));
-  return tables;
+std::vector<SnapshotTarget> WriteBuffer::list_updated_targets() const {
+  std::vector<SnapshotTarget> targets;
+  targets.reserve(updated_row_plans_.size());
+  for (const auto& [id, plan] : updated_row_plans_)
+    targets.push_back({get_stored_table(id), &plan});
+  return targets;
 }
 
 WriteChunk& WriteBuffer::append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
@@ -289,7 +300,7 @@ void WriteBuffer::clear_writes() {
   checks_.clear();
   relation_chunks_.clear();
   stored_tables_.clear();
-  updated_relation_ids_.clear();
+  updated_row_plans_.clear();
   last_discarded_by_ = InvalidSubTransactionId;
   row_count_ = size_bytes_ = memory_bytes_ = 0;
   memory_batches_.clear();

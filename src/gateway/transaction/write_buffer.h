@@ -5,11 +5,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "client/scan.h"
 #include "client/transaction.h"
 #include "gateway/postgres.h"
 #include "gateway/transaction/key_index.h"
@@ -93,8 +95,9 @@ class WriteBuffer {
     return stored_tables_.at(relation_id);
   }
 
-  /// Returns the stored tables that have had an operation other than an insert.
-  std::vector<TableHandle> list_updated_tables() const;
+  /// Returns targets that cover the stored rows that have had an operation other than an insert.
+  /// They are valid until the buffer changes.
+  std::vector<SnapshotTarget> list_updated_targets() const;
 
   bool is_empty() const { return chunks_.empty() && checks_.empty(); }
   std::span<const WriteChunk> get_chunks() const { return chunks_; }
@@ -139,7 +142,8 @@ class WriteBuffer {
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
   absl::flat_hash_map<Oid, SpillVector<size_t>> relation_chunks_;
   absl::flat_hash_map<Oid, TableHandle> stored_tables_;
-  absl::flat_hash_set<Oid> updated_relation_ids_;
+  /// For each relation, a plan of the updated keys, or of all rows if they are many.
+  std::map<Oid, ScanPlan> updated_row_plans_;
   /// At least the greatest discarded_by.
   SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
   uint64_t row_count_ = 0;

@@ -96,9 +96,8 @@ void retry_conflicts(const QueryDesc* sole_write, absl::FunctionRef<bool()> run_
 
 /// Runs a new execution of the plan of `query`, and returns its row count. Zero is no `row_limit`.
 uint64 run_plan_again(const QueryDesc* query, DestReceiver* destination, uint64 row_limit) {
-  QueryDesc* copy =
-      CreateQueryDesc(query->plannedstmt, query->sourceText, query->snapshot, InvalidSnapshot,
-                      destination, query->params, query->queryEnv, 0);
+  QueryDesc* copy = CreateQueryDesc(query->plannedstmt, query->sourceText, query->snapshot, nullptr,
+                                    destination, query->params, query->queryEnv, 0);
   ExecutorStart(copy, 0);
   ExecutorRun(copy, ForwardScanDirection, row_limit);
   const uint64 row_count = copy->estate->es_processed;
