@@ -9,7 +9,7 @@
 **Fix.** The WAL keeps a reserve segment of 8 MiB, which it takes only on a full disk. The disk counts as full until the reserve
 has been created again, so writes never use it up.
 
-This moves the limit and does not remove it. Segments are released in order, and the oldest one needs a flush or a spill, so the
+This moves [the limit](bug-limits-of-full-disks.md) and does not remove it. Segments are released in order, and the oldest one needs a flush or a spill, so the
 reserve cannot be recycled without free space.
 
 **Cost.** 8 MiB for each server.
