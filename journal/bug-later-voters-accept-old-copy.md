@@ -12,7 +12,7 @@ promotes a learner.
 
 The promotion does not wait until the learner has stored it, so a learner that fails in those milliseconds can still lack it.
 Closing that gap needs the lineages in the Raft configuration, and so a log entry for each reboot and tablet. That was not built.
-A [lost `witness` file](bug-unreachable-witnesses.md) has the same effect.
+A [lost `witness` file](bug-lost-witness-file-admits-old-copy.md) had the same effect.
 
 **Cost.** One small message to each peer every 2 s, while a server that has ever rebooted is down.
 

@@ -1,20 +1,14 @@
 # Old disks serve if every witness against them is down
 
-**Found by.** The author of the fixes for [abandoned servers](bug-abandoned-servers-serve-after-recovery.md),
-[old copies](bug-old-copy-on-first-machine-loses-writes.md) and [restored masters](bug-restored-masters-are-not-detected.md), as
-their limits. Each was then reproduced on real processes. All three are open.
+**Found by.** The author of the fixes for [abandoned servers](bug-abandoned-servers-serve-after-recovery.md) and
+[restored masters](bug-restored-masters-are-not-detected.md), as
+their limits. Each was then reproduced on real processes. Both are open.
 
 **Abandoned servers.** After `nyala recover`, the two lost servers start without a reboot while the masters and the survivor are
 down. They elect a leader, and a scan misses a later row. No fix is possible: nothing has told them of the recovery, so their disks,
 boot records and messages are those of a majority that restarts while the masters and one voter are down, which has to serve. A
 lease from the masters would stop them, and with them every tablet in each outage of the masters. The operator should wipe a lost
 server before it starts again.
-
-**A voter without its `witness` file.** A directory runs on a second machine while the masters are down. One peer then loses its
-`witness` file, the other one stops, and the old copy starts on the first machine, which has not rebooted. The two elect a leader,
-and an acknowledged row is lost. [Passing lineages between peers](bug-later-voters-accept-old-copy.md) restores the knowledge only
-while a peer that has it runs. Two fixes remain untried. A server with a damaged `witness` file could wait for all voters and take
-their lineages before it votes. Or the lineages could be in the WAL, whose damage already ends the identity.
 
 **Restored masters.** All masters are restored and rebooted, and the only tablet server that reaches them is new, or has been down
 since before the image. They pass their check, and `nextval` repeats values. They stop later only if the image also lacks DDL. No

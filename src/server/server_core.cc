@@ -76,6 +76,8 @@ Result<void> ServerCore::open_host() {
                                                      std::move(host_options)));
   ASSIGN_OR_RETURN(auto boot_record,
                    options_.open_boot_record(get_server_id(), host->get_wal_position().value));
+  // Without its peers' lineages, this server could form a majority with the old copy of one.
+  if (!witness_.has_loaded_state()) boot_record->token = boot_record->previous_token = 0;
   host_ = std::move(host);
   host_->set_relay_addresses(relay_addresses_);
   verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));

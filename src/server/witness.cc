@@ -45,6 +45,7 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     for (const pb::IncarnationClaim& claim : state->claims()) {
       claims_[ServerId{claim.server_id()}] = claim;
     }
+    has_loaded_state_ = true;
     record_durable_lineages(*state);
     catalog_version_ = state->catalog_version();
     master_positions_ = state->master_positions();

@@ -40,6 +40,8 @@ class Witness {
   /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
   Witness(Environment& environment, RpcServer& rpc_server, std::string path, Callbacks callbacks);
 
+  /// False if the file was absent or damaged.
+  bool has_loaded_state() const { return has_loaded_state_; }
   /// Returns the highest position of a peer as of the last save, or 0.
   uint64_t get_wal_position(ServerId server_id) const;
 
@@ -79,6 +81,7 @@ class Witness {
   uint64_t catalog_version_ = 0;
   std::vector<Address> master_addresses_;
   ClaimList master_positions_;
+  bool has_loaded_state_ = false;
   bool is_dirty_ = false;
   bool is_saving_ = false;
   /// Accepted claims, which are answered after the next save.

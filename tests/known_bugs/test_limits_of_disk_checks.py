@@ -92,31 +92,6 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
 
 
 @timing_dependent_bug
-def test_a_voter_without_its_witness_file_refuses_the_old_copy_of_a_moved_directory(
-    create_cluster, runtime_directory, tmp_path
-):
-    cluster = create_cluster(masters=1)
-    orders = create_orders(cluster)
-    cluster.kill_nodes("master-0", "tserver-1")
-    # The first machine keeps the old copy and its boot record.
-    save_images(cluster, "tserver-1")
-    records = runtime_directory.glob("boot-record-*")
-    boot_record = next(path for path in records if b"tserver-1" in path.read_bytes())
-    old_boot_record = boot_record.rename(tmp_path / "old-boot-record")
-    cluster.start_nodes("tserver-1")
-    cluster.kill_nodes("tserver-2")
-    orders.insert({"id": [2]})
-
-    cluster.kill_nodes("tserver-0")
-    restore_images(cluster, "tserver-1")
-    old_boot_record.rename(boot_record)
-    (cluster.directory / "tserver-2" / "witness").write_bytes(b"damaged")
-    cluster.start_nodes("tserver-1", "tserver-2", wait=False)
-    with suppress(nyala.Error):
-        assert_equal(2, orders.scan().read_all().num_rows)
-
-
-@timing_dependent_bug
 def test_a_restored_master_does_not_serve_after_hearing_only_a_stale_tablet_server(
     create_cluster, runtime_directory
 ):

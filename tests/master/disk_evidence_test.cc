@@ -152,6 +152,37 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_refused_by_voters_that_joined_after_the_
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
+TEST_F(DiskEvidenceTest, a_voter_with_a_damaged_witness_file_elects_no_leader_with_an_old_copy) {
+  start_with_rows(1);
+  SimulatedNode& node = get_tserver(1);
+  SimulatedNode& witness = get_tserver(2);
+  kill_masters();
+  node.get_machine().kill_process();
+  SimulatedNode& second_machine = cluster_->add_tserver();
+  restart_with_disk(second_machine, node.get_machine().save_disk());
+  run_for(10s);
+  second_machine.get_server()->prepare_shutdown([] {});
+  run_for(5s);
+  witness.get_machine().kill_process();
+  add_rows();
+  get_tserver(0).get_machine().kill_process();
+  second_machine.get_machine().kill_process();
+
+  ASSERT_TRUE(witness.get_machine().corrupt_file("witness"));
+  check_ok(witness.start_server());
+  // It writes a new file while it waits for a peer, so the second start finds no damage.
+  run_for(5s);
+  witness.get_machine().kill_process();
+  check_ok(witness.start_server());
+  check_ok(node.start_server());
+  EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+  node.get_machine().kill_process();
+  check_ok(second_machine.start_server());
+  check_ok(get_tserver(0).start_server());
+  check_ok(get_master(0).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_joins_as_a_new_one) {
   options_.master.balance_delay = 1h;
   start_with_rows(1);
