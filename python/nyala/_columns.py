@@ -15,6 +15,7 @@ from nyala.errors import Error
 type ArrowColumn = pa.Array | pa.ChunkedArray
 
 _PLAIN_TYPES = {bool, int, float, str, decimal.Decimal, datetime.date}
+_NANOSECOND_YEARS = range(1678, 2262)
 
 
 def is_instance_of(value: Any, module_name: str, class_name: str) -> bool:
@@ -29,9 +30,6 @@ def _remove_unit_multiple(values: Any) -> Any:
 
 
 def _convert_object(value: Any, column_type: pa.DataType | None) -> Any:
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and (value is pandas.NaT or value is pandas.NA):
-        return None
     if is_instance_of(value, "numpy", "generic"):
         return _remove_unit_multiple(value) if value.dtype.kind in "mM" else value.item()
     if isinstance(value, datetime.time):
@@ -53,9 +51,26 @@ def _convert_datetime(value: Any) -> Any:
     raise TypeError(f"a column of dates or datetimes has the value {value!r}")
 
 
+def _round_nanoseconds(value: Any) -> Any:
+    """Returns microseconds since the epoch for a pandas Timestamp that has nanoseconds."""
+    return round(value.value, -3) // 1000 if getattr(value, "nanosecond", 0) else value
+
+
+def make_exact_type(column_type: pa.DataType | None) -> pa.DataType | None:
+    """Returns the `column_type` with which make_array rounds no value, for a key or an operand."""
+    if isinstance(column_type, pa.TimestampType):
+        return pa.timestamp("ns", column_type.tz)
+    return column_type
+
+
 def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
+    if (pandas := sys.modules.get("pandas")) is not None:
+        values = [None if value is pandas.NaT or value is pandas.NA else value for value in values]
     types = set(map(type, values)) - {type(None)}
-    is_uniform_numpy = len(types) == 1 and is_instance_of(values[0], "numpy", "floating")
+    first_value = next((value for value in values if value is not None), None)
+    is_uniform_numpy = len(types) == 1 and any(
+        is_instance_of(first_value, "numpy", name) for name in ("floating", "unsignedinteger")
+    )
     if not (types <= _PLAIN_TYPES or types == {bytes} or is_uniform_numpy):
         values = [_convert_object(value, column_type) for value in values]
         types = set(map(type, values)) - {type(None)}
@@ -70,7 +85,10 @@ def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.A
         values = [_convert_datetime(value) for value in values]
     array = pa.array(values)
     if any(getattr(value, "nanosecond", 0) for value in values):
-        return pa.array(values, pa.timestamp("ns", array.type.tz))
+        is_in_range = all(value is None or value.year in _NANOSECOND_YEARS for value in values)
+        if is_in_range or getattr(column_type, "unit", None) != "us":
+            return pa.array(values, pa.timestamp("ns", array.type.tz))
+        return pa.array([_round_nanoseconds(value) for value in values], array.type)
     return array
 
 
@@ -83,6 +101,8 @@ def _convert_column(values: Any, column_type: pa.DataType | None) -> ArrowColumn
     ):
         raise TypeError(f"expected a sequence with one value per row, not {type(values).__name__}")
     if is_instance_of(values, "polars", "Series"):
+        if str(values.dtype) in ("Int128", "UInt128"):  # Arrow has no such type.
+            return pa.array(values.to_list(), pa.decimal128(38))
         # Polars exports the addresses of objects.
         is_object = values.dtype == sys.modules["polars"].Object
         return _convert_objects(values.to_list(), column_type) if is_object else values.to_arrow()

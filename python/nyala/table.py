@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala._arrow import ColumnTypes, Names, RowData, make_arrow_table, make_name_list
-from nyala._columns import make_array
+from nyala._columns import make_array, make_exact_type
 from nyala.scan import ScanReader
 from nyala.writer import Writer
 
@@ -24,7 +24,7 @@ def _convert_filters(
         values = operand if operator == "in" else [operand]
         if isinstance(values, Mapping | set | frozenset):
             values = list(values)
-        operands = make_array(column, values, column_types.get(column))
+        operands = make_array(column, values, make_exact_type(column_types.get(column)))
         converted.append((column, str(operator), pa.table({"operand": operands})))
     return converted
 

@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala._arrow import Names, RowData, make_arrow_table, make_name_list
+from nyala._columns import make_exact_type
 from nyala.errors import Error
 
 
@@ -73,6 +74,8 @@ class Writer:
         self._table = table
         self._schema = pa.table(table.get_empty_rows()).schema
         self._column_types = {column.name: column.type for column in self._schema}
+        for key_name in table.get_primary_key():
+            self._column_types[key_name] = make_exact_type(self._column_types[key_name])
         self._session = client.create_session(client_id)
         self._has_client_id = client_id != 0
 

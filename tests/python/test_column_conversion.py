@@ -69,12 +69,21 @@ def test_keys_and_operands_keep_their_nanoseconds(open_new_table):
         for condition in (("id", "in", values), ("id", ">=", TIMES[1])):
             with pytest.raises(nyala.Error, match="fraction of a microsecond"):
                 table.scan(filters=[condition])
+    distant_times = [TIMES[1], datetime.datetime(9999, 12, 31)]
+    with pytest.raises(nyala.Error, match='column "id"'):
+        table.upsert({"id": distant_times})
+    with pytest.raises(nyala.Error, match='column "id"'):
+        table.scan(filters=[("id", "in", distant_times)])
 
 
 STORED_COLUMNS = {
     "timestamp": [
         *((values, ROUNDED_TIMES) for values in NANOSECOND_COLUMNS),
         ([pd.NaT, TIMES[1]], [None, ROUNDED_TIMES[1]]),
+        (
+            [TIMES[1], None, datetime.datetime(9999, 12, 31)],
+            [ROUNDED_TIMES[1], None, "9999-12-31 00:00:00"],
+        ),
         (COARSE_TIMES, ["2024-01-01 12:00:10"]),
         (list(COARSE_TIMES), ["2024-01-01 12:00:10"]),
     ],
@@ -91,6 +100,11 @@ STORED_COLUMNS = {
         ([TOKEN, TOKEN.bytes, str(TOKEN)], [str(TOKEN)] * 3),
         (pl.Series([TOKEN]), [str(TOKEN)]),
     ],
+    "numeric(20)": [
+        ([None, np.uint64(2**63 + 1)], [None, str(2**63 + 1)]),
+        (pl.Series([2**65, None], dtype=pl.Int128), [str(2**65), None]),
+    ],
+    "numeric(6, 2)": [([missing, np.float32(2.675)], [None, "2.68"]) for missing in (None, pd.NA)],
     "bytea": [(np.array([b"\x01\x00\x02", b"\x01\x00\x03"]), ["\\x010002", "\\x010003"])],
     "float8": [
         ([np.float16(0.5), 2049, pd.NA], ["0.5", "2049", None]),
