@@ -127,8 +127,8 @@ class Client {
   /// Creates a session, which costs no message. A random ID is drawn if `client_id` is zero.
   std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
   /// Creates a session that takes over from the earlier sessions of the same `name`, which must all
-  /// run on one machine. Once it has written to a tablet, their delayed writes fail there with
-  /// kConflict.
+  /// run in one boot of one machine. Once it has written to a tablet, their delayed writes fail
+  /// there with kConflict.
   std::unique_ptr<WriteSession> create_fencing_session(std::string_view name);
   /// False while the unfinished writes of all sessions fill max_buffered_write_bytes.
   bool has_write_capacity() const;

@@ -186,7 +186,8 @@ std::unique_ptr<WriteSession> WritePipeline::create_fencing_session(std::string_
   auto state = std::make_shared<SessionState>();
   state->client_id = {hash_bytes(name) | 1};
   // No session uses a sequence number per nanosecond, so this is above all earlier ones.
-  state->next_sequence = context_.scheduler.get_loop().get_wall_time() / 1ns;
+  state->next_sequence =
+      context_.scheduler.get_loop().get_monotonic_time().time_since_epoch() / 1ns + 1;
   return std::make_unique<Session>(*this, std::move(state));
 }
 

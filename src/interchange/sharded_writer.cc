@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <ranges>
 
 #include "common/machine_resources.h"
@@ -26,9 +27,12 @@ size_t choose_shard_count(const Table& table) {
 std::string make_session_name(const std::string& source_path) {
   utsname system{};
   uname(&system);
+  // The sequence numbers come from the monotonic clock, which starts again at each boot.
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   std::error_code ignored_error;
   return fmt::format(
-      "{}:{}", system.nodename,
+      "{}:{}:{}", system.nodename, boot_id,
       (std::filesystem::current_path(ignored_error) / source_path).lexically_normal().string());
 }
 

@@ -23,11 +23,16 @@ int clock_gettime(clockid_t clock, struct timespec* result) {
 """
 
 
-def start_with_library(cluster, node_name, c_source, wait=True):
+def preload_library(cluster, c_source):
+    """Returns a context in which new processes preload the library."""
     library_path = cluster.scratch_directory / f"{uuid.uuid4().hex}.so"
     command = [os.environ["CC"], "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
     subprocess.run(command, input=c_source, text=True, check=True)
-    with patch.dict(os.environ, LD_PRELOAD=str(library_path)):
+    return patch.dict(os.environ, LD_PRELOAD=str(library_path))
+
+
+def start_with_library(cluster, node_name, c_source, wait=True):
+    with preload_library(cluster, c_source):
         cluster.start_nodes(node_name, wait=wait)
 
 
