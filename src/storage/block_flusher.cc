@@ -9,6 +9,13 @@ namespace {
 /// A delta has at most this share of its page's rows.
 constexpr size_t kMaxDeltaShareDivisor = 3;
 
+int64_t sum_string_sizes(const Page& page, std::span<const int64_t> rows) {
+  if (page.get_kind() != PageKind::kString) return 0;
+  int64_t size_bytes = 0;
+  for (const int64_t row : rows) size_bytes += get_string_size(page.get_value(row));
+  return size_bytes;
+}
+
 }  // namespace
 
 Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
@@ -146,8 +153,10 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& 
     if (target_.timestamps.is_shifted(stored.base_timestamp)) {
       stored.base_timestamp = stored.base_timestamp - 1;
     }
-    ASSIGN_OR_RETURN(const auto rows, find_delta_rows(stored, row_count));
+    ASSIGN_OR_RETURN(auto rows, find_delta_rows(stored, row_count));
     if (rows && rows->empty()) return {};
+    // A delta copies each value, also those that share their bytes in the page.
+    if (rows && sum_string_sizes(page, *rows) > kMaxBlockStringBytes) rows.reset();
     std::string encoded;
     if (rows) encode_delta(encoded, page, column.physical_type, *rows);
     // Deltas are written until together they have cost as much as a new base does.

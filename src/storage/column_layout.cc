@@ -5,8 +5,12 @@
 namespace nyala::storage {
 
 Page ColumnInfo::create_default_page(size_t row_count) const {
-  Page page(physical_type, dictionary.get(), row_count);
   const ValueView value = view_value(default_value);
+  if (const auto* bytes = std::get_if<std::string_view>(&value);
+      bytes != nullptr && bytes->size() > StringDictionary::kMaxEntryBytes) {
+    return Page::create_strings(std::vector(row_count, *bytes), nullptr);
+  }
+  Page page(physical_type, dictionary.get(), row_count);
   for (size_t row = 0; row < row_count; ++row) page.append_value(value);
   return page;
 }

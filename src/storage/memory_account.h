@@ -20,17 +20,21 @@ constexpr size_t get_allocation_size(size_t size) {
 /// A byte count whose changes also apply to its parent. Thread-safe.
 class MemoryAccount {
  public:
-  explicit MemoryAccount(MemoryAccount* parent = nullptr) : parent_(parent) {}
+  /// The users of the account enforce `limit_bytes`.
+  explicit MemoryAccount(MemoryAccount* parent = nullptr, size_t limit_bytes = SIZE_MAX)
+      : parent_(parent), limit_bytes_(limit_bytes) {}
 
   void add_bytes(int64_t difference) {
     bytes_.fetch_add(difference, std::memory_order_relaxed);
     if (parent_ != nullptr) parent_->add_bytes(difference);
   }
   size_t get_bytes() const { return static_cast<size_t>(bytes_.load(std::memory_order_relaxed)); }
+  size_t get_limit_bytes() const { return limit_bytes_; }
 
  private:
   std::atomic<int64_t> bytes_ = 0;
   MemoryAccount* parent_;
+  size_t limit_bytes_;
 };
 
 /// The share of one object in an account, which is returned at destruction. Not thread-safe.

@@ -1,5 +1,7 @@
 #include "storage/page.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <limits>
 #include <new>
@@ -14,6 +16,8 @@ namespace {
 constexpr size_t kCapacityStep = 8;
 /// A kString page is compacted when its arena exceeds twice its values by this much.
 constexpr size_t kArenaSlackBytes = 4096;
+/// The copies of a shorter string in all rows take no more than a full block.
+constexpr size_t kMinSharedStringBytes = 1024;
 /// A page whose values keep leaving the frame is widened, although they would fit a moved frame.
 constexpr uint32_t kMaxFrameChangeCount = 64;
 
@@ -106,13 +110,24 @@ Page Page::create_uninitialized(StringDictionary& dictionary, size_t max_code, s
 Page Page::create_strings(std::span<const std::string_view> values, const uint64_t* null_bitmap) {
   Page page(PageKind::kString, sizeof(std::string_view), values.size(), null_bitmap);
   Buffer& buffer = *page.buffer_;
+  absl::flat_hash_map<std::pair<const void*, size_t>, size_t> first_rows;
+  const auto find_first_row = [&](size_t row) {
+    const std::string_view value = values[row];
+    if (value.size() < kMinSharedStringBytes) return row;
+    return first_rows.try_emplace({value.data(), value.size()}, row).first->second;
+  };
   for (size_t row = 0; row < values.size(); ++row) {
-    if (!page.is_null(row)) buffer.live_string_bytes += values[row].size();
+    if (!page.is_null(row) && find_first_row(row) == row) {
+      buffer.live_string_bytes += values[row].size();
+    }
   }
   buffer.arena.reserve_bytes(buffer.live_string_bytes);
+  auto* const elements = page.get_elements<std::string_view>();
   for (size_t row = 0; row < values.size(); ++row) {
-    page.get_elements<std::string_view>()[row] =
-        page.is_null(row) ? std::string_view() : buffer.arena.store_string(values[row]);
+    elements[row] = {};
+    if (page.is_null(row)) continue;
+    const size_t first_row = find_first_row(row);
+    elements[row] = first_row == row ? buffer.arena.store_string(values[row]) : elements[first_row];
   }
   return page;
 }
@@ -289,7 +304,7 @@ void Page::set_string(size_t row, std::string_view value) {
     rebuild_strings(row);
   }
   std::string_view& element = get_elements<std::string_view>()[row];
-  buffer_->live_string_bytes += value.size() - element.size();
+  buffer_->live_string_bytes += value.size() - std::min(element.size(), buffer_->live_string_bytes);
   element = buffer_->arena.store_string(value);
 }
 

@@ -60,6 +60,7 @@ class Page {
 
   // Bulk construction, with `null_bitmap` null or clear from bit `row_count` on. The caller sets
   // the values of an uninitialized page with fill_elements.
+  /// Long `values` with the same address and size share their bytes in the page too.
   static Page create_strings(std::span<const std::string_view> values, const uint64_t* null_bitmap);
   /// For kDouble and kInt128.
   static Page create_uninitialized(PageKind kind, size_t row_count, const uint64_t* null_bitmap);
@@ -144,7 +145,7 @@ class Page {
     std::atomic<uint32_t> reference_count = 1;
     /// How often the frame has changed.
     uint32_t frame_change_count = 0;
-    /// kString: the total size of the current values.
+    /// kString: the total size of the current values, or less if some share their bytes.
     size_t live_string_bytes = 0;
     StringArena arena;
   };

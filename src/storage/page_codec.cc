@@ -22,6 +22,8 @@ enum class StringEncoding : uint8_t { kPlain = 1, kDictionary };
 
 /// The search for repeated strings ends if this many leading values are nearly all distinct.
 constexpr size_t kDistinctSampleCount = 512;
+/// A larger page always gets a dictionary, because even a few of its rows may share a long default.
+constexpr size_t kMaxPlainStringBytes = 8 << 20;
 
 /// Returns `get_value(row)` for each of the first `row_count` rows that is not NULL.
 template <class GetValue>
@@ -179,10 +181,17 @@ Page read_wide_integers(ByteReader& reader, const NullMask& mask) {
   return page;
 }
 
+size_t sum_sizes(std::span<const std::string_view> values) {
+  size_t size_bytes = 0;
+  for (const std::string_view value : values) size_bytes += value.size();
+  return size_bytes;
+}
+
 void write_string_list(ByteWriter& writer, std::span<const std::string_view> values) {
   std::vector<int64_t> lengths;
   lengths.reserve(values.size());
   std::string bytes;
+  bytes.reserve(sum_sizes(values));
   for (const std::string_view value : values) {
     lengths.push_back(static_cast<int64_t>(value.size()));
     bytes.append(value);
@@ -221,14 +230,15 @@ LocalDictionary index_codes(const Page& page, size_t row_count) {
   return local;
 }
 
-std::optional<LocalDictionary> index_strings(std::span<const std::string_view> values) {
+std::optional<LocalDictionary> index_strings(std::span<const std::string_view> values,
+                                             bool is_exhaustive) {
   LocalDictionary local;
   absl::flat_hash_map<std::string_view, int64_t> index_by_value(kDistinctSampleCount);
   for (const std::string_view value : values) {
     const auto [entry, is_new] = index_by_value.try_emplace(value, local.entries.size());
     if (is_new) local.entries.push_back(value);
     local.indexes.push_back(entry->second);
-    if (local.indexes.size() == kDistinctSampleCount &&
+    if (!is_exhaustive && local.indexes.size() == kDistinctSampleCount &&
         local.entries.size() > kDistinctSampleCount * 31 / 32) {
       return std::nullopt;
     }
@@ -240,10 +250,16 @@ void write_strings(ByteWriter& writer, const Page& page, size_t row_count) {
   const auto collect_strings = [&] {
     return collect_values(page, row_count, [&](size_t row) { return page.get_string(row); });
   };
-  const std::optional<LocalDictionary> local = page.get_kind() == PageKind::kCode
-                                                   ? index_codes(page, row_count)
-                                                   : index_strings(collect_strings());
-  if (!local || local->entries.size() > local->indexes.size() * 3 / 4) {
+  std::optional<LocalDictionary> local;
+  bool is_large = false;
+  if (page.get_kind() == PageKind::kCode) {
+    local = index_codes(page, row_count);
+  } else {
+    const std::vector<std::string_view> values = collect_strings();
+    is_large = sum_sizes(values) > kMaxPlainStringBytes;
+    local = index_strings(values, is_large);
+  }
+  if (!local || (!is_large && local->entries.size() > local->indexes.size() * 3 / 4)) {
     writer.write_fixed(StringEncoding::kPlain);
     return write_string_list(writer, collect_strings());
   }

@@ -4,20 +4,44 @@
 #include "storage/key_lookup.h"
 
 namespace nyala::storage {
+namespace {
+
+/// The rows of a source up to this size count with their mean size. A row that would take an output
+/// block past this size starts another one, so that no output is due for a split again.
+constexpr int64_t kLargeBlockStringBytes = 2 * kMaxBlockStringBytes;
+
+}  // namespace
 
 Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> rows) {
   if (rows.empty()) return {};
   const auto source_index = static_cast<uint32_t>(sources_.size());
   StoreLock lock(state_.mutex);
   RETURN_IF_ERROR(sources_.emplace_back(state_, layout_, timestamp_).open_block(lock, block));
-  row_string_bytes_.push_back(block.summary.string_bytes / block.summary.row_count);
+  // The summary omits the defaults of added columns, and is negative after they were overwritten.
+  const int64_t string_bytes = std::max<int64_t>(block.summary.string_bytes, 0);
+  int64_t max_string_bytes = string_bytes;
+  for (const ColumnInfo& column : layout_.get_columns()) {
+    max_string_bytes += block.summary.row_count * get_string_size(view_value(column.default_value));
+  }
+  const bool is_large = max_string_bytes > kLargeBlockStringBytes;
+  const int64_t mean_bytes = is_large ? 0 : string_bytes / block.summary.row_count;
   ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, layout_, block));
   lock.unlock();
   for (const uint16_t row : rows) {
     const std::string_view key = keys_.store_string(keys.read_key(row));
-    rows_.push_back({get_string_prefix(key), key, source_index, row});
+    rows_.push_back({get_string_prefix(key), key, source_index, row, mean_bytes});
   }
   charge_memory(0);
+  if (!is_large) return {};
+  return measure_rows(std::span(rows_).last(rows.size()));
+}
+
+Result<void> RowsetBuilder::measure_rows(std::span<SourceRow> rows) {
+  for (const ColumnInfo& column : layout_.get_columns()) {
+    if (column.physical_type != PhysicalType::kBytes) continue;
+    ASSIGN_OR_RETURN(const Page page, sources_.back().read_page(column));
+    for (SourceRow& row : rows) row.string_bytes += get_string_size(page.get_value(row.row));
+  }
   return {};
 }
 
@@ -35,9 +59,11 @@ bool RowsetBuilder::cut_blocks(std::vector<OutputBlock>& outputs) const {
     size_t row_count = 0;
     int64_t string_bytes = 0;
     do {
-      string_bytes += row_string_bytes_[remaining[row_count++].source_index];
+      string_bytes += remaining[row_count++].string_bytes;
       is_full = row_count == state_.context.options.rows_per_block ||
-                string_bytes >= kMaxBlockStringBytes;
+                string_bytes >= kMaxBlockStringBytes ||
+                (row_count < remaining.size() &&
+                 string_bytes + remaining[row_count].string_bytes > kLargeBlockStringBytes);
     } while (!is_full && row_count < remaining.size());
     outputs.push_back({remaining.first(row_count), state_.create_block(layout_)});
     outputs.back().pages.resize(layout_.get_slot_count());
@@ -62,7 +88,6 @@ Result<std::string> RowsetBuilder::write_batch(bool is_last) {
   }
   for (OutputBlock& output : outputs) RETURN_IF_ERROR(finish_block(output));
   sources_.clear();
-  row_string_bytes_.clear();
   rows_.clear();
   keys_.clear_strings();
   return resume_key;

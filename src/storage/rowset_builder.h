@@ -41,6 +41,7 @@ class RowsetBuilder {
     std::string_view key;
     uint32_t source_index = 0;
     uint16_t row = 0;
+    int64_t string_bytes = 0;
   };
   struct OutputBlock {
     std::span<const SourceRow> rows;
@@ -50,6 +51,8 @@ class RowsetBuilder {
     std::vector<StoredPage> pages;
   };
 
+  /// Adds the true size of their strings to `rows`, which are of the last source.
+  Result<void> measure_rows(std::span<SourceRow> rows);
   /// Splits the sorted batch into blocks, and returns whether the last one is full.
   bool cut_blocks(std::vector<OutputBlock>& outputs) const;
   Result<void> copy_column(const ColumnInfo& column, std::vector<OutputBlock>& outputs);
@@ -64,8 +67,6 @@ class RowsetBuilder {
   DataFileWriter* writer_;
 
   std::deque<BlockReader> sources_;
-  /// The mean size of the strings of a row, by source.
-  std::vector<int64_t> row_string_bytes_;
   std::vector<SourceRow> rows_;
   StringArena keys_;
   RowsetList rowsets_;

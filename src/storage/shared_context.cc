@@ -32,7 +32,7 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
       options(options),
       metrics(environment.get_metrics()),
       open_files(environment.get_file_system(), options.max_open_file_count),
-      layouts(accounts.metadata),
+      layouts(dictionary_memory),
       cache_limit_bytes_(options.block_cache_bytes),
       dirty_page_limit_bytes_(options.dirty_page_limit_bytes) {
   NYALA_CHECK(options.rows_per_block > 0 && options.rows_per_block <= kMaxBlockRows,

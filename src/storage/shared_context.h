@@ -71,6 +71,8 @@ class SharedContext final : public StorageContext {
   MemoryAccounts accounts;
   /// Of flushes and merges. It displaces up to half of the cache.
   MemoryAccount working_memory;
+  /// Part of the metadata.
+  MemoryAccount dictionary_memory{&accounts.metadata, options.dictionary_limit_bytes};
   OpenFileCache open_files;
   LayoutRegistry layouts;
 

@@ -9,6 +9,9 @@ constexpr size_t kInitialCapacity = 16;
 constexpr size_t kBucketsPerEntry = 8;
 /// An entry, its fingerprint and its buckets, doubled for the replaced tables.
 constexpr size_t kBytesPerEntry = 2 * (sizeof(std::string_view) + 16 + kBucketsPerEntry * 2);
+/// Half of the account's limit is reserved for dictionaries below this size, so that columns of
+/// unique values leave room for those with few.
+constexpr size_t kSmallDictionaryBytes = 16 << 10;
 
 }  // namespace
 
@@ -30,7 +33,7 @@ void StringDictionary::Table::add_entry(std::string_view value) {
 }
 
 StringDictionary::StringDictionary(MemoryAccount& account)
-    : id_(allocate_unique_id()), charge_(account) {
+    : id_(allocate_unique_id()), account_(account), charge_(account) {
   table_ = tables_.emplace_back(std::make_unique<Table>(kInitialCapacity)).get();
 }
 
@@ -45,6 +48,9 @@ size_t StringDictionary::add_string(std::string_view value) {
       code != kNoCode || entry_count == kMaxEntryCount) {
     return code;
   }
+  const size_t limit_bytes =
+      account_.get_limit_bytes() / (charge_.get_bytes() < kSmallDictionaryBytes ? 1 : 2);
+  if (account_.get_bytes() >= limit_bytes) return kNoCode;
   if (entry_count == table->capacity) {
     const std::span entries(table->entries.data(), entry_count);
     table = tables_.emplace_back(std::make_unique<Table>(2 * entry_count)).get();

@@ -23,6 +23,7 @@ class StringDictionary {
   static constexpr size_t kMaxEntryBytes = 256;
   static constexpr size_t kNoCode = ~size_t{0};
 
+  /// The dictionaries of `account` stop growing at its limit.
   explicit StringDictionary(MemoryAccount& account);
 
   /// Returns the code of `value`, adding it if necessary, or kNoCode if it does not fit.
@@ -71,6 +72,7 @@ class StringDictionary {
   size_t add_string(std::string_view value);
 
   const uint64_t id_;
+  const MemoryAccount& account_;
   std::atomic<Table*> table_;
   Mutex mutex_;
   std::vector<std::unique_ptr<Table>> tables_ ABSL_GUARDED_BY(mutex_);

@@ -40,6 +40,8 @@ struct StorageOptions {
   size_t max_rowset_row_count = size_t{1} << 18;
   /// The same for the strings of a rowset.
   size_t max_rowset_string_bytes = size_t{64} << 20;
+  /// While the string dictionaries of all stores have this size, none takes another string.
+  size_t dictionary_limit_bytes = SIZE_MAX;
 };
 
 struct StorageMemoryUsage {

@@ -180,6 +180,18 @@ TEST_F(TabletStoreTest, strings_overwritten_at_one_timestamp_survive_flushes_and
   }
 }
 
+TEST_F(FullSizeStoreTest, one_merge_splits_a_block_of_unequal_rows) {
+  // The store does not limit one value, so one column stands for two.
+  for (const auto& [key, size_mib] : {std::pair(4, 30), {1, 3}, {2, 30}, {3, 3}}) {
+    write_rows(kInsert, {key}, static_cast<size_t>(size_mib) << 20);
+  }
+  flush_store();
+  ASSERT_GE(store_->get_status().compaction_score, 1);
+  check_ok(store_->run_compaction());
+  EXPECT_LT(store_->get_status().compaction_score, 1);
+  expect_model_contents(now_);
+}
+
 // KUDU-969 and KUDU-1341.
 TEST_F(TabletStoreTest, row_reinserted_during_the_merge_that_purges_it_survives) {
   write_rows(kInsert, make_keys(0, 1000), 5);

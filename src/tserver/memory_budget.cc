@@ -66,6 +66,7 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
 StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
   options.block_cache_bytes = get_block_cache_bytes({});
   options.dirty_page_limit_bytes = get_dirty_page_bytes({});
+  options.dictionary_limit_bytes = limit_bytes_ / 16;
   const size_t divisor = std::clamp<size_t>(kSmallLimitBytes / limit_bytes_, 1, kMaxRowsetDivisor);
   options.max_rowset_row_count /= divisor;
   options.max_rowset_string_bytes /= divisor;
