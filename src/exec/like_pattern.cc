@@ -1,5 +1,10 @@
 #include "exec/like_pattern.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstring>
+#include <functional>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -8,6 +13,11 @@
 
 namespace nyala::exec {
 namespace {
+
+/// A segment up to this size may be compared at every offset of a text. A longer one is compared at
+/// no more than kMaxAttemptCount offsets.
+constexpr size_t kShortSegmentBytes = 16;
+constexpr size_t kMaxAttemptCount = 64;
 
 /// Returns false, leaving `text` unspecified, if `literals` do not match at its start.
 bool remove_matching_prefix(std::span<const std::string> literals, std::string_view& text) {
@@ -35,10 +45,60 @@ bool has_matching_suffix(std::span<const std::string> literals, std::string_view
   return true;
 }
 
+/// std::string_view::find is faster for short literals, but quadratic.
+size_t find_literal(std::string_view text, std::string_view literal) {
+  if (literal.size() <= kShortSegmentBytes || text.empty()) return text.find(literal);
+  const void* match = memmem(text.data(), text.size(), literal.data(), literal.size());
+  return match == nullptr ? std::string_view::npos : static_cast<const char*>(match) - text.data();
+}
+
+/// remove_through_match by the Shift-And algorithm, which reads each character of `text` once.
+/// Bit N of the state is set if the last N + 1 characters match the start of the segment.
+bool remove_through_bitwise_match(std::span<const std::string> literals, std::string_view& text) {
+  // For each character, the indexes and values of the words of its mask that are not zero.
+  absl::flat_hash_map<std::string_view, std::vector<std::pair<size_t, uint64_t>>> masks;
+  std::vector<uint64_t> wildcard_mask;
+  size_t length = 0;
+  const auto add_position = [&] {
+    wildcard_mask.resize(length / 64 + 1);
+    return uint64_t{1} << (length++ % 64);
+  };
+  for (const std::string& literal : literals) {
+    if (&literal != &literals.front()) {
+      const uint64_t bit = add_position();
+      wildcard_mask.back() |= bit;
+    }
+    for (std::string_view remainder = literal; !remainder.empty();) {
+      auto& words = masks[remove_first_character(remainder)];
+      if (words.empty() || words.back().first != length / 64) words.emplace_back(length / 64, 0);
+      words.back().second |= add_position();
+    }
+  }
+  std::vector<uint64_t> state(wildcard_mask.size());
+  std::vector<uint64_t> shifted(state.size());
+  while (!text.empty()) {
+    shifted[0] = state[0] << 1 | 1;
+    for (size_t word = 1; word < state.size(); ++word) {
+      shifted[word] = state[word] << 1 | state[word - 1] >> 63;
+    }
+    std::ranges::transform(shifted, wildcard_mask, state.begin(), std::bit_and());
+    if (const auto mask = masks.find(remove_first_character(text)); mask != masks.end()) {
+      for (const auto& [word, bits] : mask->second) state[word] |= shifted[word] & bits;
+    }
+    if (state.back() >> ((length - 1) % 64) != 0) return true;
+  }
+  return false;
+}
+
 /// Removes `text` up to the end of the leftmost match, which leaves most for later segments.
 bool remove_through_match(std::span<const std::string> literals, std::string_view& text) {
-  while (true) {
-    const size_t offset = text.find(literals.front());
+  for (size_t attempt_count = 0;; ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) {
+      size_t segment_bytes = 0;
+      for (const std::string& literal : literals) segment_bytes += literal.size() + 1;
+      if (segment_bytes > kShortSegmentBytes) return remove_through_bitwise_match(literals, text);
+    }
+    const size_t offset = find_literal(text, literals.front());
     if (offset == std::string_view::npos) return false;
     text.remove_prefix(offset);
     std::string_view remainder = text;

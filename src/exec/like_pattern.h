@@ -13,7 +13,7 @@
 namespace nyala::exec {
 
 /// `%` matches any text, `_` one UTF-8 character, and a backslash escapes the next byte. Immutable.
-/// Matching takes at most text size * pattern size steps.
+/// Matching takes linear time, times 1/64 of the length of a part between two `%` that has a `_`.
 class LikePattern {
  public:
   /// `replacements` are pairs of characters, as kLike describes.

@@ -122,6 +122,10 @@ Expression make_text_match(std::string_view name, Oid collation, CaseConversion 
                   !(ignores_case && conversion == CaseConversion::kUpper));
   if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
   std::string text = std::get<std::string>(pattern.values[0]);
+  // A server cannot interrupt one match, whose time grows with the size of a pattern that has a
+  // `_`.
+  constexpr size_t kMaxWildcardPatternBytes = 2048;
+  require_support(is_literal || text.size() <= kMaxWildcardPatternBytes || !text.contains('_'));
   if (is_literal) text = escape_pattern(text) + (name == "^@" ? "%" : "");
   if (ignores_case) {
     conversion = CaseConversion::kLower;
