@@ -1,5 +1,6 @@
 #include "client/transaction_coordinator.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "client/context.h"
@@ -360,27 +361,47 @@ void TransactionCoordinator::execute_on_tablet() {
 void TransactionCoordinator::collect_votes() {
   const bool has_home = !call_->options.decide_in_catalog;
   const size_t tablet_count = buffer_.get_tablets().size();
-  auto fill_step = [this,
-                    all = has_home ? buffer_.encode_participants(tablet_count) : SharedBytes(),
-                    home = has_home ? buffer_.encode_participants(1) : SharedBytes()](
-                       uint32_t position, TabletStep& step) {
-    fill_operations(position, step);
-    step.participants = position == 0 ? all : home;
-  };
+  std::vector<uint32_t> positions(tablet_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  // Transactions that take the tablets' memory in one order cannot wait for each other in a cycle.
+  if (call_->prepares_in_order) {
+    std::ranges::sort(positions, {}, [&](uint32_t position) {
+      return buffer_.get_tablets()[position].tablet->id;
+    });
+  }
   ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
+  send_prepares(std::move(positions),
+                has_home ? buffer_.encode_participants(tablet_count) : SharedBytes(),
+                has_home ? buffer_.encode_participants(1) : SharedBytes());
+}
+
+void TransactionCoordinator::send_prepares(std::vector<uint32_t> positions, const SharedBytes& all,
+                                           const SharedBytes& home) {
+  std::vector<uint32_t> later_positions;
+  if (call_->prepares_in_order && positions.size() > 1) {
+    later_positions = std::exchange(positions, {positions.back()});
+    later_positions.pop_back();
+  }
   vote_timer_.start_timer(call_->vote_timeout + kRowAllowance * buffer_.get_row_count(), [this] {
     call_->vote_timeout = std::min(2 * call_->vote_timeout, kMaxVoteTimeout);
+    const std::optional<Error> cause = fan_out_->get_last_error();
+    call_->prepares_in_order |= cause && cause->code == ErrorCode::kResourceExhausted;
     retry_attempt(false);
   });
-  send_step(buffer_.make_tablet_set(),
+  send_step(buffer_.make_tablet_set(positions),
             {.header = make_header(TransactionStep::kPrepare),
-             .fill_step = std::move(fill_step),
+             .fill_step =
+                 [this, positions, all, home](uint32_t index, TabletStep& step) {
+                   fill_operations(positions[index], step);
+                   step.participants = positions[index] == 0 ? all : home;
+                 },
              .accept_reply =
-                 [this](uint32_t position, TransactionReply& reply) {
-                   return accept_reply(position, reply, kPrepared);
+                 [this, positions](uint32_t index, TransactionReply& reply) {
+                   return accept_reply(positions[index], reply, kPrepared);
                  }},
-            [this](const Result<void>& result) {
+            [this, later_positions, all, home](const Result<void>& result) {
               if (!result) return handle_refusal(result.error());
+              if (!later_positions.empty()) return send_prepares(later_positions, all, home);
               close_commit_time([this](const Result<void>& closed) {
                 if (!closed) return handle_refusal(closed.error());
                 vote_timer_.cancel_timer();

@@ -52,6 +52,8 @@ class TransactionCoordinator final : public Transaction {
     /// The result if the call ends during kAborting.
     Result<CommitResult> failure;
     Duration vote_timeout{};
+    /// Set once an attempt has timed out while a tablet had no memory for its rows.
+    bool prepares_in_order = false;
     /// The masters have committed the transaction.
     bool is_decided = false;
     /// Of the current attempt.
@@ -77,6 +79,10 @@ class TransactionCoordinator final : public Transaction {
                             TransactionState expected_state);
   void execute_on_tablet();
   void collect_votes();
+  /// Prepares the tablets at `positions`: all at once, or with prepares_in_order from last to
+  /// first. The other two are the encoded participants for the home, and for the other tablets.
+  void send_prepares(std::vector<uint32_t> positions, const SharedBytes& all,
+                     const SharedBytes& home);
   /// Closes the commit timestamp on the tablets that prepared below it. Otherwise one of them could
   /// stamp a write below it after another tablet has shown the commit.
   void close_commit_time(Callback<void> on_done);
