@@ -6,7 +6,8 @@
 namespace nyala {
 namespace {
 
-Expression read_subtree(ByteReader& reader, size_t depth) {
+Expression read_subtree(ByteReader& reader, size_t depth,
+                        absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values) {
   Expression expression;
   if (depth > kMaxExpressionDepth) {
     reader.mark_failed();
@@ -20,8 +21,9 @@ Expression read_subtree(ByteReader& reader, size_t depth) {
     expression.column = ColumnId{static_cast<uint32_t>(id)};
     return expression;
   }
-  expression.values = read_list(reader, [&] { return read_value(reader); });
-  expression.arguments = read_list(reader, [&] { return read_subtree(reader, depth + 1); });
+  expression.values = read_values(expression.kind);
+  expression.arguments =
+      read_list(reader, [&] { return read_subtree(reader, depth + 1, read_values); });
   return expression;
 }
 
@@ -40,6 +42,15 @@ void write_expression(ByteWriter& writer, const Expression& expression) {
   for (const Expression& argument : expression.arguments) write_expression(writer, argument);
 }
 
-Expression read_expression(ByteReader& reader) { return read_subtree(reader, 1); }
+Expression read_expression(ByteReader& reader) {
+  return read_expression(reader, [&](ExpressionKind) {
+    return read_list(reader, [&] { return read_value(reader); });
+  });
+}
+
+Expression read_expression(ByteReader& reader,
+                           absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values) {
+  return read_subtree(reader, 1, read_values);
+}
 
 }  // namespace nyala

@@ -3,6 +3,8 @@
 // by zero.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "common/bytes.h"
@@ -90,5 +92,8 @@ struct Expression {
 void write_expression(ByteWriter& writer, const Expression& expression);
 /// Accepts untrusted bytes and bounds the depth. It does not check types.
 Expression read_expression(ByteReader& reader);
+/// The same, but `read_values(kind)` consumes each node's values: their count, and each value.
+Expression read_expression(ByteReader& reader,
+                           absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values);
 
 }  // namespace nyala

@@ -13,6 +13,19 @@ using exec::KeyConjunction;
 
 /// Bounds the cross products of a plan. Beyond it, shorter key prefixes are selected.
 constexpr size_t kMaxCombinationCount = 1 << 16;
+constexpr size_t kMaxCombinationBytes = 8 << 20;
+
+size_t get_max_combination_count(const KeyConjunction& conjunction) {
+  size_t key_bytes = 1;
+  for (const IntervalList& list : conjunction) {
+    size_t column_bytes = 0;
+    for (const ColumnInterval& interval : list) {
+      column_bytes = std::max(column_bytes, interval.range.lower.size());
+    }
+    key_bytes += column_bytes;
+  }
+  return std::min(kMaxCombinationCount, kMaxCombinationBytes / key_bytes);
+}
 
 bool is_product_allowed(size_t left_count, size_t right_count, size_t max_count) {
   return left_count == 1 || right_count == 1 || left_count * right_count <= max_count;
@@ -80,7 +93,7 @@ KeySelection derive_key_selection(const ScanPlan& plan, const Schema& schema) {
   std::vector<std::string> keys;
   std::vector<KeyRange> ranges;
   for (const KeyConjunction& conjunction : conjunctions) {
-    const size_t max_count = kMaxCombinationCount / conjunctions.size();
+    const size_t max_count = get_max_combination_count(conjunction) / conjunctions.size();
     Prefixes prefixes = enumerate_prefixes(conjunction, conjunction.size(), max_count);
     if (prefixes.column_count == conjunction.size()) {
       std::ranges::move(prefixes.encodings, std::back_inserter(keys));
@@ -116,7 +129,7 @@ PartitionPruner::PartitionPruner(const ScanPlan& plan, const Schema& schema,
   }
   const IntervalList unconstrained(1);
   for (const KeyConjunction& conjunction : conjunctions) {
-    const size_t max_count = kMaxCombinationCount / conjunctions.size();
+    const size_t max_count = get_max_combination_count(conjunction) / conjunctions.size();
     const Prefixes prefixes =
         enumerate_prefixes(conjunction, partition_schema.hash_column_count, max_count);
     std::vector<uint32_t> buckets;

@@ -83,12 +83,18 @@ void LookupTable::add_key(const Value& key, uint32_t code) {
   }
 }
 
-void LookupTable::index_integer_keys() {
+size_t LookupTable::count_dense_codes(Bounds key_bounds, size_t key_count) {
   constexpr size_t kMaxSlotsPerKey = 64;
+  const bool is_dense = !key_bounds.is_empty() &&
+                        key_bounds.get_span() / kMaxSlotsPerKey <= key_count &&
+                        key_bounds.min != kMinInt64;
+  return is_dense ? key_bounds.get_span() + 2 : 0;
+}
+
+void LookupTable::index_integer_keys() {
   if (integer_keys_.empty()) return;
-  const bool is_dense = integer_key_bounds_.get_span() / kMaxSlotsPerKey <= integer_keys_.size() &&
-                        integer_key_bounds_.min != kMinInt64;
-  if (is_dense) dense_codes_.resize(integer_key_bounds_.get_span() + 2);
+  dense_codes_.resize(count_dense_codes(integer_key_bounds_, integer_keys_.size()));
+  const bool is_dense = !dense_codes_.empty();
   for (size_t index = 0; index < integer_keys_.size(); ++index) {
     const int64_t key = integer_keys_[index];
     (is_dense ? dense_codes_[key - integer_key_bounds_.min + 1] : sparse_codes_[key]) =

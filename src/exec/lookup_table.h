@@ -35,6 +35,9 @@ class LookupTable {
   bool has_null_key() const { return has_null_key_; }
   bool has_key_between(const ValueView& min, const ValueView& max) const;
 
+  /// Returns the size of the array that indexes integer keys, or 0 if they get a hash table.
+  static size_t count_dense_codes(Bounds key_bounds, size_t key_count);
+
  private:
   using StringCodes = absl::flat_hash_map<std::string_view, uint32_t>;
 

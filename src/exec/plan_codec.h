@@ -15,4 +15,8 @@ std::string encode_scan_plan(const ScanPlan& plan);
 /// plan_validation.h.
 Result<ScanPlan> decode_scan_plan(std::string_view encoded);
 
+/// Returns about the memory that the constants and keys of the plan take once it is decoded and
+/// compiled, without keeping them. The errors are those of decode_scan_plan.
+Result<size_t> estimate_plan_bytes(std::string_view encoded);
+
 }  // namespace nyala

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
 #include "exec/key_selection.h"
 #include "exec/plan_codec.h"
 #include "exec/plan_validation.h"
@@ -15,6 +16,9 @@ constexpr size_t kMaxIntervalRowCount = 1 << 20;
 constexpr size_t kBytesPerValue = 12;
 /// An interval that returns more than this, or than twice the target, is repeated with fewer rows.
 constexpr size_t kMinIntervalLimitBytes = 4 << 20;
+/// An interval of one row may return this much under any memory limit, so that every row is
+/// readable.
+constexpr size_t kMinRowLimitBytes = kMaxRowBytes + (2 << 20);
 /// A selective plan responds after this much work, even if its chunk is small.
 constexpr Duration kMaxCpuTime = std::chrono::milliseconds(200);
 constexpr size_t kStepBlockCount = 8;
@@ -81,6 +85,7 @@ class ChunkJob final : public ReadJob {
  private:
   class Worker;
 
+  std::string_view get_encoded_plan() const override { return request_.scan.plan.get_view(); }
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
 
   Result<std::string> encode_response() override {
@@ -139,9 +144,10 @@ class ChunkJob::Worker final : public ReadWorker {
         ASSIGN_OR_RETURN(interval_, select_ranges(selection.ranges, *target.snapshot, start_key,
                                                   interval_row_count_));
       }
-      executor_.emplace(job_.plan_, interval_row_count_ == 1
-                                        ? job_.get_resources().get_max_state_bytes()
-                                        : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
+      executor_.emplace(
+          job_.plan_, interval_row_count_ == 1
+                          ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
+                          : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
       if (interval_.is_empty()) return true;
       cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exec/plan_codec.h"
 #include "tablet/empty_snapshot.h"
 #include "tserver/tablet_registry.h"
 
@@ -19,6 +20,16 @@ constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
 /// A block is in memory as read from its file, as decoded, and in intermediate values.
 constexpr size_t kBlockCopyCount = 3;
 constexpr size_t kMaxStepBytes = 4 << 20;
+/// A smaller encoded plan is decoded without a reservation.
+constexpr size_t kLargePlanBytes = 16 << 10;
+
+size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
+  size_t string_bytes = 0;
+  for (const ReadTarget& target : targets) {
+    string_bytes = std::max(string_bytes, target.snapshot->get_block_string_bytes());
+  }
+  return string_bytes;
+}
 
 }  // namespace
 
@@ -37,7 +48,9 @@ void ReadJob::run_on_event_loop() {
   Result<bool> is_finished = false;
   if (resources_.memory.is_exhausted()) {
     is_finished = make_error(ErrorCode::kResourceExhausted, "the read must wait for memory");
-  } else if (Result<void> started = start_first_worker(state); !started) {
+  } else if (get_encoded_plan().size() >= kLargePlanBytes) {
+    is_finished = make_error(ErrorCode::kUnavailable, "the plan is too large for the event loop");
+  } else if (Result<bool> started = start_first_worker(state); !started) {
     is_finished = std::unexpected(std::move(started).error());
   }
   while (!is_finished.value_or(true)) is_finished = run_step(state);
@@ -80,10 +93,9 @@ void ReadJob::run_worker(WorkerState state) {
   const Duration task_start = executor.get_thread_cpu_time();
   Duration step_start = task_start;
   if (!state.worker) {
-    if (Result<void> started = start_first_worker(state); !started) {
-      return finish_worker(nullptr, std::unexpected(std::move(started).error()));
-    }
-    if (state.worker && !reserve_memory(state)) return;
+    Result<bool> is_started = start_first_worker(state);
+    if (!is_started) return finish_worker(nullptr, std::move(is_started));
+    if (!*is_started || (state.worker && !reserve_memory(state))) return;
   }
   for (size_t step = 1;; ++step) {
     Result<bool> is_finished = run_step(state);
@@ -120,14 +132,36 @@ Result<void> ReadJob::check_call() const {
   return {};
 }
 
-Result<void> ReadJob::start_first_worker(WorkerState& state) {
+Result<bool> ReadJob::start_first_worker(WorkerState& state) {
   RETURN_IF_ERROR(check_call());
-  open_snapshots();
-  if (input_.targets.empty()) return {};
+  if (plan_bytes_ == 0) {
+    open_snapshots();
+    if (input_.targets.empty()) return true;
+    ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());
+    if (!is_reserved) return false;
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<ReadWorker> worker, prepare_job());
   state = input_.runs_on_event_loop ? WorkerState{.worker = std::move(worker)}
                                     : make_worker_state(std::move(worker));
-  return {};
+  return true;
+}
+
+Result<bool> ReadJob::reserve_plan_memory() {
+  if (get_encoded_plan().size() < kLargePlanBytes) return true;
+  ASSIGN_OR_RETURN(const size_t plan_bytes, estimate_plan_bytes(get_encoded_plan()));
+  if (plan_bytes <= ReadMemory::kSmallReservationBytes) return true;
+  if (plan_bytes > resources_.get_max_plan_bytes()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's constants and keys need {} bytes, and the server's memory limit "
+                      "allows {}",
+                      plan_bytes, resources_.get_max_plan_bytes());
+  }
+  // A second wait could deadlock, so this also covers the largest block, whichever columns are
+  // read.
+  plan_bytes_ = plan_bytes;
+  reserved_bytes_ = plan_bytes + kBlockCopyCount * find_max_string_bytes(input_.targets);
+  return resources_.memory.reserve_bytes(reserved_bytes_,
+                                         [self = shared_from_this()] { self->submit_worker({}); });
 }
 
 Result<bool> ReadJob::run_step(WorkerState& state) {
@@ -148,9 +182,7 @@ void ReadJob::estimate_memory(std::span<const ColumnId> columns, bool reads_keys
   size_t string_bytes = 0;
   if (std::ranges::any_of(columns, has_strings) ||
       (reads_keys && std::ranges::any_of(schema.key_columns, has_strings))) {
-    for (const ReadTarget& target : input_.targets) {
-      string_bytes = std::max(string_bytes, target.snapshot->get_block_string_bytes());
-    }
+    string_bytes = find_max_string_bytes(input_.targets);
   }
   block_bytes_ = string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn;
   result_bytes_ = result_bytes;
@@ -171,6 +203,13 @@ ReadJob::WorkerState ReadJob::make_worker_state(std::unique_ptr<ReadWorker> work
 }
 
 bool ReadJob::reserve_memory(WorkerState& state) {
+  if (plan_bytes_ != 0) {
+    const size_t excess_bytes =
+        std::max(plan_bytes_ + get_worker_bytes(), reserved_bytes_) - reserved_bytes_;
+    added_bytes_ += excess_bytes;
+    resources_.memory.add_bytes(excess_bytes);
+    return true;
+  }
   reserved_bytes_ = get_worker_bytes();
   waiting_worker_ = std::move(state);
   const bool is_reserved = resources_.memory.reserve_bytes(

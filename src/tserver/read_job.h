@@ -33,6 +33,8 @@ struct ReadResources {
 
   /// The limit on the state of one read, which needs as much again to grow or to be encoded.
   size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
+  /// The limit on the decoded plan of one read. One above the reads' share runs alone.
+  size_t get_max_plan_bytes() const { return memory.get_limit_bytes() / 2 * 3; }
 };
 
 /// A replica that has applied every write up to the snapshot.
@@ -118,6 +120,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   bool is_cancelled() const { return call_token_.expired(); }
 
  protected:
+  /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
+  virtual std::string_view get_encoded_plan() const { return {}; }
   /// Runs first, and calls estimate_memory. Returns the first worker, which continues in the same
   /// task unless it has to wait for memory.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
@@ -171,8 +175,10 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void run_worker(WorkerState state);
   Result<bool> run_step(WorkerState& state);
   Result<void> check_call() const;
-  /// Leaves the worker null if no target remains.
-  Result<void> start_first_worker(WorkerState& state);
+  /// Leaves the worker null if no target remains. Returns false if the job waits for the memory of
+  /// its plan, after which this is called again.
+  Result<bool> start_first_worker(WorkerState& state);
+  Result<bool> reserve_plan_memory();
   /// Returns false if `state` was moved into the queue of waiting reads.
   bool reserve_memory(WorkerState& state);
   WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
@@ -198,6 +204,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   std::atomic<Duration::rep> remaining_nanoseconds_ = 0;
   size_t block_bytes_ = 0;
   size_t result_bytes_ = 0;
+  /// Zero unless reserve_plan_memory has made the reservation.
+  size_t plan_bytes_ = 0;
   /// This job's share of ReadMemory: the first worker's reservation, and everything else.
   size_t reserved_bytes_ = 0;
   std::atomic<size_t> added_bytes_ = 0;

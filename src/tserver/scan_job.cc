@@ -45,6 +45,7 @@ class ScanJob final : public ReadJob {
  private:
   class Worker;
 
+  std::string_view get_encoded_plan() const override { return encoded_plan_.get_view(); }
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
 

@@ -29,6 +29,9 @@ constexpr size_t kMaxSpeculativeBytes = 64 << 20;
 /// fail.
 constexpr size_t kMaxCursorSpeculativeBytes = 64 << 10;
 
+/// No server refuses a plan whose constants and keys are smaller, whatever its memory limit.
+constexpr size_t kLargeFilterBytes = 256 << 10;
+
 enum class BufferOutcome : uint8_t { kComplete, kTooLarge, kFailed };
 
 struct RowRequest {
@@ -36,6 +39,25 @@ struct RowRequest {
   bool has_all_filters = true;
   bool is_speculative = false;
 };
+
+size_t count_constant_bytes(const Expression& expression) {
+  size_t size_bytes = expression.values.size() * sizeof(Value);
+  for (const Value& value : expression.values) {
+    if (const auto* text = std::get_if<std::string>(&value)) size_bytes += text->size();
+  }
+  for (const Expression& argument : expression.arguments) {
+    size_bytes += count_constant_bytes(argument);
+  }
+  return size_bytes;
+}
+
+bool has_large_filter(const ScanPlan& plan) {
+  size_t size_bytes = plan.filter ? count_constant_bytes(*plan.filter) : 0;
+  if (plan.keys) {
+    for (const std::string& key : *plan.keys) size_bytes += sizeof(std::string) + key.size();
+  }
+  return size_bytes >= kLargeFilterBytes;
+}
 
 bool has_hashed_subquery(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
@@ -86,6 +108,8 @@ class RowScan {
   void complete_lookup_request(LookupCache::Request& request);
   void set_local_conditions(bool has_all_filters);
   void send_request(RowRequest request);
+  /// If the servers lack the memory for the filter, reads all rows and checks them here.
+  void send_final_request(RowRequest request);
   /// Returns false if the scan must be repeated without its speculative parts.
   bool send_speculative_request(RowRequest request);
   BufferOutcome buffer_all_batches(size_t max_bytes);
@@ -152,12 +176,12 @@ void RowScan::start_scan() {
   const TupleMemoryScope memory_scope(node_);
   ExpressionTranslator translator = remote_.make_translator(description_);
   RowRequest request = make_request(translator, true);
-  if (!request.is_speculative) return send_request(std::move(request));
+  if (!request.is_speculative) return send_final_request(std::move(request));
   if (send_speculative_request(std::move(request))) return;
   speculative_batches_.clear();
   RowRequest conservative_request = make_request(translator, false);
   conservative_request.has_all_filters = false;
-  send_request(std::move(conservative_request));
+  send_final_request(std::move(conservative_request));
 }
 
 RowRequest RowScan::make_request(ExpressionTranslator& translator, bool allows_speculation) {
@@ -287,6 +311,20 @@ void RowScan::send_request(RowRequest request) {
   if (!request.has_all_filters) ++fallback_count_;
   set_local_conditions(request.has_all_filters);
   remote_.start_scan(std::move(request.plan));
+}
+
+void RowScan::send_final_request(RowRequest request) {
+  const bool may_be_refused = has_large_filter(request.plan);
+  send_request(std::move(request));
+  if (!may_be_refused) return;
+  Result<std::optional<ColumnBatch>> result = remote_.read_batch();
+  if (result || result.error().code != ErrorCode::kLimitExceeded) {
+    speculative_batches_.push_back(get_or_throw(std::move(result)).value_or(ColumnBatch{}));
+    return;
+  }
+  RowRequest unfiltered_request{.has_all_filters = false};
+  select_columns(get_all_conditions(), unfiltered_request.plan);
+  send_request(std::move(unfiltered_request));
 }
 
 bool RowScan::send_speculative_request(RowRequest request) {
