@@ -104,6 +104,18 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   }
   const auto& records = replica_.get_catalog().get_servers();
   if (const auto record = records.find(server_id); record != records.end()) {
+    // The claim may be a copy's, whose original would acknowledge writes until its next heartbeat.
+    const ClusterView& view = coordinator_.get_view();
+    if (record->second.address() != request.address() &&
+        view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout) {
+      if (!view.is_server_live(server_id)) {
+        return reply(make_error(ErrorCode::kUnavailable,
+                                "this server_id may still run at address={}",
+                                record->second.address()));
+      }
+      response.set_live_address(record->second.address());
+      return reply(response);
+    }
     response.set_witnessed_wal_position(
         std::max(record->second.witnessed_wal_position(),
                  coordinator_.get_view().get_server(server_id).witnessed_wal_position));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "server/command_executor.h"
 
 namespace nyala {
@@ -11,6 +13,7 @@ using namespace std::chrono_literals;
 
 /// After this long without a master, a Raft peer may accept the claim instead.
 constexpr Duration kRegistrationTimeout = 1500ms;
+constexpr Duration kRegistrationRetryDelay = 200ms;
 constexpr Duration kResignTimeout = 3s;
 
 /// Starts in three steps: it presents its claim to its Raft peers and the masters, starts the
@@ -53,11 +56,15 @@ class ClusterMemberImpl final : public ClusterMember {
  private:
   enum class Registration : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
 
-  void present_claim() {
+  /// `live_address` is that of pb::RegisterServerResponse.
+  void present_claim(const Address& live_address = {}) {
     claim_ = core_->make_claim();
     registration_ = Registration::kNotSent;
-    poll_.emplace(environment_, claim_, core_->list_witness_addresses(),
-                  [this] { evaluate_claim(); });
+    std::vector<Address> addresses = core_->list_witness_addresses();
+    if (!live_address.empty() && !std::ranges::contains(addresses, live_address)) {
+      addresses.push_back(live_address);
+    }
+    poll_.emplace(environment_, claim_, std::move(addresses), [this] { evaluate_claim(); });
   }
 
   void send_registration() {
@@ -81,6 +88,7 @@ class ClusterMemberImpl final : public ClusterMember {
   void handle_registration(Result<pb::RegisterServerResponse> response) {
     if (!response) return handle_registration_error(response.error());
     if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
+    if (!response->live_address().empty()) return repeat_claim(response->live_address());
     // Once the host runs, its peers see positions beyond the claim.
     if (poll_ && claim_.claim().wal_position() < response->witnessed_wal_position()) {
       return handle_outdated_disk("a Raft peer has reported a later position to the masters");
@@ -93,6 +101,15 @@ class ClusterMemberImpl final : public ClusterMember {
     if (command_executor_) start_heartbeats();
   }
 
+  /// Repeats until the server at `live_address` refuses the claim, or the masters stop hearing it.
+  void repeat_claim(const Address& live_address) {
+    environment_.get_loop().start_timer(kRegistrationRetryDelay,
+                                        [this, live_address, server_id = get_server_id()] {
+                                          if (server_id != get_server_id()) return;
+                                          poll_ ? present_claim(live_address) : send_registration();
+                                        });
+  }
+
   void handle_registration_error(const Error& error) {
     const bool is_refusal =
         error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
@@ -101,9 +118,10 @@ class ClusterMemberImpl final : public ClusterMember {
       spdlog::warn("cannot register with the masters: {}", error);
     }
     registration_timeout_ = 10 * kRegistrationTimeout;
-    environment_.get_loop().start_timer(200ms, [this, server_id = get_server_id()] {
-      if (server_id == get_server_id()) send_registration();
-    });
+    environment_.get_loop().start_timer(kRegistrationRetryDelay,
+                                        [this, server_id = get_server_id()] {
+                                          if (server_id == get_server_id()) send_registration();
+                                        });
     if (poll_) evaluate_claim();
   }
 

@@ -203,6 +203,37 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_joins_as_a_new_one) {
   }
 }
 
+TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_without_peers_joins_as_a_new_one) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  SimulatedNode& original = get_tserver(0);
+  const uint64_t server_id = get_server_status(original).server_id();
+  for (const bool restarts_master : {false, true}) {
+    add_rows();
+    run_for(20s);
+    if (restarts_master) {
+      kill_masters();
+      check_ok(get_master(0).start_server());
+    }
+    SimulatedNode& copy = cluster_->add_tserver();
+    restart_with_disk(copy, original.get_machine().save_disk());
+    run_for(20s);
+    ASSERT_TRUE(original.get_machine().is_running());
+    EXPECT_EQ(get_server_status(original).server_id(), server_id);
+    EXPECT_TRUE(get_server_status(copy).is_live());
+    EXPECT_EQ(get_server_status(copy).replica_count(), 0);
+  }
+
+  // A directory that moves at once keeps its identity.
+  original.get_machine().kill_process();
+  SimulatedNode& moved = cluster_->add_tserver();
+  restart_with_disk(moved, original.get_machine().save_disk());
+  run_for(10s);
+  EXPECT_EQ(get_server_status(moved).server_id(), server_id);
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(DiskEvidenceTest, a_refused_copy_does_not_outdate_the_next_start_of_its_original) {
   options_.master.balance_delay = 1h;
   start_with_rows(1);
