@@ -23,16 +23,41 @@ constexpr uint64_t kSpillSalt = 0;
 
 constexpr std::string_view kSpillFilePrefix = "spill-";
 
+/// The records are written whenever this much is buffered.
+constexpr size_t kWriteBufferBytes = 1 << 20;
+
+/// Fills the offsets of `spill`, and returns the size of the file.
+Result<uint64_t> write_records(File& file, std::span<const RecordLocation> locations,
+                               SpillFile& spill) {
+  uint64_t file_bytes = 0;
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(SpillHeader{kSpillMagic, kSpillFormatVersion, locations.size()});
+  for (size_t index = 0; index < locations.size(); ++index) {
+    ASSIGN_OR_RETURN(const SharedBytes contents, read_record(locations[index]));
+    writer.write_fixed(spill.positions[index]);
+    spill.offsets.push_back(file_bytes + bytes.size());
+    write_record(bytes, get_record_seed(kSpillSalt, spill.positions[index]), contents.get_view(),
+                 {});
+    if (bytes.size() < kWriteBufferBytes && index + 1 < locations.size()) continue;
+    RETURN_IF_ERROR(file.write_bytes(file_bytes, bytes));
+    file_bytes += bytes.size();
+    bytes.clear();
+  }
+  return file_bytes;
+}
+
 Result<std::shared_ptr<LogFile>> write_new_file(FileSystem& file_system,
                                                 const std::string& directory,
                                                 const std::string& temporary_path, std::string path,
-                                                std::string_view bytes) {
+                                                std::span<const RecordLocation> locations,
+                                                SpillFile& spill) {
   ASSIGN_OR_RETURN(auto file, file_system.open_file(temporary_path, OpenMode::kCreate));
-  RETURN_IF_ERROR(file->write_bytes(0, bytes));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, write_records(*file, locations, spill));
   RETURN_IF_ERROR(file->sync_data());
   RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
   RETURN_IF_ERROR(file_system.sync_directory(directory));
-  return std::make_shared<LogFile>(std::move(path), std::move(file), bytes.size());
+  return std::make_shared<LogFile>(std::move(path), std::move(file), size_bytes);
 }
 
 }  // namespace
@@ -48,20 +73,10 @@ Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& d
                                    WalPosition segment_position, std::vector<WalPosition> positions,
                                    std::span<const RecordLocation> locations) {
   SpillFile spill{.positions = std::move(positions)};
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_fixed(SpillHeader{kSpillMagic, kSpillFormatVersion, locations.size()});
-  for (size_t index = 0; index < locations.size(); ++index) {
-    ASSIGN_OR_RETURN(const SharedBytes contents, read_record(locations[index]));
-    writer.write_fixed(spill.positions[index]);
-    spill.offsets.push_back(bytes.size());
-    write_record(bytes, get_record_seed(kSpillSalt, spill.positions[index]), contents.get_view(),
-                 {});
-  }
   const std::string temporary_path = directory + "/incomplete-spill";
   const std::string path =
       fmt::format("{}/{}{:020}", directory, kSpillFilePrefix, segment_position.value);
-  auto written = write_new_file(file_system, directory, temporary_path, path, bytes);
+  auto written = write_new_file(file_system, directory, temporary_path, path, locations, spill);
   if (!written) {
     std::ignore = file_system.remove_path(temporary_path);
     std::ignore = file_system.remove_path(path);
