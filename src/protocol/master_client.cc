@@ -50,6 +50,7 @@ struct MasterClient::Call {
 MasterClient::MasterClient(Environment& environment, std::vector<Address> master_addresses)
     : environment_(environment), rpc_client_(environment), addresses_(std::move(master_addresses)) {
   NYALA_CHECK(!addresses_.empty());
+  configured_address_count_ = addresses_.size();
   rpc_client_.enable_relays([this](const Address&) { return addresses_; });
 }
 
@@ -101,6 +102,11 @@ void MasterClient::send_attempt(uint64_t call_id) {
 void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
                                   Result<SharedBytes> response) {
   Call& call = *calls_.at(call_id);
+  // A learned address may belong to another cluster by now, whose refusal decides nothing.
+  if (!response && response.error().code == ErrorCode::kPermissionDenied &&
+      address_index >= configured_address_count_) {
+    response.error().code = ErrorCode::kUnavailable;
+  }
   // A master that cannot log this attempt may still commit an earlier one.
   if (!response && (is_retryable(response.error().code) ||
                     (call.may_have_effect && is_resource_error(response.error())))) {

@@ -134,6 +134,8 @@ class MasterClient {
   RpcClient rpc_client_;
   std::vector<Address> addresses_;
   std::function<std::vector<Address>()> find_addresses_;
+  /// The addresses after this many were learned.
+  size_t configured_address_count_ = 0;
   size_t leader_index_ = 0;
   bool is_discovering_ = false;
   uint64_t last_call_id_ = 0;

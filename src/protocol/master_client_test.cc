@@ -39,5 +39,29 @@ TEST(MasterClient, returns_an_error_that_proves_no_effect) {
             ErrorCode::kConflict);
 }
 
+TEST(MasterClient, skips_a_learned_address_that_refuses_its_credentials) {
+  const std::unique_ptr<Simulation> simulation = Simulation::create_simulation({});
+  RpcServer master(simulation->get_machine("master").start_process([] {}));
+  RpcServer foreign_master(simulation->get_machine("foreign").start_process([] {}));
+  bool has_refused = false;
+  master.register_handler(
+      kChangeCatalogMethod.id, PeerRole::kAdmin,
+      [&](const SharedBytes&, const RpcResponder& responder) {
+        responder.send_error(
+            {has_refused ? ErrorCode::kConflict : ErrorCode::kUnavailable, "injected"});
+      });
+  foreign_master.register_handler(
+      kChangeCatalogMethod.id, PeerRole::kAdmin,
+      [&](const SharedBytes&, const RpcResponder& responder) {
+        has_refused = true;
+        responder.send_error({ErrorCode::kPermissionDenied, "injected"});
+      });
+  check_ok(master.start_listening("master:7051"));
+  check_ok(foreign_master.start_listening("foreign:7051"));
+  MasterClient client(simulation->get_machine("client").start_process([] {}), {"master:7051"});
+  client.add_addresses({"foreign:7051"});
+  EXPECT_EQ(client.run_call(kChangeCatalogMethod, {}, 5s).error().code, ErrorCode::kConflict);
+}
+
 }  // namespace
 }  // namespace nyala
