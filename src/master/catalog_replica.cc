@@ -8,7 +8,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kCatalogFormatVersion = 3;
+constexpr uint32_t kCatalogFormatVersion = 4;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
 
