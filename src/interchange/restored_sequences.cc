@@ -127,6 +127,8 @@ void reuse_restored_sequences(const pb::BackupManifest& manifest,
       const pb::SqlRules::Sequence* use = find_use(entry.table());
       if (use == nullptr) continue;
       has_owner |= use->is_owned();
+      const Int128 lead = Int128{use->first_value()} - sequence.next_value();
+      if (use->increment() != sequence.increment() || lead * sequence.increment() < 0) continue;
       has_former_user |= std::ranges::any_of(manifest.tables(), [&](const auto& source) {
         return source.definition().name() == entry.table().name() && find_use(source.definition());
       });

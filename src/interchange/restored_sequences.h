@@ -19,7 +19,7 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
 void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules);
 
 /// Makes a table share its sequence, instead of getting a new one, if another table that shared it
-/// in `manifest` was restored earlier and has created it.
+/// in `manifest` was restored earlier and has created it at or beyond the table's next_value.
 void reuse_restored_sequences(const pb::BackupManifest& manifest,
                               const pb::ListTablesResponse& cluster, pb::SqlRules& rules);
 

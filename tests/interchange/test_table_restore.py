@@ -100,6 +100,25 @@ def test_a_restarted_sequence_keeps_its_position(backups, connection, statement)
     assert insert_row(connection, "jobs") == 7000
 
 
+def test_an_owner_does_not_share_a_sequence_below_its_values(backups, connection):
+    connection.execute("CREATE TABLE orders (id bigserial PRIMARY KEY)")
+    connection.execute("CREATE TABLE archive (LIKE orders INCLUDING ALL)")
+    connection.execute("INSERT INTO orders VALUES (3000)")
+    path = backups.back_up_and_drop("orders", "archive")
+    backups.restore_tables(path, "archive")
+    backups.restore_tables(path, "orders")
+    assert insert_row(connection, "orders") == 3001
+
+
+def test_a_check_can_have_the_name_of_a_not_null_constraint(backups, connection):
+    connection.execute(
+        "CREATE TABLE t (id int PRIMARY KEY CONSTRAINT t_id_not_null CHECK (id > 0))"
+    )
+    backups.replace_tables("t")
+    assert try_statement(connection, "INSERT INTO t VALUES (1)") == "INSERT 0 1"
+    assert try_statement(connection, "INSERT INTO t VALUES (0)") == "23514"
+
+
 def test_a_second_restore_keeps_the_position(backups, connection):
     connection.execute("CREATE TABLE jobs (id serial PRIMARY KEY)")
     used_id = insert_row(connection, "jobs")

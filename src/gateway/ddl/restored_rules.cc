@@ -6,6 +6,10 @@
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/sql_execution.h"
 
+extern "C" {
+#include <catalog/pg_constraint.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -42,6 +46,20 @@ std::string make_check_action(const std::string& name, const std::string& expres
                               std::string_view state) {
   return fmt::format("ADD CONSTRAINT {} CHECK ({}) {}", quote_sql_identifier(name), expression,
                      state);
+}
+
+/// Renames the NOT NULL constraint for which PostgreSQL has generated `name`, if there is one.
+void release_constraint_name(Oid relation_id, const std::string& name) {
+  if (!OidIsValid(
+          pg_call([&] { return get_relation_constraint_oid(relation_id, name.c_str(), true); })))
+    return;
+  const char* new_name = pg_call([&] {
+    return ChooseConstraintName(name.c_str(), nullptr, "restored", get_rel_namespace(relation_id),
+                                NIL);
+  });
+  try_table_action(relation_id,
+                   fmt::format("RENAME CONSTRAINT {} TO {}", quote_sql_identifier(name),
+                               quote_sql_identifier(new_name)));
 }
 
 /// Keeps the table readable, but refuses rows that a missing rule might have refused or completed.
@@ -100,6 +118,7 @@ void RestoredRules::create_constraints_and_defaults(const RestoredTable& table) 
   };
   for (const pb::SqlRules::Check& check : table.rules.checks()) {
     if (!check.column_type().empty()) continue;
+    if (table.rules.is_restored()) release_constraint_name(table.relation_id, check.name());
     create_rule(check.name(), make_check_action(check.name(), check.expression(), "NOT VALID"));
   }
   for (const pb::SqlRules::Check& check : table.rules.details().unenforced_checks()) {
