@@ -13,8 +13,13 @@ then waited for the DDL while it held the table lock that the replay needed, and
 first attempt released only the relation locks and still failed, because the replay waits for the virtual transaction IDs
 of a table's users. That lock is now released too.
 
-As in 0.3.0, a statement still gets 40001 if it reads the table or if the table was dropped. So do `COPY FROM`, a statement
-with a function that can write, and one whose result columns have changed: none of these can be repeated in place.
+`EXECUTE`, `DO` and `CALL` roll back and run again, as after any conflict. A query whose function writes rolls back its
+subtransaction and keeps its own plan, so it is repeated only if the DDL has changed nothing but the function's tables.
+
+As in 0.3.0, a statement still gets 40001 if the table was dropped or if it reads the table, as nested writes other than
+upserts do. Unlike there, so do
+`COPY FROM`, whose input is gone, and a statement whose result columns have changed. With `nyala.atomic_commit = off`, a
+statement of which some tablets had applied rows gets 40003 with its row counts.
 
 **Cost:** None without concurrent DDL.
 

@@ -233,6 +233,7 @@ void check_read_catalog(Timestamp snapshot) {
 }
 
 Timestamp check_write_catalog() {
+  is_plan_outdated = false;
   const Timestamp commit_time = get_observed_commit_time();
   wait_until_applied(commit_time);
   Timestamp applied_time = get_registration().applied_commits.get_last_time();

@@ -24,8 +24,7 @@ void check_read_catalog(Timestamp snapshot);
 /// The same for the statements that have written in this transaction. Returns the value for
 /// CommitOptions::applied_catalog_time.
 Timestamp check_write_catalog();
-/// True if one of these checks has failed in this transaction, and new plans would pass it. Raises
-/// no error.
+/// True if the last of these checks has failed, and new plans would pass it. Raises no error.
 bool has_outdated_plan();
 /// Call it before the transaction's only write is planned again. Raises no error.
 void clear_write_uses();

@@ -184,6 +184,25 @@ def test_copy_of_truncated_rows_does_not_commit(
 
 
 @pytest.mark.parametrize(
+    "copy",
+    [
+        "CREATE TEMP TABLE saved AS TABLE t; INSERT INTO t SELECT id + 1 FROM saved",
+        """
+        DO 'DECLARE item record;
+            BEGIN FOR item IN TABLE t LOOP INSERT INTO t VALUES (item.id + 1); END LOOP; END'
+        """,
+    ],
+)
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_indirect_copy_of_truncated_rows_does_not_commit(gateway_pair, owner, copy, atomic_commit):
+    session = gateway_pair.open_session(1)
+    execute_statements(session, f"SET nyala.atomic_commit = {atomic_commit}", "BEGIN", copy)
+    owner.execute("TRUNCATE t")
+    assert try_statement(session, "COMMIT") == "40001"
+    assert try_statement(owner, "TABLE t") == []
+
+
+@pytest.mark.parametrize(
     "restart", ["TRUNCATE t RESTART IDENTITY", "TRUNCATE t; SELECT setval('t_id_seq', 1, false)"]
 )
 def test_restarted_identity_meets_no_earlier_value(gateway_pair, restart):

@@ -10,6 +10,8 @@ from cluster_control import wait_until
 from sql.statements import try_statement
 
 INCREMENT = "UPDATE t SET value = value + 1 WHERE id = %s"
+# Unlike other nested writes, an upsert reads nothing.
+UPSERT_CLAUSE = "ON CONFLICT (id) DO UPDATE SET value = excluded.value"
 SWAP = """
     ALTER TABLE t RENAME TO previous; CREATE TABLE t (note text, value int, id int PRIMARY KEY);
     INSERT INTO t VALUES ('', 100, 1); GRANT ALL ON t TO {role}
@@ -59,9 +61,12 @@ def run_overtaken_write(gateway_pair, ddl, statement, protocol="extended"):
     owner.execute(f"""
         CREATE TABLE t (id serial PRIMARY KEY, value int) WITH (tablets = 1);
         CREATE FUNCTION get_value() RETURNS int IMMUTABLE RETURN 0;
+        CREATE FUNCTION add_row(key int) RETURNS void LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO t VALUES (key + 1) {UPSERT_CLAUSE}; END';
         GRANT ALL ON t, t_id_seq TO {role}; INSERT INTO t (value) VALUES (1)
     """)
     writer = gateway_pair.open_role_session(1)
+    writer.execute(f"PREPARE add_row AS INSERT INTO t VALUES ($1 + 1) {UPSERT_CLAUSE}")
     notices = []
     writer.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     with gateway_pair.pause_replay():
@@ -83,6 +88,18 @@ def run_overtaken_write(gateway_pair, ddl, statement, protocol="extended"):
 def test_overtaken_write_is_planned_again(gateway_pair, name, protocol):
     ddl, statement, *expected = CASES[name]
     assert run_overtaken_write(gateway_pair, ddl, statement, protocol) == tuple(expected)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["EXECUTE add_row(%s)", "DO 'BEGIN PERFORM add_row(%s); END'", "SELECT add_row(%s)"],
+)
+@pytest.mark.parametrize("name", ["new default", "revoked privilege"])
+def test_overtaken_nested_write_is_repeated(gateway_pair, statement, name):
+    ddl, *_, expected_values = CASES[name]
+    outcome, values = run_overtaken_write(gateway_pair, ddl, statement, "simple")
+    assert values == expected_values
+    assert (outcome in ("42501", "40001")) == (name == "revoked privilege")
 
 
 def test_repeated_write_keeps_its_result_columns(gateway_pair):

@@ -90,6 +90,18 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   return applied_count;
 }
 
+std::optional<uint64_t> GatewayTransaction::try_send_changes() {
+  try {
+    return send_changes();
+  } catch (const SqlError& error) {
+    has_conflict_ =
+        is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE && has_outdated_plan();
+    if (!has_conflict_) throw;
+    record_conflict();
+    return std::nullopt;
+  }
+}
+
 std::optional<uint64_t> GatewayTransaction::commit_statement() {
   const bool has_ddl = ddl_.has_changes();
   // Only the rollback of a subtransaction can undo DDL after a conflict.
@@ -97,16 +109,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   if (!has_changes()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
   const CommitScope commit_scope;
-  std::optional<uint64_t> applied_count;
-  try {
-    applied_count = send_changes();
-  } catch (const SqlError& error) {
-    if (sole_write_ == nullptr || error.sqlstate != ERRCODE_T_R_SERIALIZATION_FAILURE ||
-        !has_outdated_plan()) {
-      throw;
-    }
-    record_conflict();
-  }
+  const std::optional<uint64_t> applied_count = try_send_changes();
   writes_.clear_writes();
   row_locks_.clear_locks();
   if (!applied_count) {
@@ -130,7 +133,7 @@ void GatewayTransaction::commit_transaction() {
   pg_call([] { PreCommit_on_commit_actions(); });
   const bool has_ddl = ddl_.has_changes();
   const CommitScope commit_scope;
-  if (!send_changes()) throw make_conflict_error();
+  if (!try_send_changes()) throw make_conflict_error();
   guard_.guard_local_commit();
   if (has_ddl) ddl_.finish_commit();
 }

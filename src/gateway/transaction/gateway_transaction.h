@@ -83,6 +83,8 @@ class GatewayTransaction {
  private:
   /// Returns the number of operations that changed a row, or nothing after a conflict.
   std::optional<uint64_t> send_changes();
+  /// The same, but an outdated plan of a retriable statement counts as a conflict.
+  std::optional<uint64_t> try_send_changes();
 
   PendingDdl& ddl_;
   WriteBuffer writes_;

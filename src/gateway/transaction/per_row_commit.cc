@@ -39,7 +39,7 @@ class RowSender {
   uint64_t send_rows() {
     std::optional<SqlError> failure;
     try {
-      if (has_copied_rows()) refuse_truncated_rows();
+      if (has_table_reads()) refuse_truncated_rows();
       std::vector<ChunkRows> parts;
       for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
       while (!parts.empty()) parts = send_parts(std::move(parts));

@@ -74,11 +74,7 @@ TableReadTimes get_table_read_times(Oid relation_id) {
   return read == get_table_reads().end() ? TableReadTimes() : read->second.get_times();
 }
 
-bool has_copied_rows() {
-  return std::ranges::any_of(get_table_reads() | std::views::values, [](const TableRead& read) {
-    return read.times.copy_time != kMaxTimestamp;
-  });
-}
+bool has_table_reads() { return !get_table_reads().empty(); }
 
 std::vector<Oid> list_locked_reads() {
   std::vector<Oid> relation_ids;

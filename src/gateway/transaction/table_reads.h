@@ -27,8 +27,7 @@ void record_table_lock(Oid relation_id, bool removes_rows);
 void clear_table_reads();
 /// Raises no error.
 TableReadTimes get_table_read_times(Oid relation_id);
-/// True if any relation has a copy_time.
-bool has_copied_rows();
+bool has_table_reads();
 /// Returns the relations that have a locked_time.
 std::vector<Oid> list_locked_reads();
 

@@ -195,6 +195,11 @@ bool run_in_subtransaction(absl::FunctionRef<bool()> run_attempt) {
   }
   PG_END_TRY();
   end_subtransaction(is_successful);
+  if (!is_successful && has_outdated_plan()) {
+    // Only nested statements get new plans, so these raise an error if the DDL affects others.
+    wait_for_unblocked_ddl();
+    cpp_call(check_write_catalog);
+  }
   return is_successful;
 }
 
@@ -320,6 +325,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
     if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
     check_output_conversion(ActivePortal, ActivePortal->holdStore);
     if (commit_as_procedure()) return true;
+    cpp_call(wait_for_visible_ddl);
     if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
     return false;
   });

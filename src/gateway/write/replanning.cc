@@ -33,15 +33,6 @@ void release_statement_locks(const PlannedStmt* planned) {
   CurrentResourceOwner = portal_resources;
 }
 
-/// The replay waits for the virtual transaction ID of each earlier user of its tables, so that is
-/// unlocked meanwhile. An abort does not need the lock.
-void wait_for_replay() {
-  VirtualXactLockTableCleanup();
-  cpp_call(wait_for_visible_ddl);
-  VirtualXactLockTableInsert({MyProc->vxid.procNumber, MyProc->vxid.lxid});
-  AcceptInvalidationMessages();
-}
-
 /// A prepared statement may have been parsed under other settings than the current ones.
 RawStmt* parse_portal_statement() {
   const char* name = ActivePortal->prepStmtName;
@@ -68,6 +59,15 @@ List* plan_portal_statement(ParamListInfo parameters) {
 
 }  // namespace
 
+// The replay waits for the virtual transaction ID of each earlier user of its tables, so that is
+// unlocked meanwhile. An abort does not need the lock.
+void wait_for_unblocked_ddl() {
+  VirtualXactLockTableCleanup();
+  cpp_call(wait_for_visible_ddl);
+  VirtualXactLockTableInsert({MyProc->vxid.procNumber, MyProc->vxid.lxid});
+  AcceptInvalidationMessages();
+}
+
 bool replan_write(QueryDesc* query) {
   // Another portal may depend on the same locks.
   if (!ThereAreNoReadyPortals()) return false;
@@ -75,7 +75,7 @@ bool replan_write(QueryDesc* query) {
   ExecutorEnd(query);
   release_statement_locks(query->plannedstmt);
   clear_write_uses();
-  wait_for_replay();
+  wait_for_unblocked_ddl();
   const List* plans = plan_portal_statement(query->params);
   if (list_length(plans) != 1) return false;
   query->plannedstmt = linitial_node(PlannedStmt, plans);

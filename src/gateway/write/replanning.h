@@ -6,6 +6,9 @@
 
 namespace nyala {
 
+/// Like wait_for_visible_ddl, for a transaction that has released locks which blocked the DDL.
+void wait_for_unblocked_ddl();
+
 /// Releases the locks of `query`, waits until the gateway has applied the DDL that they blocked,
 /// and starts `query` again with a new plan. `query` must be the statement of ActivePortal, and the
 /// transaction must have no changes. Returns false if the statement cannot be repeated, in which
