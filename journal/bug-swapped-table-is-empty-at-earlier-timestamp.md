@@ -9,6 +9,6 @@
 **Fix:** A table that a transaction with writes creates refuses snapshots before its commit timestamp. The session that had
 committed it still returned no rows, because its client kept the staged definition, which has the same version; a later
 earliest snapshot now replaces that too. A table that is created by itself has no commit timestamp, and is empty before its
-first write, which is [still open](bug-recreated-table-is-empty-at-earlier-timestamp.md).
+first write, unless [it reuses a name](bug-recreated-table-is-empty-at-earlier-timestamp.md).
 
 **Test:** `tests/sql/test_table_history.py`.

@@ -122,7 +122,8 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
   const Table& table = *bound_plan_->get_routes()->table;
   if (snapshot.timestamp < table.earliest_snapshot) {
     return make_error(ErrorCode::kSnapshotTooOld,
-                      "the table was truncated or lost a range: snapshot={} earliest_snapshot={}",
+                      "the table was created, was truncated or lost a range after the snapshot: "
+                      "snapshot={} earliest_snapshot={}",
                       snapshot.timestamp, table.earliest_snapshot);
   }
   if (!snapshot.confirmed_tablets) return {};

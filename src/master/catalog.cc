@@ -149,6 +149,12 @@ class Catalog::Transaction {
     }
   }
 
+  void refuse_earlier_snapshots(const std::string& table_name) {
+    const auto table = changed_tables_.find(find_table_id(table_name));
+    if (table == changed_tables_.end() || !table->second) return;
+    refuse_snapshots_through(*table->second->mutable_definition(), timestamp_);
+  }
+
   void commit_changes() {
     catalog_.next_id_ = next_id_;
     for (const TableId staged_id : attachments_ | std::views::keys) {
@@ -446,6 +452,9 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   RETURN_IF_ERROR(transaction.attach_staged_tables());
   if (!request.restored_entries().empty() && request.min_timestamp() != 0) {
     transaction.raise_earliest_snapshots(request.min_timestamp());
+  }
+  for (const std::string& name : entry.reused_table_names()) {
+    transaction.refuse_earlier_snapshots(name);
   }
   transaction.commit_changes();
   if (checked_objects) sql_objects_ = *std::move(checked_objects);

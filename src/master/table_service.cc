@@ -52,6 +52,14 @@ uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
   return has_range_column ? bucket_count / 2 : bucket_count;
 }
 
+bool is_table_name_in_log(const Catalog& catalog, const std::string& name) {
+  return std::ranges::any_of(catalog.get_ddl_log(), [&](const pb::DdlEntry& entry) {
+    return std::ranges::any_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& applied) {
+      return applied.change().table_name() == name;
+    });
+  });
+}
+
 }  // namespace
 
 TableService::TableService(Environment& environment, LeaderGate& gate, CatalogReplica& replica,
@@ -99,6 +107,11 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
     if (!change.has_create_table()) continue;
     if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
       return reply(std::unexpected(filled.error()));
+    }
+    // A transaction with a commit timestamp starts its tables exactly there.
+    if (!request.has_transaction_id() && request.staged_change_indexes().empty() &&
+        is_table_name_in_log(replica_.get_catalog(), change.table_name())) {
+      change_tables.add_reused_table_names(change.table_name());
     }
   }
   replica_.propose_entry(entry, [this, request, reply](const Result<void>& applied) {

@@ -29,6 +29,22 @@ def test_reloaded_table_begins_at_its_commit_timestamp(session, reload):
     assert try_statement(session, "TABLE t") == "72000"
 
 
+def test_recreated_table_refuses_the_snapshots_of_its_predecessor(session):
+    creation = "CREATE TABLE t (id int PRIMARY KEY)"
+    execute_statements(session, creation, "INSERT INTO t VALUES (1)")
+    for key in (2, 3):
+        timestamp = fetch_value(session, "SHOW nyala.last_commit_timestamp")
+        session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
+        assert try_statement(session, "TABLE t") == [(key - 1,)]
+        execute_statements(session, "RESET nyala.snapshot_timestamp", "DROP TABLE t", creation)
+        assert try_statement(session, "TABLE t") == []
+        session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
+        assert try_statement(session, "TABLE t") == "72000"
+        execute_statements(
+            session, "RESET nyala.snapshot_timestamp", f"INSERT INTO t VALUES ({key})"
+        )
+
+
 def test_restored_table_refuses_the_snapshots_of_its_load(cluster, session, schema_name, tmp_path):
     execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     cluster.run_command("backup", tmp_path / "backup", f"{schema_name}.t")
