@@ -247,7 +247,8 @@ void TransactionCoordinator::read_clock(Task on_done) {
 void TransactionCoordinator::stage_chunks() {
   if (call_->is_commit ? !buffer_.has_chunks_to_stage() : buffer_.get_buffered_bytes() == 0) {
     if (!call_->is_commit) return finish_call({});
-    if (!age_) age_ = attempt_time_;
+    // A later transaction with a stale clock reading must not precede a slow one's reservation.
+    if (!age_) age_ = add_duration(attempt_time_, -call_->options.reservation_duration);
     // Under a stream of writes, a vote on all keys would always meet held work.
     const bool needs_reservation =
         (buffer_.get_tablets().size() > 1 || call_->options.decide_in_catalog) &&

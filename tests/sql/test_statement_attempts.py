@@ -89,7 +89,7 @@ def test_copy_of_a_write_is_retried(writer, open_session, query):
 @pytest.mark.parametrize("duration", [1.5, 21])
 def test_hot_row_does_not_starve_a_slow_statement(writer, open_session, duration):
     other_session = open_session()
-    other_session.execute("SET nyala.commit_timeout = '50s'")
+    other_session.execute("SET nyala.commit_timeout = '90s'")
     increment_count = 0
     with ThreadPoolExecutor(1) as pool:
         result = pool.submit(
@@ -100,6 +100,24 @@ def test_hot_row_does_not_starve_a_slow_statement(writer, open_session, duration
             time.sleep(0.05)
     assert result.result() == [(1, "")]
     assert fetch_rows(writer, "TABLE t") == [(1, increment_count + 2)]
+
+
+def test_reservation_excludes_a_writer_that_was_idle(writer, open_session):
+    other_session = open_session()
+    writer.execute("""
+        CREATE FUNCTION report_attempt() RETURNS void LANGUAGE plpgsql
+        AS $$BEGIN RAISE NOTICE 'attempt'; PERFORM pg_sleep(3); PERFORM FROM t; END$$""")
+    notices = []
+    writer.add_notice_handler(notices.append)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(try_statement, writer, f"{INCREMENT} RETURNING id, report_attempt()")
+        wait_until(lambda: notices or result.done())
+        other_session.execute(INCREMENT)
+        wait_until(lambda: len(notices) > 1 or result.done())
+        other_session.execute(INCREMENT)
+    assert result.result() == [(1, "")]
+    assert len(notices) <= 2
+    assert fetch_rows(writer, "TABLE t") == [(1, 4)]
 
 
 def read_pipeline_statuses(connection):
