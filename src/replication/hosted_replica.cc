@@ -24,6 +24,8 @@ constexpr uint64_t kTicksPerApply = 3;
 /// kMaxReservedAppendBytes, such as a new leader's first entry.
 constexpr uint64_t kReservedWalBytes = 32 << 10;
 constexpr size_t kMaxReservedAppendBytes = 1 << 10;
+/// ProposalClass::kSchemaChange leaves this fraction of the WAL's reserve.
+constexpr uint64_t kSchemaChangeReserveDivisor = 4;
 
 RaftOptions choose_raft_options(HostContext& context) {
   const uint64_t nonce = context.environment.get_random().draw_uint64();
@@ -139,6 +141,10 @@ Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class
     const auto is_reserve_low = [&](const Progress& progress) {
       return context_.transport->is_wal_reserve_low(progress.server_id);
     };
+    if (proposal_class == ProposalClass::kSchemaChange &&
+        context_.wal->has_reserve_after(size_bytes, kSchemaChangeReserveDivisor)) {
+      return {};
+    }
     if (proposal_class == ProposalClass::kIgnoresBacklog &&
         context_.wal->has_reserve_after(size_bytes) &&
         std::ranges::none_of(group_.get_progress(), is_reserve_low)) {
@@ -149,7 +155,7 @@ Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class
                       context_.options.address, tablet_id_);
   }
   RETURN_IF_ERROR(context_.wal->request_space(size_bytes + kReservedWalBytes));
-  if (proposal_class == ProposalClass::kIgnoresBacklog) return {};
+  if (proposal_class != ProposalClass::kNormal) return {};
   return get_applier()->check_proposal_capacity();
 }
 
@@ -220,10 +226,10 @@ bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
   for (const LogEntry& entry : append.entries) size_bytes += get_charged_bytes(entry);
   // A later append would be rejected, and the leader would send the dropped one again at once.
   const bool follows_gap = dropped_append_ && dropped_append_->term == append.term;
-  if (!follows_gap &&
-      (size_bytes <= kMaxReservedAppendBytes ||
-       (context_.wal->is_disk_full() && context_.wal->has_reserve_after(size_bytes)) ||
-       context_.wal->request_space(size_bytes + kReservedWalBytes))) {
+  if (!follows_gap && (size_bytes <= kMaxReservedAppendBytes ||
+                       (context_.wal->is_disk_full() &&
+                        context_.wal->has_reserve_after(size_bytes, kSchemaChangeReserveDivisor)) ||
+                       context_.wal->request_space(size_bytes + kReservedWalBytes))) {
     return true;
   }
   dropped_append_ = {

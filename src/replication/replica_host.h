@@ -74,6 +74,8 @@ enum class ProposalClass : uint8_t {
   /// A small entry that is not refused for lack of memory, so the proposer must bound their number.
   /// On full disks it may use half of ReplicaHostOptions::wal_reserve_bytes.
   kIgnoresBacklog,
+  /// The same with three quarters, because reads wait for it.
+  kSchemaChange,
   /// A small entry that reads or other entries wait for. It is never refused for lack of memory or
   /// disk space, so the proposer must bound the number of these.
   kReserved,

@@ -131,7 +131,7 @@ class TabletServer final : public Server, public TabletService {
     const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
       return tablet->propose_command(
           encode_command(AlterCommand{std::move(descriptor)}), [](const CommandResult&) {},
-          ProposalClass::kIgnoresBacklog);
+          ProposalClass::kSchemaChange);
     });
     if (!proposed) {
       spdlog::info("tablet {}: schema change deferred: {}", replica.get_tablet_id(),

@@ -95,8 +95,6 @@ void TransactionResolver::poll_commits() {
   if (now < next_commit_poll_time_) return;
   next_commit_poll_time_ = now + kCommitPollInterval;
   std::erase_if(ping_times_, [&](const auto& ping) { return now - ping.second > kStagingTimeout; });
-  // The rest of the WAL is needed to close the tablets whose deletion frees space.
-  if (target_.host.is_disk_full()) return;
   // Forgetting can wait, and would use up the WAL space that elections and deletions need.
   if (target_.host.is_disk_full()) return;
   const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);

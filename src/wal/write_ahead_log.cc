@@ -117,9 +117,9 @@ Result<void> WriteAheadLog::request_space(uint64_t size_bytes) {
       "the WAL lacks space: needed_bytes={} free_disk_bytes={}", needed_bytes, free_bytes);
 }
 
-bool WriteAheadLog::has_reserve_after(uint64_t size_bytes) const {
+bool WriteAheadLog::has_reserve_after(uint64_t size_bytes, uint64_t divisor) const {
   const uint64_t reserve_bytes = pool_.get_reserve_bytes();
-  return size_bytes + options_.reserve_bytes / 2 <=
+  return size_bytes + options_.reserve_bytes / divisor <=
          std::max(get_allocated_free_bytes(),
                   reserve_bytes - std::min(reserve_bytes, get_queued_bytes()));
 }

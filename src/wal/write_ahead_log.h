@@ -68,7 +68,8 @@ class WriteAheadLog {
   /// that will probably fail, and otherwise kResourceExhausted.
   Result<void> request_space(uint64_t size_bytes);
   /// True if half of WalOptions::reserve_bytes would be left after `size_bytes`, on a full disk.
-  bool has_reserve_after(uint64_t size_bytes) const;
+  /// With a `divisor` other than 2, that fraction of the reserve must remain instead.
+  bool has_reserve_after(uint64_t size_bytes, uint64_t divisor = 2) const;
   /// Returns the error that keeps the queued records from being written, if there is one.
   std::optional<Error> get_blocking_error() const;
 

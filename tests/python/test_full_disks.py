@@ -47,3 +47,18 @@ def test_a_backup_reads_from_a_full_disk(create_cluster):
             for _ in range(10_000):
                 files.upsert({"id": [1]})
         cluster.run_command("backup", cluster.scratch_directory / "backup")
+
+
+def test_a_schema_change_applies_after_leases_have_used_their_share_of_the_wal(create_cluster):
+    cluster = create_single_server_cluster(create_cluster)
+    with mount_small_disks(cluster, "50m", "tserver-0"):
+        files = nyala.connect(cluster.directory, timeout_seconds=5).open_table("files")
+        session = cluster.open_connection(options="-c statement_timeout=60s")
+        session.execute("INSERT INTO files VALUES (1)")
+        fill_disk(cluster.directory / "tserver-0")
+        with pytest.raises(nyala.Error, match="DISK_FULL"):
+            for _ in range(20_000):
+                with files.hold_snapshot():
+                    pass
+        session.execute("ALTER TABLE files ADD size int")
+        assert session.execute("SELECT id, size FROM files").fetchall() == [(1, None)]
