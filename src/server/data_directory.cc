@@ -15,7 +15,7 @@ namespace nyala {
 namespace {
 
 /// The version of the whole directory. Increase it whenever an older server must not open it.
-constexpr uint32_t kDirectoryFormatVersion = 1;
+constexpr uint32_t kDirectoryFormatVersion = 2;
 constexpr std::string_view kReplicasPrefix = "replicas-";
 
 uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
