@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <filesystem>
@@ -88,16 +89,19 @@ uint64_t read_wal_position(const std::string& contents) {
 /// Replaces the file, so that a running copy of the same server cannot write to this record.
 Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
                                                     const std::string& data_directory,
-                                                    uint64_t wal_position) {
+                                                    uint64_t wal_position,
+                                                    const std::string& last_path) {
   const bool is_unused = is_record_unused(path);
   std::string contents = read_file(path);
   std::error_code ignored_error;
-  // The record of another directory never refutes this one, which may belong to a copy of the whole
-  // cluster. It can prove that this one has all that the ended process wrote.
+  const std::string record_path = contents.substr(std::min(contents.size(), sizeof(BootRecord)));
+  // The record of another directory can prove that this one has all that the ended process wrote.
+  // It refutes only images of that directory: a copy that has run does not refute its original.
   const bool is_applicable =
-      contents.size() > sizeof(BootRecord) &&
-      (fs::equivalent(contents.substr(sizeof(BootRecord)), data_directory, ignored_error) ||
-       (is_unused && read_wal_position(contents) <= wal_position));
+      !record_path.empty() &&
+      (fs::equivalent(record_path, data_directory, ignored_error) ||
+       (is_unused && (read_wal_position(contents) <= wal_position ||
+                      record_path == fs::absolute(last_path, ignored_error))));
   if (!is_applicable) contents.clear();
   contents.resize(sizeof(BootRecord));
   contents += fs::absolute(data_directory, ignored_error).string();
@@ -126,7 +130,8 @@ std::string get_default_runtime_directory() { return fmt::format("/dev/shm/nyala
 
 Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_directory,
                                                     const std::string& data_directory,
-                                                    ServerId server_id, uint64_t wal_position) {
+                                                    ServerId server_id, uint64_t wal_position,
+                                                    const std::string& last_path) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   const std::string path =
@@ -136,7 +141,7 @@ Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_d
                                    : create_private_directory(runtime_directory);
   Result<std::shared_ptr<BootRecord>> record = created.and_then([&] {
     remove_obsolete_records(runtime_directory, boot_id);
-    return map_record_copy(path, data_directory, wal_position);
+    return map_record_copy(path, data_directory, wal_position, last_path);
   });
   if (record) return record;
   // A record that missed this process's writes would later prove an old image to be current.

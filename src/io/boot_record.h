@@ -22,12 +22,14 @@ struct BootRecord {
 std::string get_default_runtime_directory();
 
 /// Maps the record of `server_id` from a file in `runtime_directory`, which is created if absent,
-/// and removes obsolete records. The record of another `data_directory` is reset if a process still
-/// maps it, or if it is beyond `wal_position`, which is that of this directory. Blocks.
+/// and removes obsolete records. `wal_position` and `last_path` are stored in `data_directory`. The
+/// record of another directory is reset if a process still maps it, or if it is beyond
+/// `wal_position` and that directory is not `last_path`. Blocks.
 /// If that is impossible, it removes the file and returns a new record that ends with the process.
 /// Error: kIoError if an earlier record can be neither maintained nor removed.
 Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_directory,
                                                     const std::string& data_directory,
-                                                    ServerId server_id, uint64_t wal_position);
+                                                    ServerId server_id, uint64_t wal_position,
+                                                    const std::string& last_path);
 
 }  // namespace nyala

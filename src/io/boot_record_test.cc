@@ -21,8 +21,8 @@ class BootRecordTest : public testing::Test {
   std::shared_ptr<BootRecord> map_record(const std::string& directory_name, ServerId server_id,
                                          uint64_t wal_position = 0) {
     fs::create_directory(root_ + directory_name);
-    return check_ok(
-        map_boot_record(root_ + "/runtime", root_ + directory_name, server_id, wal_position));
+    return check_ok(map_boot_record(root_ + "/runtime", root_ + directory_name, server_id,
+                                    wal_position, root_ + directory_name));
   }
 
   std::string root_ = fs::temp_directory_path() / "nyala-boot-record-XXXXXX";

@@ -54,6 +54,7 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   record_wal_position(host_.get_wal_position());
   RETURN_IF_ERROR(directory_.update_identity([&](pb::ServerIdentity& stored) {
     stored.set_boot_token(token);
+    stored.set_last_path(directory_.get_path());
     if (is_current) return;
     stored.set_lineage(make_next_lineage(stored.lineage(), token));
     stored.set_verification_horizon(kUnknownHorizon.value);

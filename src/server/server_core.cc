@@ -75,7 +75,8 @@ Result<void> ServerCore::open_host() {
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
   ASSIGN_OR_RETURN(auto boot_record,
-                   options_.open_boot_record(get_server_id(), host->get_wal_position().value));
+                   options_.open_boot_record(get_server_id(), host->get_wal_position().value,
+                                             directory_.get_identity().last_path()));
   // Without its peers' lineages, this server could form a majority with the old copy of one.
   if (!witness_.has_loaded_state()) boot_record->token = boot_record->previous_token = 0;
   host_ = std::move(host);

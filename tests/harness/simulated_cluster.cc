@@ -57,7 +57,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 }
 
 ServerOptions SimulatedCluster::make_server_options(const std::string& host_name) {
-  const auto open_boot_record = [this, host_name](ServerId server_id, uint64_t) {
+  const auto open_boot_record = [this, host_name](ServerId server_id, uint64_t,
+                                                  const std::string&) {
     auto& record = boot_records_[{server_id, host_name,
                                   simulation_->get_machine(host_name).get_reboot_count()}];
     if (!record) record = std::make_shared<BootRecord>();
