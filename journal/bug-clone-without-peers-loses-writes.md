@@ -14,7 +14,8 @@ name it. Refusing the claim at the original's next heartbeat would have been sim
 identity of a directory that had only moved.
 
 A copy still takes over if the original is cut off from the masters for 3 s, since that looks like a move. The writes that the
-original's sole replicas acknowledge meanwhile are lost.
+original's sole replicas acknowledge meanwhile are lost. Only a lease from the masters would prevent that, and a sole replica has to
+serve without them. `tests/known_bugs/test_limits_of_disk_checks.py` shows it.
 
 **Cost.** A server whose address has changed starts up to 3 s later.
 

@@ -115,3 +115,28 @@ def test_a_restored_master_does_not_serve_after_hearing_only_a_stale_tablet_serv
             assert_equal(0, len(used_numbers & draw_numbers()))
     finally:
         cluster.kill_nodes("tserver-0", "tserver-1")
+
+
+@timing_dependent_bug
+def test_the_copy_of_a_silent_sole_voter_loses_none_of_its_writes(create_cluster):
+    cluster = create_cluster(
+        "--master-flag=--balance-delay-seconds=3600",
+        "--master-flag=--replication-factor=1",
+        masters=1,
+        tservers=1,
+    )
+    orders = create_orders(cluster)
+    cluster.start_cluster(tservers=2)
+    cluster.wipe_node("tserver-1")
+    cluster.pause_nodes("tserver-0")
+    try:
+        cluster.save_disk("tserver-0", cluster.directory / "tserver-1")
+        cluster.start_nodes("tserver-1")
+        cluster.kill_nodes("master-0")
+    finally:
+        cluster.resume_nodes("tserver-0")
+    with suppress(nyala.Error):
+        orders.insert({"id": [2]})
+        cluster.start_nodes("master-0")
+        rows = nyala.connect(cluster.directory).open_table("orders").scan().read_all()
+        assert_equal(2, rows.num_rows)
