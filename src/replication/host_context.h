@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "replication/copy_throttle.h"
@@ -56,7 +57,7 @@ class HostContext {
   void schedule_worker(BatchedWorker& worker);
   /// Schedules `worker` after the next WAL write.
   void schedule_after_sync(BatchedWorker& worker);
-  /// Schedules `worker` shortly, to retry PeerTransport::has_send_capacity.
+  /// Schedules `worker` shortly, to retry PeerTransport::has_send_capacity or a replay.
   void schedule_send_retry(BatchedWorker& worker);
   /// Calls handle_hedge_timeout within ReplicaHostOptions::hedge_delay.
   void schedule_hedge(BatchedWorker& worker);
@@ -104,11 +105,15 @@ class HostContext {
   bool are_members_changed = false;
   /// Of the groups that this server led at the last tick, the number in which each peer votes.
   absl::flat_hash_map<ServerId, uint32_t> followed_group_counts;
+  /// For each peer, the running reads of entries from the WAL that will be sent to it.
+  absl::flat_hash_map<ServerId, size_t> peer_fetch_counts;
   // Sums over the replicas.
   size_t cached_bytes = 0;
   size_t proposed_bytes = 0;
   size_t applying_bytes = 0;
   size_t stored_entry_count = 0;
+  /// One for each replica that applies entries from the WAL or waits to, in order of arrival.
+  std::set<uint64_t> replay_tickets;
   /// Scratch space, to avoid an allocation per entry.
   std::string record_prefix;
   std::vector<LogEntry> delivered_entries;

@@ -511,9 +511,11 @@ void HostedReplica::persist_entry(const LogEntry& entry) {
 }
 
 void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
+  ++context_.peer_fetch_counts[target];
   store_.fetch_entries(first_index, group_.get_log().get_first_cached_index() - 1,
                        [this, token = callback_token_, target,
                         term = get_term()](Result<std::vector<LogEntry>> entries) {
+                         --context_.peer_fetch_counts[target];
                          if (!is_leader() || get_term() != term) return;
                          if (!entries) return report_failure(entries.error());
                          group_.send_fetched_entries(target, *entries);
@@ -583,7 +585,17 @@ bool HostedReplica::can_send_entries(ServerId server_id) {
     has_withheld_entries_ = true;
     return false;
   }
-  if (context_.transport->has_send_capacity(server_id)) return true;
+  // Fetched entries are sent without another check of the capacity, so the fetches are limited.
+  constexpr size_t kMaxPeerFetchCount = 4;
+  const auto needs_fetch = [&](const Progress& progress) {
+    return progress.server_id == server_id &&
+           progress.next_index < group_.get_log().get_first_cached_index();
+  };
+  if (context_.transport->has_send_capacity(server_id) &&
+      (std::ranges::none_of(group_.get_progress(), needs_fetch) ||
+       context_.peer_fetch_counts[server_id] < kMaxPeerFetchCount)) {
+    return true;
+  }
   if (is_peer_up(server_id)) context_.schedule_send_retry(*this);
   return false;
 }

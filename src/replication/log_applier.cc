@@ -1,6 +1,7 @@
 #include "replication/log_applier.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -8,7 +9,12 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxDeliveryBytes = 4 << 20;
+/// Above the server's limit, a larger delivery of cached entries needs a replay ticket too.
+constexpr size_t kSmallDeliveryBytes = 32 << 10;
 constexpr uint64_t kLatencySampleInterval = 4;
+/// One replica may replay at a time for this much of ReplicaHostOptions::max_unapplied_bytes.
+constexpr size_t kBytesPerReplay = 2 << 20;
+constexpr size_t kMinReplayCount = 4;
 
 }  // namespace
 
@@ -24,6 +30,7 @@ LogApplier::LogApplier(HostContext& context, BatchedWorker& owner, Replica& repl
       applied_index_(delivered_index_) {}
 
 LogApplier::~LogApplier() {
+  release_replay_ticket();
   context_.applying_bytes -= applying_bytes_;
   context_.proposed_bytes -= proposed_bytes_;
 }
@@ -48,20 +55,50 @@ void LogApplier::deliver_committed_entries() {
   while (delivered_index_ < last_index && !fetch_token_) {
     if (applying_bytes_ >= get_replica_byte_limit() ||
         (applying_bytes_ > 0 && context_.applying_bytes >= context_.options.max_unapplied_bytes)) {
+      break;
+    }
+    if (is_replaying()) {
+      if (admit_replay()) fetch_entries(last_index);
       return;
     }
-    if (is_replaying()) return fetch_entries(last_index);
     size_t size_bytes = 0;
     const std::span<const LogEntry> entries =
         take_entries(group_.get_log()
                          .get_cached_entries(delivered_index_ + 1)
                          .first(last_index - delivered_index_),
                      kMaxDeliveryBytes, size_bytes);
+    if (size_bytes > kSmallDeliveryBytes &&
+        context_.applying_bytes >= context_.options.max_unapplied_bytes) {
+      if (!admit_replay()) return;
+      replay_index_ = entries.back().index;
+    }
     // The state machine may propose while it applies, which would move the cached entries.
     context_.delivered_entries.assign(entries.begin(), entries.end());
     deliver_entries(context_.delivered_entries, size_bytes);
     context_.delivered_entries.clear();
   }
+  // A replica that no longer polls leaves the queue.
+  if (!fetch_token_ && !replay_index_) release_replay_ticket();
+}
+
+bool LogApplier::admit_replay() {
+  std::set<uint64_t>& tickets = context_.replay_tickets;
+  const size_t max_count =
+      std::max(context_.options.max_unapplied_bytes / kBytesPerReplay, kMinReplayCount);
+  // While others wait, a ticket covers one delivery. report_applied schedules the next attempt.
+  if (replay_index_) return tickets.size() <= max_count;
+  if (replay_ticket_ == 0) {
+    replay_ticket_ = tickets.empty() ? 1 : *tickets.rbegin() + 1;
+    tickets.insert(replay_ticket_);
+  }
+  if (std::ranges::contains(tickets | std::views::take(max_count), replay_ticket_)) return true;
+  context_.schedule_send_retry(owner_);
+  return false;
+}
+
+void LogApplier::release_replay_ticket() {
+  if (replay_ticket_ != 0) context_.replay_tickets.erase(std::exchange(replay_ticket_, 0));
+  replay_index_ = {};
 }
 
 void LogApplier::deliver_entries(std::span<const LogEntry> entries, size_t size_bytes) {
@@ -80,6 +117,7 @@ void LogApplier::fetch_entries(LogIndex last_index) {
         if (token.expired()) return;
         if (!entries) return replica_.report_failure(entries.error());
         fetch_token_.reset();
+        replay_index_ = entries->back().index;
         context_.schedule_worker(owner_);
         size_t size_bytes = 0;
         for (const LogEntry& entry : *entries) size_bytes += get_charged_bytes(entry);
@@ -97,6 +135,7 @@ void LogApplier::report_applied(LogIndex index) {
     context_.applying_bytes -= deliveries_.get_front().size_bytes;
     deliveries_.remove_prefix(1);
   }
+  if (!fetch_token_ && replay_index_ && applied_index_ >= replay_index_) release_replay_ticket();
   if (!is_delivering_) context_.schedule_worker(owner_);
 }
 

@@ -56,6 +56,10 @@ class LogApplier {
   size_t get_replica_byte_limit() const { return context_.options.max_unapplied_bytes / 4; }
   void deliver_committed_entries();
   void deliver_entries(std::span<const LogEntry> entries, size_t size_bytes);
+  /// Returns true if this replica may fetch or deliver entries now. Otherwise it is queued, and
+  /// polls.
+  bool admit_replay();
+  void release_replay_ticket();
   void fetch_entries(LogIndex last_index);
   void complete_proposals();
   Proposal take_proposal();
@@ -80,6 +84,11 @@ class LogApplier {
   bool is_delivering_ = false;
   /// Set while a fetch is in progress, whose callback holds a weak reference.
   std::shared_ptr<bool> fetch_token_;
+  /// An element of HostContext::replay_tickets, or zero. It is held until replay_index_ is
+  /// applied.
+  uint64_t replay_ticket_ = 0;
+  /// The last entry that was delivered with replay_ticket_, or zero.
+  LogIndex replay_index_;
 };
 
 }  // namespace nyala

@@ -1,0 +1,27 @@
+# Catching up exceeded the memory limit
+
+**Found by** the independent stress check. A server with 150 replicas missed 250 rows of 2 MB. After
+its restart it took over 500 MiB under a limit of 256 MiB.
+
+**Causes.** The report named the first.
+
+- The server's limit on unapplied entries applied only to a replica that already had some, so each
+  replica held one batch.
+- A leader checked a peer's send capacity before it read entries from the WAL, and sent them without
+  another check. All groups passed the check at once. The restarted server held 398 MiB when its WAL
+  had written 70 MiB, and the leaders exceeded their limits too.
+
+**Fix.** Replicas queue for replay tickets, of which only the first few may read from the WAL, or
+deliver more than 32 KiB while the server is above its limit. A server runs at most 4 WAL reads for
+one peer.
+
+| Change | Peak of the restarted server, MiB |
+|---|---|
+| Tickets alone | 450 to 485 |
+| The limit on reads alone | 358 and 394 |
+| Both, in 8 runs | 217 to 241 |
+
+**Cost.** Under a small limit, replicas wait for each other's replay, so a few slow tablets delay the
+rest. Waiting replicas poll every millisecond. The effect on the time to catch up was not measured.
+
+**Test.** `tests/cluster/test_catch_up_memory.py`.
