@@ -5,6 +5,7 @@ import struct
 import tarfile
 
 import pytest
+from cluster_control import wait_until
 from compatibility.stored_table import (
     CHANGES,
     CLUSTER_OPTIONS,
@@ -24,6 +25,10 @@ def start_from_fixture(create_cluster, version):
         shutil.rmtree(cluster.directory / name)
     with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz") as archive:
         archive.extractall(cluster.directory, filter="data")
+    # Until the server registers, routes have its stored port, which another cluster may use now.
+    cluster.start_nodes("master-0", "tserver-0", wait=False)
+    address = cluster.get_node("tserver-0")["address"]
+    wait_until(lambda: address in cluster.run_command("status", "--json", check=False).stdout)
     cluster.start_cluster()
     return cluster
 
