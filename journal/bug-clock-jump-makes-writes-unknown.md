@@ -13,3 +13,20 @@ positions know different intervals. With only that, 9 of 1,500 seeds still faile
 peer's.
 
 **Test.** `a_write_in_flight_survives_a_step_of_time` in `tests/client/producer_test.cc`, and the simulator without the tolerance.
+
+## Sole voters
+
+**Found by.** Simulator seed 620, after the fix above.
+
+**Cause.** Servers without a common tablet do not synchronize their clocks, but the client took the time of a first attempt from any
+server. Here it was 15 days ahead of the tablet's server. The attempt got no response, and the tablet refused the retry as outside the window.
+
+**Fix.** The client uses the clock of the server that receives the write. Without a recent reading, it fetches one for a tablet with one
+replica, and uses another server's otherwise. Renewing a first attempt that lies in the future was rejected: a delayed copy of it
+could enter the window after the record of the renewed write has expired, and apply again.
+
+**Cost.** One more round trip for a write to a tablet with one replica, if the client has not written to its server for 20 s.
+
+**Not covered.** Such a write to a replicated tablet can still take its time from a server that has no peer in common with the tablet's.
+
+**Test.** `a_retry_on_a_sole_voter_ignores_the_clocks_of_other_servers` in `tests/client/cluster_time_test.cc`, and seed 620.

@@ -366,6 +366,7 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   Outbox& outbox = outboxes_[server.index];
   if (outbox.server == nullptr) {
     outbox.server = &server;
+    if (!outbox.clock) outbox.clock = std::make_unique<ClusterClock>(context_.scheduler.get_loop());
     if (used_outboxes_.empty()) schedule_flush(now);
     used_outboxes_.push_back(server.index);
   }
@@ -428,10 +429,21 @@ void WritePipeline::flush_outboxes() {
   used_outboxes_.clear();
 }
 
+// Only Raft peers synchronize their clocks, so another server's time is no estimate for a sole
+// voter.
+std::optional<Timestamp> WritePipeline::find_attempt_time(const RemoteServer& server,
+                                                          const WriteList& list) const {
+  if (const auto clock = outboxes_[server.index].clock->find_recent_clock()) return clock;
+  const bool has_sole_voter = std::ranges::any_of(list.writes, [](const PendingWrite* write) {
+    return write->state == WriteState::kQueued && write->tablet->replicas.size() == 1;
+  });
+  return has_sole_voter ? std::nullopt : context_.clock.find_recent_clock();
+}
+
 void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
   const std::vector<PendingWrite*>& writes = list.writes;
   if (writes.empty()) return;
-  const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
+  const std::optional<Timestamp> clock = find_attempt_time(server, list);
   request_.min_timestamp = context_.clock.get_min_timestamp();
   request_.timeout =
       std::clamp(call_latency_ * kTimeoutLatencyFactor,
@@ -481,6 +493,7 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
                           call.server->address);
   }
   const MonotonicTime now = context_.scheduler.get_time();
+  if (response) outboxes_[call.server->index].clock->reset_clock(response->server_clock);
   if (response && !call.is_isolated) {
     call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
   }
@@ -508,6 +521,7 @@ void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
     response =
         make_error(ErrorCode::kNotLeader, "server {} leads no tablet yet", call.server->address);
   }
+  if (response) outboxes_[call.server->index].clock->reset_clock(response->server_clock);
   const MonotonicTime now = context_.scheduler.get_time();
   for (PendingWrite* const pointer : call.list.writes) {
     PendingWrite& write = *pointer;

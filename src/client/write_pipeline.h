@@ -16,6 +16,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/cluster_clock.h"
 #include "client/submission.h"
 
 namespace nyala::client_internal {
@@ -97,6 +98,8 @@ class WritePipeline {
     WriteList healthy;
     /// To tablets that were slow recently. A request ends with its slowest write.
     WriteList isolated;
+    /// Observes only this server.
+    std::unique_ptr<ClusterClock> clock;
   };
 
   struct Call {
@@ -122,6 +125,9 @@ class WritePipeline {
   void fetch_removed_writes(const std::shared_ptr<SessionState>& session, const Table& table);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
+  /// Returns the first_attempt for `list`, or nothing if the clock of `server` must be fetched.
+  std::optional<Timestamp> find_attempt_time(const RemoteServer& server,
+                                             const WriteList& list) const;
   void send_writes(RemoteServer& server, WriteList& list, bool is_isolated);
   void start_call(Call call, const std::string& request);
 
