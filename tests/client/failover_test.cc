@@ -103,6 +103,14 @@ TEST_F(FailoverTest, the_choice_of_the_latest_snapshot_does_not_wait_for_a_pause
   EXPECT_GE(scanner->get_timestamp(), commit_timestamp);
 }
 
+TEST_F(FailoverTest, the_latest_snapshot_waits_for_at_most_one_election) {
+  const Timestamp commit_timestamp = increment_rows(0, kRowCount);
+  find_leader(0).get_machine().set_paused(true);
+  const MonotonicTime start_time = get_time();
+  EXPECT_GE(get_latest_snapshot().timestamp, commit_timestamp);
+  EXPECT_LT(get_time() - start_time, 1s);
+}
+
 TEST_F(FailoverTest, a_server_that_a_route_names_twice_is_no_majority) {
   auto table = std::make_shared<Table>(*client_->get_current_routes(table_));
   for (TabletRoute& route : table->tablets) route.replicas = {route.replicas[1], route.replicas[1]};

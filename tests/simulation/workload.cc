@@ -25,9 +25,8 @@ void Workload::check_error(std::string_view operation, const Error& error) {
       case ErrorCode::kSnapshotNotConfirmed:
         return scenario.has_schema_changes;
       case ErrorCode::kOutcomeUnknown:
-        // A fault has outlasted the retry window, or a resend's rows may have been truncated.
-        return (has_faults && scenario.time_scale > 1) ||
-               (operation == "producer_write" && scenario.has_truncation);
+        // A fault has outlasted the retry window.
+        return has_faults && scenario.time_scale > 1;
       case ErrorCode::kNotFound:  // No range covers a row.
         return scenario.drops_range && operation.ends_with("write");
       case ErrorCode::kInvalidArgument:  // The snapshot is far ahead of a server's clock.

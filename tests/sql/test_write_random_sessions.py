@@ -23,6 +23,7 @@ DEFINITIONS = """
 """
 RESET_TABLE = "DELETE FROM t; INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)"
 HISTORY_COUNT = 300
+SKIPPED_UPSERT_RESULT = ("INSERT 0 0", [])
 
 
 @pytest.fixture(scope="module")
@@ -101,7 +102,11 @@ def observe_history(sessions, first_statements, second_statements, position):
 
     sessions[0].execute(RESET_TABLE)
     first_results = observe_statements(sessions[0], ["BEGIN", *first_statements[:position]])
-    second_results = observe_statements(sessions[1], ["BEGIN", *second_statements, "COMMIT"])
+    second_results = observe_statements(sessions[1], ["BEGIN", *second_statements])
+    if SKIPPED_UPSERT_RESULT in second_results:
+        # Without this query, see known_bugs/test_lock_without_change_is_unnoticed.py.
+        second_results += observe_statements(sessions[1], ["TABLE t"])
+    second_results += observe_statements(sessions[1], ["COMMIT"])
     first_results += observe_statements(sessions[0], [*first_statements[position:], "COMMIT"])
     return first_results, second_results, observe_statement(sessions[0], "TABLE t")
 
@@ -114,8 +119,7 @@ def test_overlapping_transactions_match_postgresql(open_session, reference_sessi
     commit_count = 0
     for _ in range(HISTORY_COUNT):
         steps = make_steps(generator)
-        # Without the final query, see known_bugs/test_lock_without_change_is_unnoticed.py.
-        second_statements = [make_statement(generator), make_statement(generator), "TABLE t"]
+        second_statements = [make_statement(generator), make_statement(generator)]
         transactions = sum(steps, []), second_statements
         position = sum(map(len, steps[: generator.randint(1, len(steps))]))
         actual = observe_history(sessions, *transactions, position)
