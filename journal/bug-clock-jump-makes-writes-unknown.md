@@ -29,4 +29,5 @@ could enter the window after the record of the renewed write has expired, and ap
 
 **Not covered.** Such a write to a replicated tablet can still take its time from a server that has no peer in common with the tablet's.
 
-**Test.** `a_retry_on_a_sole_voter_ignores_the_clocks_of_other_servers` in `tests/client/cluster_time_test.cc`, and seed 620.
+**Test.** Seed 1000000620, which is the former 620: sole voters have their own seeds, since they had removed faults from existing ones.
+A scripted test with two servers did not reproduce the failure, and was removed.

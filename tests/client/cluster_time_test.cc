@@ -52,29 +52,5 @@ TEST_F(ClusterTimeTest, a_restarted_sole_voter_takes_the_time_of_its_peers) {
   EXPECT_LT(increment_rows(0, 30), add_duration(timestamp, 1min));
 }
 
-TEST_F(ClusterTimeTest, a_retry_on_a_sole_voter_ignores_the_clocks_of_other_servers) {
-  CreateTable definition = make_count_table(2);
-  definition.replication_factor = 1;
-  cluster_options_.tserver_count = 2;
-  start_cluster(definition);
-  SimulatedNode& skewed_node = find_leader(0);
-  SimulatedNode& node = find_leader(1);
-  ASSERT_NE(&node, &skewed_node);
-  skewed_node.get_machine().kill_process();
-  skewed_node.get_machine().set_wall_clock_offset(1h);
-  check_ok(skewed_node.start_server());
-  // The client has a response from `node` only in the second round.
-  for (int round = 0; round < 2; ++round) {
-    increment_rows(find_key(0), find_key(0) + 1);
-    node.get_machine().set_paused(true);
-    get_simulation().schedule_task(100ms, [&] {
-      node.get_machine().kill_process();
-      node.get_machine().set_paused(false);
-      check_ok(node.start_server());
-    });
-    increment_rows(find_key(1), find_key(1) + 1);
-  }
-}
-
 }  // namespace
 }  // namespace nyala

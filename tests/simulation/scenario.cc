@@ -110,11 +110,12 @@ void use_sole_voters(Scenario& scenario) {
   scenario.max_clock_skew = kMaxClockSkew;
 }
 
-void draw_variants(Random& random, Scenario& scenario) {
+void draw_variants(Random& random, bool has_sole_voters, Scenario& scenario) {
   if (random.draw_bool(0.4)) scenario.max_clock_skew = kMaxClockSkew;
   if (random.draw_bool(0.3) && scenario.range_count > 0)
     scenario.has_truncation = scenario.drops_range = true;
-  if (!random.draw_bool(0.15)) return;
+  if (!has_sole_voters) return;
+  random.draw_uint64();  // The scenarios of the regression seeds depend on this draw.
   use_sole_voters(scenario);
   // Other faults often end a move early.
   if (random.draw_bool(0.6)) scenario.fault_interval = 1h;
@@ -167,17 +168,20 @@ std::string_view format_as(FaultKind kind) {
 bool Scenario::has_fault(FaultKind kind) const { return std::ranges::contains(faults, kind); }
 
 Scenario draw_scenario(uint64_t seed) {
+  const bool has_sole_voters = seed / kFirstSoleVoterSeed == 1;
+  if (has_sole_voters) seed -= kFirstSoleVoterSeed;
   Random random(hash_bytes("scenario", seed));
   Scenario scenario{.simulation = {.seed = seed}};
   draw_servers(random, scenario);
   draw_workload(random, scenario);
   draw_faults(random, scenario);
   if (random.draw_bool(0.04)) stretch_time(random, scenario);
-  if (Random link_random(hash_bytes("lasting link", seed)); link_random.draw_bool(0.3)) {
+  if (Random link_random(hash_bytes("lasting link", seed));
+      !has_sole_voters && link_random.draw_bool(0.3)) {
     scenario.lasting_link = draw_lasting_link(link_random, scenario);
   } else {
     Random variant_random(hash_bytes("variants", seed));
-    draw_variants(variant_random, scenario);
+    draw_variants(variant_random, has_sole_voters, scenario);
   }
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
                               Random(hash_bytes("final repair", seed)).draw_bool(0.25);

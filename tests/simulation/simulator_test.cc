@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/scenario.h"
+
 namespace nyala::simulation {
 namespace {
 
@@ -18,6 +20,10 @@ TEST_P(SimulatorSeedTest, keeps_the_promises_and_converges) {
 INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorSeedTest,
                          testing::Range<uint64_t>(1, 200, kSeedsPerTest),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(sole_voters, SimulatorSeedTest,
+                         testing::Range(kFirstSoleVoterSeed, kFirstSoleVoterSeed + 50,
+                                        kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 class SimulatorRegressionTest : public testing::TestWithParam<uint64_t> {};
 
@@ -31,7 +37,8 @@ INSTANTIATE_TEST_SUITE_P(broken_link, SimulatorRegressionTest,
                                          425625, 460553, 464756, 465805, 476353, 476410, 481180,
                                          492415, 496954, 497596, 9002640, 9005643, 9007550),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest, testing::Values(620, 477521),
+INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
+                         testing::Values(477521, kFirstSoleVoterSeed + 620),
                          testing::PrintToStringParamName());
 
 TEST(SimulatorTest, equal_seeds_have_equal_traces) {
