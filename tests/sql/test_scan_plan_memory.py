@@ -54,6 +54,14 @@ def test_long_lists(small_cluster, orders_session):
     assert small_cluster.read_peak_resident_bytes() >> 20 <= LIMIT_MIB
 
 
+def test_a_refused_list_keeps_the_other_conditions_pushed(orders_session):
+    query = """EXPLAIN (ANALYZE, FORMAT JSON) SELECT id FROM orders
+               WHERE id <= 100 AND customer_id = ANY (%s::bigint[])"""
+    (explanation,) = orders_session.execute(query, [list(range(0, 30_000_000, 60))]).fetchone()[0]
+    assert explanation["Plan"]["Fallbacks"] == 1
+    assert explanation["Plan"]["Rows Received"] == 100
+
+
 def test_cross_product_of_long_keys(small_cluster):
     session = small_cluster.open_connection()
     session.execute("CREATE TABLE links (source text, target text, PRIMARY KEY (source, target))")

@@ -59,6 +59,23 @@ bool has_large_filter(const ScanPlan& plan) {
   return size_bytes >= kLargeFilterBytes;
 }
 
+/// Returns the conjuncts of `filter` that together stay below kLargeFilterBytes.
+std::optional<Expression> select_small_conjuncts(const std::optional<Expression>& filter) {
+  if (!filter) return std::nullopt;
+  Expression result{.kind = ExpressionKind::kAnd, .type = filter->type};
+  size_t total_bytes = 0;
+  for (const Expression& conjunct : filter->kind == ExpressionKind::kAnd
+                                        ? std::span(filter->arguments)
+                                        : std::span(&*filter, 1)) {
+    const size_t size_bytes = count_constant_bytes(conjunct);
+    if (total_bytes + size_bytes >= kLargeFilterBytes) continue;
+    total_bytes += size_bytes;
+    result.arguments.push_back(conjunct);
+  }
+  if (result.arguments.empty()) return std::nullopt;
+  return result.arguments.size() == 1 ? result.arguments.front() : result;
+}
+
 bool has_hashed_subquery(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
   return (IsA(node, SubPlan) && castNode(SubPlan, node)->useHashTable) ||
@@ -108,7 +125,7 @@ class RowScan {
   void complete_lookup_request(LookupCache::Request& request);
   void set_local_conditions(bool has_all_filters);
   void send_request(RowRequest request);
-  /// If the servers lack the memory for the filter, reads all rows and checks them here.
+  /// If the servers lack the memory for the filter, sends only its small conjuncts.
   void send_final_request(RowRequest request);
   /// Returns false if the scan must be repeated without its speculative parts.
   bool send_speculative_request(RowRequest request);
@@ -135,6 +152,7 @@ class RowScan {
   std::vector<ColumnBatch> speculative_batches_;
   LookupCache lookups_;
   /// Describes the last request of lookups_.
+  bool was_filter_refused_ = false;
   bool has_filtered_lookups_ = false;
   std::vector<int> lookup_slot_indexes_;
   RowBuffer rows_;
@@ -314,17 +332,20 @@ void RowScan::send_request(RowRequest request) {
 }
 
 void RowScan::send_final_request(RowRequest request) {
-  const bool may_be_refused = has_large_filter(request.plan);
-  send_request(std::move(request));
-  if (!may_be_refused) return;
-  Result<std::optional<ColumnBatch>> result = remote_.read_batch();
-  if (result || result.error().code != ErrorCode::kLimitExceeded) {
-    speculative_batches_.push_back(get_or_throw(std::move(result)).value_or(ColumnBatch{}));
-    return;
+  if (!has_large_filter(request.plan)) return send_request(std::move(request));
+  RowRequest reduced_request{.has_all_filters = false};
+  reduced_request.plan.filter = select_small_conjuncts(request.plan.filter);
+  if (!was_filter_refused_) {
+    send_request(std::move(request));
+    Result<std::optional<ColumnBatch>> result = remote_.read_batch();
+    if (result || result.error().code != ErrorCode::kLimitExceeded) {
+      speculative_batches_.push_back(get_or_throw(std::move(result)).value_or(ColumnBatch{}));
+      return;
+    }
+    was_filter_refused_ = true;
   }
-  RowRequest unfiltered_request{.has_all_filters = false};
-  select_columns(get_all_conditions(), unfiltered_request.plan);
-  send_request(std::move(unfiltered_request));
+  select_columns(get_all_conditions(), reduced_request.plan);
+  send_request(std::move(reduced_request));
 }
 
 bool RowScan::send_speculative_request(RowRequest request) {
