@@ -3,7 +3,7 @@
 import os
 
 import nyala
-from cluster_control import poll_until
+from cluster_control import wait_until
 
 LIMIT_MIB = 256
 ROW_COUNT = 250
@@ -22,7 +22,7 @@ def test_catch_up_stays_within_memory_limit(create_cluster):
     for row_id in range(ROW_COUNT):
         table.upsert({"id": [row_id], "image": [os.urandom(VALUE_BYTES)]})
     cluster.start_nodes("tserver-2")
-    assert poll_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+    wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
     peaks = {
         name: cluster.read_peak_resident_bytes(name) // 2**20
         for name in ("tserver-0", "tserver-1", "tserver-2")
