@@ -10,6 +10,7 @@ condition, and each repetition of the scan sent the refused plan again.
 
 **Fix.** The fallback keeps the small conjuncts, and the scan remembers the refusal.
 
-**Cost.** Such a join sends one request per outer row.
+**Cost.** Such a join sends one request per outer row, and translates the list again for each. **The reported case still
+takes over 25 s.**
 
 **Test.** `tests/sql/test_scan_plan_memory.py`.

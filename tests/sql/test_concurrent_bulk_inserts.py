@@ -20,7 +20,8 @@ def test_concurrent_bulk_inserts_commit(create_cluster, tablet_count, session_co
         return (
             sessions[session_index]
             .execute(
-                f"INSERT INTO notes SELECT {session_index * row_count} + g, repeat(md5(g::text), 20) "
+                f"INSERT INTO notes SELECT {session_index * row_count} + g,"
+                f" repeat(md5(g::text), 20) "
                 f"FROM generate_series(1, {row_count}) g"
             )
             .rowcount

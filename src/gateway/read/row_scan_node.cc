@@ -67,6 +67,8 @@ std::optional<Expression> select_small_conjuncts(const std::optional<Expression>
   for (const Expression& conjunct : filter->kind == ExpressionKind::kAnd
                                         ? std::span(filter->arguments)
                                         : std::span(&*filter, 1)) {
+    // An omitted conjunct may be what prevents the error of another.
+    if (get_error_risk(conjunct) != ErrorRisk::kNone) continue;
     const size_t size_bytes = count_constant_bytes(conjunct);
     if (total_bytes + size_bytes >= kLargeFilterBytes) continue;
     total_bytes += size_bytes;
