@@ -25,3 +25,6 @@ one peer.
 rest. Waiting replicas poll every millisecond. The effect on the time to catch up was not measured.
 
 **Test.** `tests/cluster/test_catch_up_memory.py`.
+
+**Open, by reading.** A replica keeps its turn while it executes a large transaction. If such replicas have all turns after a restart,
+other tablets wait for them.

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
+import pytest
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("NYALA_BUILD", "build/release")
@@ -50,6 +51,8 @@ def run_nyala(*arguments, check: bool = True, timeout: float = 600) -> subproces
 
 
 def read_peak_resident_bytes(process_id: int) -> int:
+    if "libasan" in Path(f"/proc/{process_id}/maps").read_text():
+        pytest.skip("AddressSanitizer multiplies the resident size")
     status = Path(f"/proc/{process_id}/status").read_text()
     return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])
 

@@ -1,10 +1,24 @@
 """A gateway that a test can cut off from the masters."""
 
 import socket
+from contextlib import suppress
 
 import psycopg
-from cluster_control import run_nyala
+from cluster_control import run_nyala, wait_until
 from sql.tcp_proxy import TcpProxy
+
+
+def block_learned_addresses(data_directory):
+    """Keeps the gateway from saving the master's own address, which would bypass the proxy."""
+    temporary_path = data_directory / "nyala_masters.new"
+
+    def occupy_temporary_path():
+        with suppress(FileExistsError):
+            temporary_path.mkdir()
+        return temporary_path.is_dir()
+
+    wait_until(occupy_temporary_path)
+    (data_directory / "nyala_masters").unlink(missing_ok=True)
 
 
 class ProxiedGateway:
@@ -23,6 +37,7 @@ class ProxiedGateway:
             f"--password-file={cluster.directory}/credentials/gateway_password",
             f"--credentials={cluster.directory}/credentials/admin",
         )
+        block_learned_addresses(directory / "data")
 
     def open_connection(self, **options):
         return psycopg.connect(self._dsn, autocommit=True, **options)
