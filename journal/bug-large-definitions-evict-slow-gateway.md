@@ -13,4 +13,4 @@ limit repeats such a statement.
 
 **Cost.** None.
 
-**Test.** None shows it reliably.
+**Test.** `tests/known_bugs/test_large_definitions_evict_slow_gateway.py`, which fails only on a slow machine.

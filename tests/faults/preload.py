@@ -28,7 +28,8 @@ def preload_library(cluster, c_source):
     library_path = cluster.scratch_directory / f"{uuid.uuid4().hex}.so"
     command = [os.environ["CC"], "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
     subprocess.run(command, input=c_source, text=True, check=True)
-    return patch.dict(os.environ, LD_PRELOAD=str(library_path))
+    asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    return patch.dict(os.environ, LD_PRELOAD=str(library_path), ASAN_OPTIONS=asan_options)
 
 
 def start_with_library(cluster, node_name, c_source, wait=True):
