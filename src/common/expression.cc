@@ -7,7 +7,7 @@ namespace nyala {
 namespace {
 
 Expression read_subtree(ByteReader& reader, size_t depth,
-                        absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values) {
+                        const std::function<std::vector<Value>(ExpressionKind)>& read_values) {
   Expression expression;
   if (depth > kMaxExpressionDepth) {
     reader.mark_failed();
@@ -49,7 +49,7 @@ Expression read_expression(ByteReader& reader) {
 }
 
 Expression read_expression(ByteReader& reader,
-                           absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values) {
+                           const std::function<std::vector<Value>(ExpressionKind)>& read_values) {
   return read_subtree(reader, 1, read_values);
 }
 

@@ -3,8 +3,7 @@
 // by zero.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
+#include <functional>
 #include <vector>
 
 #include "common/bytes.h"
@@ -94,6 +93,6 @@ void write_expression(ByteWriter& writer, const Expression& expression);
 Expression read_expression(ByteReader& reader);
 /// The same, but `read_values(kind)` consumes each node's values: their count, and each value.
 Expression read_expression(ByteReader& reader,
-                           absl::FunctionRef<std::vector<Value>(ExpressionKind)> read_values);
+                           const std::function<std::vector<Value>(ExpressionKind)>& read_values);
 
 }  // namespace nyala
