@@ -62,6 +62,21 @@ def test_a_refused_list_keeps_the_other_conditions_pushed(orders_session):
     assert explanation["Plan"]["Rows Received"] == 100
 
 
+def test_a_refused_list_keeps_the_lookups_of_a_join_batched(orders_session):
+    orders_session.execute("SET enable_hashjoin = off; SET enable_mergejoin = off")
+    query = """EXPLAIN (ANALYZE, FORMAT JSON) SELECT orders.id
+               FROM customers LEFT JOIN orders
+                   ON orders.id = customers.id AND customer_id = ANY (%s::bigint[])
+               WHERE customers.id <= 3000"""
+    (explanation,) = orders_session.execute(query, [list(range(30, 30_000_000, 60))]).fetchone()[0]
+    lookups = explanation["Plan"]
+    while "Plans" in lookups:
+        lookups = lookups["Plans"][-1]
+    assert lookups["Actual Loops"] == 60
+    assert round(lookups["Actual Rows"] * 60) == 20
+    assert lookups["Requests"] < 15
+
+
 def test_cross_product_of_long_keys(small_cluster):
     session = small_cluster.open_connection()
     session.execute("CREATE TABLE links (source text, target text, PRIMARY KEY (source, target))")

@@ -109,6 +109,13 @@ Expression translate_compared_constant(const TypedDatum& constant) {
   return translate_duration(*DatumGetIntervalP(constant.datum.value));
 }
 
+size_t count_array_elements(const TypedDatum& array) {
+  return pg_call([&] {
+    AnyArrayType* header = DatumGetAnyArrayP(array.datum.value);
+    return ArrayGetNItems(AARR_NDIM(header), AARR_DIMS(header));
+  });
+}
+
 std::vector<TypedDatum> get_array_elements(const TypedDatum& array) {
   Oid element_type = InvalidOid;
   Datum* values = nullptr;

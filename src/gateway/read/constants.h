@@ -26,7 +26,8 @@ Expression translate_constant(const TypedDatum& constant);
 /// char(n) loses its trailing spaces.
 Expression translate_compared_constant(const TypedDatum& constant);
 
-/// Requires an array that is not NULL.
+/// These require an array that is not NULL.
+size_t count_array_elements(const TypedDatum& array);
 std::vector<TypedDatum> get_array_elements(const TypedDatum& array);
 
 /// Returns a value that stands in for a parameter during planning, and that every pushed function

@@ -61,6 +61,8 @@ class ExpressionTranslator {
 
   /// With a probe, a subquery that no row reaches is not run, and NULL stands for its value.
   void set_subquery_probe(SubqueryProbe probe) { probe_ = std::move(probe); }
+  /// A predicate over an array with more elements is not supported.
+  void set_max_list_length(size_t length) { max_list_length_ = length; }
   /// Declares that the expressions translated from now on are evaluated only for some rows.
   void add_guard(GuardKind kind, const Expression& expression);
 
@@ -151,6 +153,7 @@ class ExpressionTranslator {
   /// The operand of the innermost CASE that has one.
   const Operand* case_value_ = nullptr;
   size_t depth_ = 0;
+  size_t max_list_length_ = SIZE_MAX;
 };
 
 /// Returns the type of the pushed values of a column of a joined input, if it has one.

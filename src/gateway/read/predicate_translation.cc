@@ -148,6 +148,7 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {
     if (array->datum.isnull) return make_constant(kBooleanType, {});
+    require_support(count_array_elements(*array) <= max_list_length_);
     for (const TypedDatum& element : get_array_elements(*array)) {
       elements.push_back(translate_compared_constant(element));
     }

@@ -23,6 +23,8 @@ namespace {
 constexpr int64_t kMaxSortedRowCount = 1'000'000;
 /// Evaluating a shorter list of keys as a filter costs less than recognizing it.
 constexpr size_t kMinKeyListLength = 16;
+/// The length of a shorter list is never the reason why a server refuses a plan.
+constexpr size_t kMinRefusedListLength = 4096;
 
 bool prefers_followers = false;
 bool allows_scan_cache = true;
@@ -49,6 +51,14 @@ bool is_key_list(const Expression& predicate, const Schema& schema) {
 bool uses_copy_index(const Expression& expression) {
   return expression.kind == ExpressionKind::kCopyIndex ||
          std::ranges::any_of(expression.arguments, uses_copy_index);
+}
+
+size_t get_max_list_length(const Expression& expression) {
+  size_t length = expression.values.size();
+  for (const Expression& argument : expression.arguments) {
+    length = std::max(length, get_max_list_length(argument));
+  }
+  return length;
 }
 
 }  // namespace
@@ -80,6 +90,7 @@ ExpressionTranslator RemoteScan::make_translator(const ScanDescription& descript
   unmatched_conditions_.reset();
   ExpressionTranslator translator(description.relation_index,
                                   [this](int index) { return runtime_values_.read_value(index); });
+  translator.set_max_list_length(max_list_length_);
   if (runtime_values_.has_pending_subquery()) {
     translator.set_subquery_probe(
         {.is_pending = [this](int index) { return runtime_values_.has_pending_subquery(index); },
@@ -114,6 +125,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
   ++request_count_;
   timestamp_ = {};
+  list_length_ = plan.filter ? get_max_list_length(*plan.filter) : 0;
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
@@ -153,6 +165,10 @@ void RemoteScan::stop_scan() {
 Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
   if (!pending_scan_ && !scanner_) return std::nullopt;
   Result<std::optional<ColumnBatch>> batch = receive_batch();
+  if (!batch && batch.error().code == ErrorCode::kLimitExceeded &&
+      list_length_ >= kMinRefusedListLength) {
+    max_list_length_ = std::min(max_list_length_, list_length_ - 1);
+  }
   if (!table_) return batch;
   check_read_catalog(timestamp_);
   return std::move(batch).transform_error(

@@ -66,6 +66,10 @@ class RemoteScan {
   std::optional<std::vector<Expression>> unmatched_conditions_;
   bool is_known_nonempty_ = false;
   uint32_t copy_count_ = 1;
+  /// Of the longest list in the current scan's filter.
+  size_t list_length_ = 0;
+  /// Excludes a list that a server has refused, which each later execution would translate in vain.
+  size_t max_list_length_ = SIZE_MAX;
   /// At most one is set.
   std::unique_ptr<Scanner> scanner_;
   std::unique_ptr<PendingScan> pending_scan_;
