@@ -18,14 +18,16 @@ extern "C" {
 namespace nyala {
 namespace {
 
-planner_hook_type next_planner = nullptr;
 create_upper_paths_hook_type previous_upper_paths_hook = nullptr;
 object_access_hook_type previous_object_access_hook = nullptr;
 
+bool has_execute_privilege(Oid function_id) {
+  return object_aclcheck(ProcedureRelationId, function_id, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK;
+}
+
 void require_execute_privilege(Oid function_id) {
-  const AclResult result =
-      object_aclcheck(ProcedureRelationId, function_id, GetUserId(), ACL_EXECUTE);
-  if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(function_id));
+  if (has_execute_privilege(function_id)) return;
+  aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FUNCTION, get_func_name(function_id));
 }
 
 /// Returns the built-in function that `function_id` replaces, or InvalidOid.
@@ -104,15 +106,6 @@ bool check_query_functions(void* node, QueryFunctions functions) {
   return functions.restricted_ids != NIL;
 }
 
-PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
-                            ParamListInfo parameters) {
-  // The rewrites for pushdown replace aggregates.
-  const bool depends_on_role = check_query_functions(query, {.is_aggregate_search = true});
-  PlannedStmt* planned = next_planner(query, query_string, cursor_options, parameters);
-  planned->dependsOnRole |= depends_on_role;
-  return planned;
-}
-
 /// By now the query has the bodies of the SQL functions that the planner has inlined, and lacks the
 /// expressions that it has found to be unused.
 void check_planned_functions(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
@@ -141,9 +134,17 @@ void check_write_functions(List* expressions, PlannedStmt* planned) {
   planned->dependsOnRole |= check_query_functions(expressions, {.uses_nyala_table = true});
 }
 
+AggregatePrivileges get_aggregate_privileges(Query* query) {
+  QueryFunctions functions{.is_aggregate_search = true};
+  collect_functions(reinterpret_cast<Node*>(query), &functions);
+  foreach_oid(function_id, functions.restricted_ids) {
+    if (!has_execute_privilege(function_id)) return AggregatePrivileges::kDenied;
+  }
+  return functions.restricted_ids == NIL ? AggregatePrivileges::kDefault
+                                         : AggregatePrivileges::kGranted;
+}
+
 void install_function_privilege_checks() {
-  next_planner = std::exchange(planner_hook, plan_statement);
-  if (next_planner == nullptr) next_planner = standard_planner;
   previous_upper_paths_hook = std::exchange(create_upper_paths_hook, check_planned_functions);
   previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
   // A cached plan records no dependency on a built-in function or on a role's privileges.

@@ -10,7 +10,13 @@ namespace nyala {
 /// mode.
 void check_write_functions(List* expressions, PlannedStmt* planned);
 
-/// Call it after the planner hooks that rewrite a query.
+/// kDefault holds for every role, and the others for the current one.
+enum class AggregatePrivileges : uint8_t { kDefault, kGranted, kDenied };
+
+/// Examines the built-in aggregates of all query levels, also those that the planner will find to
+/// be unused. Requires PostgreSQL mode.
+AggregatePrivileges get_aggregate_privileges(Query* query);
+
 void install_function_privilege_checks();
 
 }  // namespace nyala

@@ -40,6 +40,29 @@ def test_only_executed_functions_need_the_privilege(create_cluster):
     assert try_statement(session, "WITH unused AS (TABLE plain) SELECT 1") == [(1,)]
 
 
+def test_only_computed_aggregates_need_the_privilege(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    session.execute("""
+        CREATE ROLE analyst;
+        CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1);
+        CREATE VIEW totals AS SELECT id, sum(id) FROM orders GROUP BY id;
+        CREATE VIEW united AS SELECT id, sum(id) FROM (TABLE orders UNION ALL TABLE orders)
+            GROUP BY id;
+        GRANT ALL ON orders, totals, united TO analyst;
+        REVOKE EXECUTE ON FUNCTION sum(int) FROM PUBLIC
+    """)
+    session.execute("SET ROLE analyst")
+    for view in ("totals", "united"):
+        assert try_statement(session, f"SELECT id FROM {view}") == [(1,)]
+        for query in (
+            f"TABLE {view}",
+            f"SELECT id FROM {view} WHERE sum > 0",
+            f"INSERT INTO orders SELECT sum + 1 FROM {view}",
+            f"DELETE FROM orders WHERE id = (SELECT sum FROM {view})",
+        ):
+            assert try_statement(session, query) == "42501", query
+
+
 def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     session.execute("""

@@ -1,5 +1,6 @@
 #include "gateway/read/hooks.h"
 
+#include "gateway/function_privileges.h"
 #include "gateway/read/aggregate_node.h"
 #include "gateway/read/aggregate_paths.h"
 #include "gateway/read/group_limit.h"
@@ -28,7 +29,8 @@ namespace {
 
 bool is_pushdown_enabled = true;
 
-/// Describes the statement that is being planned. It only affects costs.
+/// These describe the statement that is being planned. The second only affects costs.
+bool is_pushdown_planned = true;
 bool is_read_ahead_planned = false;
 
 planner_hook_type next_planner = nullptr;
@@ -42,7 +44,7 @@ PlannedStmt* plan_with_pushdown(Query* query, const char* query_string, int curs
   const bool has_joins = list_length(query->rtable) > 1 || query->hasSubLinks ||
                          (query->rtable != NIL &&
                           linitial_node(RangeTblEntry, query->rtable)->rtekind != RTE_RELATION);
-  if (!is_pushdown_enabled || !has_joins) {
+  if (!is_pushdown_planned || !has_joins) {
     return next_planner(query, query_string, cursor_options, parameters);
   }
   rewrite_for_pushdown(query);
@@ -58,7 +60,17 @@ PlannedStmt* plan_with_pushdown(Query* query, const char* query_string, int curs
 
 PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_options,
                         ParamListInfo parameters) {
-  PlannedStmt* planned = plan_with_pushdown(query, query_string, cursor_options, parameters);
+  const AggregatePrivileges privileges = get_aggregate_privileges(query);
+  // Without pushdown, the executor refuses exactly the aggregates that it would compute.
+  const bool previous_value = std::exchange(
+      is_pushdown_planned, is_pushdown_enabled && privileges != AggregatePrivileges::kDenied);
+  PlannedStmt* planned = nullptr;
+  PG_TRY();
+  planned = plan_with_pushdown(query, query_string, cursor_options, parameters);
+  PG_FINALLY();
+  is_pushdown_planned = previous_value;
+  PG_END_TRY();
+  planned->dependsOnRole |= privileges != AggregatePrivileges::kDefault;
   add_rewind_nodes(planned, cursor_options);
   return planned;
 }
@@ -73,7 +85,7 @@ void handle_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, Re
 void handle_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
   if (previous_table_paths_hook != nullptr) previous_table_paths_hook(root, table, index, entry);
   if (is_nyala_table(root, table)) {
-    replace_table_paths(root, table, {is_pushdown_enabled, is_read_ahead_planned});
+    replace_table_paths(root, table, {is_pushdown_planned, is_read_ahead_planned});
   }
 }
 
@@ -82,7 +94,7 @@ void handle_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, R
   if (previous_join_paths_hook != nullptr) {
     previous_join_paths_hook(root, join, outer, inner, type, details);
   }
-  if (is_pushdown_enabled) analyze_join(root, join, outer, inner, type, *details);
+  if (is_pushdown_planned) analyze_join(root, join, outer, inner, type, *details);
 }
 
 void handle_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
@@ -90,7 +102,7 @@ void handle_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* 
   if (previous_upper_paths_hook != nullptr) {
     previous_upper_paths_hook(root, stage, input, output, details);
   }
-  if (!is_pushdown_enabled) return;
+  if (!is_pushdown_planned) return;
   if (stage == UPPERREL_GROUP_AGG) push_grouping(root, input, output);
   if (stage == UPPERREL_WINDOW) push_rank_limit(root, input, output);
   if (stage == UPPERREL_DISTINCT && root->parse->hasDistinctOn) push_distinct_on(root, input);
