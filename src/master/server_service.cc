@@ -176,6 +176,12 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
                                           coordinator_.get_relay_addresses().end());
+  constexpr uint64_t kHeartbeatsPerServerList = 64;
+  if (request.is_full_report() || request.sequence() % kHeartbeatsPerServerList == 0) {
+    for (const auto& [listed_id, server] : catalog.get_servers()) {
+      if (!server.is_replaced()) response.add_server_addresses(server.address());
+    }
+  }
   describe_masters(response);
   reply(response);
 }

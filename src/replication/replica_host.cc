@@ -223,6 +223,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
   bool is_disk_full() const override { return context_->is_disk_full(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
+  Timestamp get_physical_timestamp() const override {
+    return context_->clock->get_physical_timestamp();
+  }
 
   void observe_server_timestamp(Timestamp timestamp) override {
     if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);

@@ -332,6 +332,8 @@ class ReplicaHost {
   /// Returns the highest timestamp that was issued or observed. Unlike read_clock, it does not
   /// follow the wall clock of a server that has no peers to bound it.
   virtual Timestamp get_last_timestamp() const = 0;
+  /// Returns the clock without the lead of any observed timestamp. Requires a nonzero read_clock.
+  virtual Timestamp get_physical_timestamp() const = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
   /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.

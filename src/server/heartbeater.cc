@@ -202,6 +202,9 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
       {response->master_addresses().begin(), response->master_addresses().end()});
   core_.set_relay_addresses(
       {response->relay_addresses().begin(), response->relay_addresses().end()});
+  if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
+    service_.set_server_addresses({addresses.begin(), addresses.end()});
+  }
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {
     retired_id_count_ = response->retired_id_count();
