@@ -129,8 +129,10 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   if (match != kSameRows) return TabletWriteResult{WriteStatus::kForgotten};
   if (auto result = record->find_result(identity.sequence)) return result;
   // kAlreadyFinished attributes the rows to an earlier submission. An attempt that is outside the
-  // retry window may have applied them itself, and have lost its result since.
-  if (!is_within_retry_window(identity.first_attempt, log_time)) {
+  // retry window may have applied them itself, and have lost its result since, unless only a step
+  // of time has put it there.
+  if (!is_within_retry_window(identity.first_attempt, log_time) &&
+      !has_kept_records(identity.first_attempt, log_time)) {
     return TabletWriteResult{WriteStatus::kExpired};
   }
   const RowOutcome outcome = histories_.get_common_outcome(identity);
@@ -183,12 +185,16 @@ void RetryRecords::append_result(ClientRecord& record, const WriteIdentity& iden
 
   // A write's first_attempt is at most one retry window after its commit, so no retry is accepted
   // two windows after it. This bounds the results of a client that never finishes a write.
-  const Timestamp oldest_commit = add_duration(result.commit_timestamp, -2 * kRetryWindow);
+  const auto is_too_old = [&](const StoredResult& stored) {
+    const Timestamp last_attempt = add_duration(stored.commit_timestamp, kRetryWindow);
+    return add_duration(last_attempt, kRetryWindow) < result.commit_timestamp &&
+           !has_kept_records(last_attempt, result.commit_timestamp);
+  };
   auto& results = record.window->results;
   auto first_kept = results.begin();
-  while (first_kept != results.end() && (first_kept->sequence < lowest_unfinished ||
-                                         (first_kept->commit_timestamp < oldest_commit &&
-                                          results.end() - first_kept > kMinResultCount))) {
+  while (first_kept != results.end() &&
+         (first_kept->sequence < lowest_unfinished ||
+          (results.end() - first_kept > kMinResultCount && is_too_old(*first_kept)))) {
     lowest_unfinished = std::max(lowest_unfinished, first_kept->sequence + 1);
     window_bytes_ -= get_result_bytes(first_kept->outcomes);
     ++first_kept;

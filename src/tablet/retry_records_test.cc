@@ -189,6 +189,20 @@ TEST_F(ProducerRecordsTest, keeps_unfinished_results_across_skipped_time) {
   EXPECT_EQ(retry.commit_timestamp, commit_timestamp);
 }
 
+TEST_F(ProducerRecordsTest, answers_a_resend_whose_retry_follows_skipped_time) {
+  for (const uint64_t sequence : {1, 2}) send_rows(sequence, sequence);
+  const WriteIdentity resend = make_producer_identity(1, 1);
+  const WriteIdentity unfinished = make_producer_identity(3, 3);
+  for (uint64_t sequence = 3; sequence < 1000; ++sequence) {
+    send_write(make_producer_identity(sequence, 3));
+  }
+  records_.skip_time(log_time_, add_duration(log_time_, 24h));
+  advance_time(24h);
+  send_write(make_producer_identity(1000, 3));
+  EXPECT_EQ(send_write(resend).status, WriteStatus::kAlreadyFinished);
+  EXPECT_EQ(send_write(unfinished).status, WriteStatus::kApplied);
+}
+
 TEST_F(ProducerRecordsTest, does_not_attribute_the_rows_of_a_retry_to_an_earlier_submission) {
   const WriteIdentity unfinished = make_producer_identity(1, 1);
   send_write(unfinished);

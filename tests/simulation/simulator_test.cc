@@ -38,7 +38,7 @@ INSTANTIATE_TEST_SUITE_P(broken_link, SimulatorRegressionTest,
                                          492415, 496954, 497596, 9002640, 9005643, 9007550),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
-                         testing::Values(477521, kFirstSoleVoterSeed + 620),
+                         testing::Values(477521, 73037897, 82013819, kFirstSoleVoterSeed + 620),
                          testing::PrintToStringParamName());
 
 TEST(SimulatorTest, equal_seeds_have_equal_traces) {
