@@ -28,16 +28,20 @@ namespace {
 constexpr long kReportIntervalMs = 1000;
 constexpr Duration kReportTimeout = std::chrono::seconds(3);
 
-/// A statement, a cursor and a transaction all lock the tables that they use until they end.
+/// A statement, a cursor and a transaction all lock the tables that they use until they end. A
+/// transaction that began well before its running statement is listed in addition to it.
 constexpr char kOpenScansSql[] = R"(
 SELECT CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END,
-       state <> 'active', count(DISTINCT pid),
-       greatest(0, 1000 * extract(epoch FROM clock_timestamp() -
-                min(CASE state WHEN 'active' THEN query_start ELSE xact_start END)))::bigint
+       is_lease, count(DISTINCT pid),
+       greatest(0, 1000 * extract(epoch FROM clock_timestamp() - min(start_time)))::bigint
 FROM pg_locks JOIN pg_stat_get_activity(NULL) USING (pid)
      JOIN pg_class ON pg_class.oid = relation JOIN pg_am ON pg_am.oid = relam
-     JOIN pg_namespace ON pg_namespace.oid = relnamespace
-WHERE amname = 'nyala' AND backend_type = 'client backend' AND xact_start IS NOT NULL
+     JOIN pg_namespace ON pg_namespace.oid = relnamespace,
+     LATERAL (VALUES (false, query_start, state = 'active'),
+                     (true, xact_start, state <> 'active' OR query_start - xact_start > '1 s')
+             ) AS uses (is_lease, start_time, is_listed)
+WHERE is_listed AND amname = 'nyala' AND backend_type = 'client backend'
+      AND xact_start IS NOT NULL
 GROUP BY 1, 2)";
 
 std::string get_gateway_address() {

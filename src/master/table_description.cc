@@ -38,11 +38,18 @@ std::string format_bound(const std::string& encoded, Type type) {
   return format_decimal(integer, type.scale);
 }
 
-void describe_columns(const Schema& schema, pb::DescribeTableResponse& response) {
+void describe_columns(const Schema& schema, const pb::SqlRules& rules,
+                      pb::DescribeTableResponse& response) {
   for (const ColumnSchema& column : schema.columns) {
     pb::DescribeTableResponse::Column& description = *response.add_columns();
     description.set_name(column.name);
     description.set_type(format_as(column.type));
+    for (const pb::SqlRules::Check& rule : rules.checks()) {
+      if (!rule.column_type().empty() &&
+          std::ranges::contains(rule.column_ids(), column.id.value)) {
+        description.set_type(rule.column_type());
+      }
+    }
     description.set_is_nullable(column.is_nullable);
     const auto key = std::ranges::find(schema.key_columns, column.id);
     if (key != schema.key_columns.end()) {
@@ -73,7 +80,7 @@ Result<pb::DescribeTableResponse> make_table_description(const Catalog& catalog,
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(definition.schema()));
   pb::DescribeTableResponse response;
   response.set_name(definition.name());
-  describe_columns(schema, response);
+  describe_columns(schema, definition.sql_rules(), response);
   for (const pb::RangeRecord& range : table.ranges()) {
     std::string range_text;
     if (definition.partition_schema().has_range_key_index()) {

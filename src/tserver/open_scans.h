@@ -7,8 +7,7 @@
 namespace nyala {
 
 /// The age of a lease is that of its snapshot at `clock`.
-std::vector<pb::OpenScans> summarize_open_scans(const ReadService& reads,
-                                                const TabletRegistry& registry, MonotonicTime now,
-                                                Timestamp clock);
+std::vector<pb::OpenScans> summarize_open_scans(ReadService& reads, const TabletRegistry& registry,
+                                                MonotonicTime now, Timestamp clock);
 
 }  // namespace nyala

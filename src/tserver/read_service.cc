@@ -162,11 +162,31 @@ void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder
 void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder responder) {
   Result<ReadChunkRequest> request = decode_message<ReadChunkRequest>(encoded);
   if (!request) return responder.send_error(request.error());
+  record_row_stream(*request);
   Read read{.request = request->scan, .responder = std::move(responder)};
   read.create_job = [this, request = *std::move(request)](ReadInput input) {
     return create_chunk_job(resources_, std::move(input), request);
   };
   start_read(std::move(read));
+}
+
+void ReadService::record_row_stream(const ReadChunkRequest& request) {
+  if (request.scan.tablets.empty() ||
+      std::ranges::all_of(request.start_keys, &std::string::empty)) {
+    return;
+  }
+  const Tablet* tablet = registry_.find_tablet(request.scan.tablets.front());
+  if (tablet == nullptr) return;
+  const MonotonicTime now = resources_.environment.get_loop().get_monotonic_time();
+  const std::pair key(tablet->get_descriptor()->table_id, request.scan.timestamp);
+  row_streams_.try_emplace(key, now).first->second.last_time = now;
+}
+
+const ReadService::RowStreams& ReadService::collect_row_streams(MonotonicTime now) {
+  constexpr Duration kMaxIdleTime = std::chrono::seconds(3);
+  std::erase_if(row_streams_,
+                [&](const auto& stream) { return now - stream.second.last_time > kMaxIdleTime; });
+  return row_streams_;
 }
 
 void ReadService::handle_checksum(const SharedBytes& encoded, RpcResponder responder) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "tserver/decision_wait.h"
@@ -27,6 +28,13 @@ class ReadService {
     TabletId tablet_id;
   };
 
+  /// The arrival times of the first and the last request that continued a row stream.
+  struct StreamTimes {
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+  };
+  using RowStreams = std::map<std::pair<TableId, Timestamp>, StreamTimes>;
+
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
               TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
@@ -34,6 +42,8 @@ class ReadService {
 
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
+  /// Forgets the streams that have had no request for some seconds, and returns the others.
+  const RowStreams& collect_row_streams(MonotonicTime now);
 
  private:
   struct Read {
@@ -58,6 +68,7 @@ class ReadService {
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
 
   void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
+  void record_row_stream(const ReadChunkRequest& request);
   void start_read(Read read);
   /// Makes the client ask for the snapshot in a request of its own.
   ReadGrant refuse_snapshot(const ScanRequest& request) const;
@@ -79,6 +90,7 @@ class ReadService {
   QueryAdmission admission_;
   FollowerWarmer warmer_;
   std::list<RunningRead> running_reads_;
+  RowStreams row_streams_;
   uint64_t started_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 """The console in Chromium, through playwright-core. .ci/run installs both."""
 
+import itertools
 import json
 import os
 import re
@@ -8,6 +9,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import nyala
 import psycopg
 import pytest
 from cluster_control import REPOSITORY_DIRECTORY, wait_until
@@ -48,6 +50,14 @@ class Page:
     def get_rows(self, table_id):
         cells = "[...node.cells].map((cell) => cell.textContent)"
         return self.evaluate_all(f"#{table_id} tr:has(td)", cells)
+
+    def get_age_seconds(self, table, state):
+        rows = [row for row in self.get_rows("scans") if row[0] == table and state in row[1]]
+        return int(rows[0][3].removesuffix(" s")) if rows else 0
+
+    def wait_for_refresh(self):
+        update_time = self.call_method("evaluate", "pageState.updateTime")
+        wait_until(lambda: self.call_method("evaluate", "pageState.updateTime") != update_time)
 
     def wait_for_badge(self, text):
         wait_until(lambda: self.get_text("#health").startswith(text))
@@ -134,10 +144,6 @@ def test_long_queries_and_cursors_are_listed_with_table_and_age(create_cluster, 
     cluster = create_cluster(masters=1)
     page = open_console(cluster)
 
-    def get_age_seconds(table, state):
-        rows = [row for row in page.get_rows("scans") if row[0] == table and state in row[1]]
-        return int(rows[0][3].removesuffix(" s")) if rows else 0
-
     with cluster.open_connection() as sleeper, cluster.open_connection() as holder:
         for table in ("slow", "held"):
             holder.execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
@@ -146,12 +152,58 @@ def test_long_queries_and_cursors_are_listed_with_table_and_age(create_cluster, 
         with ThreadPoolExecutor() as pool:
             query = pool.submit(sleeper.execute, "SELECT pg_sleep(300) FROM slow")
             try:
-                wait_until(lambda: get_age_seconds("slow", "running") >= 3)
-                wait_until(lambda: get_age_seconds("held", "cursor") >= 3)
+                wait_until(lambda: page.get_age_seconds("slow", "running") >= 3)
+                wait_until(lambda: page.get_age_seconds("held", "cursor") >= 3)
             finally:
                 sleeper.cancel()
             assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
     wait_until(lambda: page.get_rows("scans") == [])
+
+
+def test_busy_cursors_and_row_streams_are_listed_with_their_age(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    page = open_console(cluster)
+    session = cluster.open_connection()
+    session.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, body text) WITH (history_window = '1h')"
+    )
+    session.execute(
+        "INSERT INTO notes SELECT n, repeat(n::text, 50) FROM generate_series(1, 1e6) n"
+    )
+    session.execute("BEGIN; DECLARE rows CURSOR FOR SELECT pg_sleep(0.5) FROM notes LIMIT 999")
+    with ThreadPoolExecutor() as pool:
+        fetches = pool.submit(session.cursor().executemany, "FETCH 1 FROM rows", [[]] * 999)
+        try:
+            wait_until(lambda: page.get_age_seconds("notes", "cursor") >= 3)
+        finally:
+            wait_until(lambda: session.cancel() or fetches.done())
+    session.execute("ROLLBACK")
+    wait_until(lambda: page.get_rows("scans") == [])
+
+    table = nyala.connect(cluster.directory).open_table("notes")
+    batches = itertools.chain.from_iterable(iter(table.scan, None))
+    wait_until(lambda: next(batches) and page.get_age_seconds("notes", "running") >= 2)
+
+
+def test_a_refresh_keeps_clicks_focus_and_selection(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.open_connection().execute(
+        "CREATE TABLE events (id int PRIMARY KEY) WITH (tablets = 64)"
+    )
+    page = open_console(cluster)
+    page.call_method("evaluate", "getSelection().selectAllChildren(servers.rows[1].cells[0])")
+    page.wait_for_refresh()
+    selection = page.call_method("evaluate", "String(getSelection())")
+    assert selection == cluster.get_node("tserver-0")["address"]
+    page.call_method("focus", "#tables a")
+    page.wait_for_refresh()
+    assert page.evaluate_all("a:focus", "node.textContent") == ["events"]
+
+    page.call_method("evaluate", "tables.scrollIntoView({block: 'center'})")
+    assert page.call_method("evaluate", "scrollY") > 0
+    page.call_method("click", "#tables a", {"delay": 3000})
+    wait_until(lambda: page.get_text("#table-name") == "events")
+    assert page.call_method("evaluate", "scrollY") == 0
 
 
 def test_a_table_page_shows_columns_and_tablets_as_text(create_cluster, open_console):
@@ -159,7 +211,8 @@ def test_a_table_page_shows_columns_and_tablets_as_text(create_cluster, open_con
     with cluster.open_connection() as connection:
         connection.execute(
             'CREATE TABLE "<b>t</b>" (id int, day date, "<img src=x>" numeric(8, 3),'
-            " PRIMARY KEY (id, day)) PARTITION BY RANGE (day) WITH (tablets = 2)"
+            " document jsonb, code char(4), PRIMARY KEY (id, day))"
+            " PARTITION BY RANGE (day) WITH (tablets = 2)"
         )
         connection.execute(
             "SELECT nyala.add_range_partition('\"<b>t</b>\"', '2026-01-01', '2026-02-01')"
@@ -171,6 +224,8 @@ def test_a_table_page_shows_columns_and_tablets_as_text(create_cluster, open_con
         ["id", "integer", "no", "1"],
         ["day", "date", "no", "2"],
         ["<img src=x>", "numeric(8,3)", "yes", ""],
+        ["document", "jsonb", "yes", ""],
+        ["code", "character(4)", "yes", ""],
     ]
     tablets = page.get_rows("tablets")
     assert [row[1:4] for row in tablets] == [
@@ -186,9 +241,11 @@ def test_row_counts_are_marked_as_bounds_or_unknown(create_cluster, open_console
     cluster = create_cluster(masters=1)
     with cluster.open_connection() as connection:
         connection.execute("CREATE TABLE events (id int PRIMARY KEY)")
-        connection.execute("INSERT INTO events SELECT generate_series(1, 500)")
+        connection.execute("INSERT INTO events SELECT generate_series(1, 12340)")
     page = open_console(cluster)
-    wait_until(lambda: page.get_rows("tables")[0][4] == "≤ 500")
+    wait_until(lambda: page.get_rows("tables")[0][4] == "≤ 12.4 k")
+    assert "Flushed size" in page.get_text("#tables th")
+    wait_until(lambda: "Write p99, slowest serverno requests" in page.get_text("#charts"))
     assert "Estimated rows" in page.get_text("#tables th")
     cluster.kill_nodes("tserver-0", "tserver-1", "master-0")
     cluster.start_nodes("master-0", wait=False)

@@ -16,9 +16,17 @@ function formatScaled(value, base, units) {
 }
 
 const formatCount = (count) => formatScaled(Math.round(count), 1000, ["", " k", " M", " G", " T"]);
+// Rounds up to the three digits that formatCount shows.
+function formatUpperBound(count) {
+  const unit = 10 ** Math.max(0, String(count).length - 3);
+  return `\u2264 ${formatCount(Math.ceil(count / unit) * unit)}`;
+}
+
 const formatBytes = (bytes) =>
   formatScaled(Math.round(bytes), 1024, [" B", " KiB", " MiB", " GiB", " TiB"]);
-const formatSeconds = (seconds) => formatScaled(seconds * 1000, 1000, [" ms", " s"]);
+// A server reports the percentile of an interval without requests as 0.
+const formatSeconds = (seconds) =>
+  seconds === 0 ? "no requests" : formatScaled(seconds * 1000, 1000, [" ms", " s"]);
 const formatByteRate = (bytes) => `${formatBytes(bytes)}/s`;
 const formatAge = (ms) => (ms < 120000 ? `${Math.floor(ms / 1000)} s` : `${Math.floor(ms / 60000)} min`);
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
@@ -46,7 +54,7 @@ const CHARTS = [
 }));
 
 // `updateTime` is on the wall clock, which unlike performance.now() runs while the computer sleeps.
-const pageState = { updateTime: Date.now(), error: null, consoles: [], refreshNumber: 0 };
+const pageState = { updateTime: Date.now(), error: null, consoles: [], refreshNumber: 0, tableId: undefined };
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -54,6 +62,21 @@ function createElement(tag, className, ...children) {
   element.append(...children);
   return element;
 }
+
+// Makes the children of `parent` equal to `children`. It keeps the nodes that it can, because
+// replacing one loses its focus, its selection and a click in progress.
+function updateChildren(parent, ...children) {
+  const cloneShallow = (node) => node.cloneNode(false);
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (cloneShallow(current).isEqualNode(cloneShallow(child))) updateChildren(current, ...child.childNodes);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const updateText = (element, text) => updateChildren(element, new Text(text));
 
 function createLink(href, text) {
   return Object.assign(createElement("a", "", text), { href });
@@ -108,7 +131,7 @@ function describeMasterState(master, leaderId) {
 function drawTable(id, rows, columns) {
   const createCell = (content) =>
     Array.isArray(content) ? createElement("td", content[1], content[0]) : createElement("td", "", content);
-  document.getElementById(id).replaceChildren(
+  updateChildren(document.getElementById(id),
     createElement("tr", "", ...Object.keys(columns).map((name) => createElement("th", "", name))),
     ...rows.map((row) =>
       createElement("tr", "", ...Object.values(columns).map((getCell) => createCell(getCell(row))))));
@@ -128,14 +151,14 @@ function drawChart(chart, servers, now) {
     createShape("polyline", { points: points.join(" ") }));
   const axis = createElement("div", "label axis",
     createElement("span", "", `last ${Math.round(windowMs / 1000)} s`),
-    createElement("span", "", `peak ${chart.formatValue(peak)}`));
+    createElement("span", "", `peak: ${chart.formatValue(peak)}`));
   return createPanel(chart.title, chart.formatValue(value), "", plot, axis);
 }
 
 function drawSummary({ servers, health, open_scans: scans }) {
   const liveCount = servers.filter((server) => server.is_live).length;
   const sumMetric = (name) => sumValues(servers.map((server) => getMetric(server, name)));
-  document.getElementById("summary").replaceChildren(
+  updateChildren(document.getElementById("summary"),
     createPanel("Live tablet servers", `${liveCount} of ${servers.length}`,
       liveCount === 0 ? "bad" : liveCount < servers.length ? "warning" : ""),
     createPanel("Tablets", health.tablet_count, ""),
@@ -152,8 +175,8 @@ const showStatistic = (name, formatValue) => ({ statistics }) =>
   statistics.unreported_tablet_count ? ["unknown", "warning"] : formatValue(Number(statistics[name]));
 
 const STATISTICS_COLUMNS = {
-  "Estimated rows": showStatistic("row_count", (count) => `\u2264 ${formatCount(count)}`),
-  "Size of one replica": showStatistic("disk_bytes", formatBytes),
+  "Estimated rows": showStatistic("row_count", formatUpperBound),
+  "Flushed size of one replica": showStatistic("disk_bytes", formatBytes),
 };
 
 function drawTables(status, tables) {
@@ -202,7 +225,7 @@ function drawTables(status, tables) {
 
 // `table` is null if it does not exist.
 function drawTablePage(table) {
-  document.getElementById("table-name").textContent = table?.name ?? "This table does not exist";
+  updateText(document.getElementById("table-name"), table?.name ?? "This table does not exist");
   drawTable("columns", table?.columns ?? [], {
     Name: (column) => column.name,
     Type: (column) => column.type,
@@ -224,7 +247,7 @@ function drawTablePage(table) {
 
 function drawBadge([text, className]) {
   const badge = document.getElementById("health");
-  badge.textContent = text;
+  updateText(badge, text);
   badge.className = `badge ${className}`;
 }
 
@@ -233,7 +256,7 @@ function drawProblems(problems) {
   drawBadge([first[0] + (others.length ? `, and ${others.length} more` : ""), first[1]]);
   const list = document.getElementById("problems");
   list.hidden = problems.length === 0;
-  list.replaceChildren(...problems.slice(0, MAX_LISTED_PROBLEM_COUNT)
+  updateChildren(list, ...problems.slice(0, MAX_LISTED_PROBLEM_COUNT)
     .map(([text, className]) => createElement("li", className, text)));
 }
 
@@ -271,8 +294,8 @@ async function fetchJson(path) {
 
 function drawPage(status, details, showsTable) {
   const now = performance.now();
-  document.getElementById("cluster").textContent = `cluster ${formatId(status.cluster_id)}`;
-  document.getElementById("charts").replaceChildren(
+  updateText(document.getElementById("cluster"), `cluster ${formatId(status.cluster_id)}`);
+  updateChildren(document.getElementById("charts"),
     ...CHARTS.map((chart) => drawChart(chart, status.servers, now)));
   drawProblems(status.problems.map((each) => [each.description, each.is_critical ? "bad" : "warning"]));
   document.getElementById("overview").hidden = showsTable;
@@ -295,7 +318,8 @@ async function refreshPage() {
     ]);
     if (isSuperseded()) return;
     drawPage(status, details, tableId !== undefined);
-    Object.assign(pageState, { updateTime: Date.now(), error: null });
+    if (tableId !== pageState.tableId) scrollTo(0, 0);
+    Object.assign(pageState, { updateTime: Date.now(), error: null, tableId });
   } catch (error) {
     if (isSuperseded()) return;
     pageState.error = error.message;
