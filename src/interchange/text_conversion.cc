@@ -152,6 +152,10 @@ Result<void> TextParser::append_bytes(std::string_view text, Column& column) con
                         type_);
     }
     text = bytes;
+  } else if (type_.kind == TypeKind::kBinary && text.contains('\\')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a backslash in a bytea value can be data or an escape: write the value as "
+                      "\\x and hexadecimal digits");
   }
   RETURN_IF_ERROR(validate_value(type_, text));
   column.append_bytes(text);

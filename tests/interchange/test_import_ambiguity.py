@@ -36,6 +36,15 @@ def test_one_cell_does_not_rescale_its_column(cluster, connection, write_file):
         assert read_rows(connection, table) == ["(0,1.250)", "(1,0.500)", "(2,0.250)"]
 
 
+def test_bytea_escapes_are_not_stored_literally(cluster, connection, write_file):
+    table = create_table(connection, "id int PRIMARY KEY, payload bytea")
+    for text in (r"\001", r"a\\b", r"a\b"):
+        path = write_file("rows.csv", f"id,payload\n1,{text}\n")
+        assert_refused(cluster, ["import", table, path], "line 2", "backslash")
+    cluster.run_command("import", table, write_file("rows.csv", "id,payload\n1,\\x5c01\n2,abc\n"))
+    assert sorted(connection.execute(f"TABLE {table}")) == [(1, b"\\\1"), (2, b"abc")]
+
+
 def test_one_cell_does_not_decide_the_date_order(cluster, connection, write_file):
     table = create_table(connection, "day date PRIMARY KEY")
     months = [f"{month:02}/01/{year}" for year in (2023, 2024) for month in range(1, 13)]
