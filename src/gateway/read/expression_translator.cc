@@ -22,6 +22,8 @@ namespace {
 
 /// Several translations repeat an operand, so nesting them could grow a tree exponentially.
 constexpr size_t kMaxNodeCount = 100'000;
+constexpr size_t kUncheckedNodeCount = 2000;
+constexpr size_t kMaxNodesPerSourceNode = 100;
 constexpr size_t kMaxCaseValueNodeCount = 100;
 
 /// Leaves room for the operations that combine filters and prepare aggregate arguments.
@@ -32,6 +34,21 @@ size_t measure_depth(const Expression& expression) {
   for (const Expression& argument : expression.arguments)
     depth = std::max(depth, measure_depth(argument));
   return depth + 1;
+}
+
+bool count_source_nodes(Node* node, size_t* node_count) {
+  if (node == nullptr) return false;
+  ++*node_count;
+  return expression_tree_walker(node, count_source_nodes, node_count);
+}
+
+bool has_bounded_size(const Expression& translation, const void* source) {
+  const size_t node_count = count_nodes(translation);
+  if (node_count <= kUncheckedNodeCount) return true;
+  size_t source_count = 0;
+  pg_call(
+      [&] { count_source_nodes(static_cast<Node*>(const_cast<void*>(source)), &source_count); });
+  return node_count <= std::min(kMaxNodeCount, source_count * kMaxNodesPerSourceNode);
 }
 
 template <class T>
@@ -166,8 +183,8 @@ Operand ExpressionTranslator::translate_operand(const void* expression) {
   const absl::Cleanup restore_depth = [this] { --depth_; };
   require_support(depth_ <= kMaxDepth);
   Operand operand = dispatch_node(static_cast<const Node*>(expression));
-  require_support(count_nodes(operand.value) <= kMaxNodeCount &&
-                  (!operand.display_scale || count_nodes(*operand.display_scale) <= kMaxNodeCount));
+  require_support(has_bounded_size(operand.value, expression) &&
+                  (!operand.display_scale || has_bounded_size(*operand.display_scale, expression)));
   return operand;
 }
 
