@@ -157,7 +157,7 @@ Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
   if (manifest.ByteSizeLong() <= kMaxDefinitionBytes) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the DDL log has {} bytes, and a restore accepts {}; pass --tables-only, and "
-                    "save the other definitions with pg_dumpall --schema-only",
+                    "save the other definitions with pg_dumpall --schema-only --database nyala",
                     manifest.ByteSizeLong(), kMaxDefinitionBytes);
 }
 

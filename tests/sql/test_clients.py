@@ -172,6 +172,16 @@ def test_pandas_creates_a_table_with_a_key(session, engine):
     assert fetch_rows(session, "TABLE scores ORDER BY id") == [(1, "a", 0.5), (2, None, 1.5)]
 
 
+def test_pg_dumpall_saves_roles_and_definitions(create_cluster, monkeypatch):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute("CREATE ROLE analyst; CREATE VIEW answers AS SELECT 42")
+    monkeypatch.setenv("PGPASSWORD", session.info.password)
+    script = run_program("pg_dumpall", "--schema-only", "--database=nyala", "-d", cluster.get_dsn())
+    assert "CREATE ROLE analyst" in script
+    assert "CREATE VIEW public.answers" in script
+
+
 def test_pg_dump_saves_and_restores_rows(session, schema_name, schema_dsn, tmp_path):
     session.execute("CREATE TABLE notes (id serial PRIMARY KEY, body jsonb)")
     session.execute("INSERT INTO notes (body) VALUES ('[1]'), (NULL)")
