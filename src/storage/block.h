@@ -25,6 +25,14 @@ inline int64_t get_string_size(const ValueView& value) {
   return bytes != nullptr ? static_cast<int64_t>(bytes->size()) : 0;
 }
 
+/// Returns what replacing `previous` by `value` adds to BlockSummary::string_bytes. A long default
+/// is not subtracted, because the rows that precede its column share it and have not counted it.
+inline int64_t get_size_change(const ColumnInfo& column, const ValueView& previous,
+                               const ValueView& value) {
+  return get_string_size(value) -
+         (column.is_long_default(previous) ? 0 : get_string_size(previous));
+}
+
 /// The state of the CLOCK eviction policy for one cached object.
 class UsageCounter {
  public:
@@ -171,7 +179,7 @@ class Block {
                                        Timestamp timestamp) {
     Slot& slot = slots[column.slot];
     if (column.physical_type == PhysicalType::kBytes) {
-      summary.string_bytes += get_string_size(value) - get_string_size(slot.page.get_value(row));
+      summary.string_bytes += get_size_change(column, slot.page.get_value(row), value);
     } else if (column.slot == ColumnLayout::kDeletedSlot) {
       summary.deleted_row_count += int{slot.page.is_null(row)} - int{is_null(value)};
     }
@@ -199,6 +207,14 @@ class Block {
   /// Returns true if a write at or before `timestamp` is deferred.
   bool has_deferred_write(Timestamp timestamp) const {
     return deferred != nullptr && deferred->get_first_timestamp() <= timestamp;
+  }
+  /// Returns BlockSummary::string_bytes plus the most that the deferred writes add to it.
+  int64_t get_max_string_bytes() const {
+    return summary.string_bytes + (deferred ? static_cast<int64_t>(deferred->get_size_bytes()) : 0);
+  }
+  /// Returns true if a split is possible, and the strings may exceed `limit_bytes`.
+  bool is_oversized(size_t limit_bytes) const {
+    return std::cmp_greater(get_max_string_bytes(), limit_bytes) && summary.row_count > 1;
   }
   /// Ignores deferred writes.
   bool is_deleted(size_t row) const {

@@ -109,7 +109,7 @@ Result<std::string> BlockFlusher::apply_deferred_writes(std::span<const UndoChun
       const ValueView previous = slot.page.get_value(record.row);
       if (is_same_value(previous, value)) return;
       undo.add_cell(id, previous);
-      stored.summary.string_bytes += get_string_size(value) - get_string_size(previous);
+      stored.summary.string_bytes += get_size_change(*column, previous, value);
       slot.page.set_value(record.row, value);
       slot.is_changed = true;
     });

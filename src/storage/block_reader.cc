@@ -10,6 +10,30 @@ namespace {
 /// With more columns, ignoring the others saves nothing.
 constexpr size_t kMaxSelectedColumnCount = 8;
 
+void revert_cells(const ColumnInfo& column, std::span<const RevertSet::Cell> cells, Page& page) {
+  const size_t row_count = page.get_row_count();
+  auto present_cells =
+      cells | std::views::filter([=](const auto& cell) { return cell.row < row_count; });
+  if (cells.empty() || !column.has_long_default()) {
+    for (const RevertSet::Cell& cell : present_cells) page.set_value(cell.row, cell.value);
+    return;
+  }
+  // Page::set_value would copy the default into each row.
+  std::vector<ValueView> values(row_count);
+  for (size_t row = 0; row < row_count; ++row) values[row] = page.get_value(row);
+  for (const RevertSet::Cell& cell : present_cells) values[cell.row] = cell.value;
+  std::vector<std::string_view> strings(row_count);
+  RowBitmap nulls{};
+  for (size_t row = 0; row < row_count; ++row) {
+    if (is_null(values[row])) {
+      set_bit(nulls.data(), row);
+    } else {
+      strings[row] = std::get<std::string_view>(values[row]);
+    }
+  }
+  page = Page::create_strings(strings, nulls == RowBitmap{} ? nullptr : nulls.data());
+}
+
 }  // namespace
 
 Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::string& scratch) {
@@ -66,9 +90,7 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column) {
   RETURN_IF_ERROR(update_reverts(lock));
   lock.unlock();
   RETURN_IF_ERROR(add_deferred_records(deferred));
-  for (const RevertSet::Cell& cell : reverts_.get_cells(column)) {
-    if (cell.row < page.get_row_count()) page.set_value(cell.row, cell.value);
-  }
+  revert_cells(column, reverts_.get_cells(column), page);
   if (is_worth_caching()) {
     state_.context.evict_excess();
     lock.lock();

@@ -6,9 +6,8 @@ namespace nyala::storage {
 
 Page ColumnInfo::create_default_page(size_t row_count) const {
   const ValueView value = view_value(default_value);
-  if (const auto* bytes = std::get_if<std::string_view>(&value);
-      bytes != nullptr && bytes->size() > StringDictionary::kMaxEntryBytes) {
-    return Page::create_strings(std::vector(row_count, *bytes), nullptr);
+  if (has_long_default()) {
+    return Page::create_strings(std::vector(row_count, std::get<std::string_view>(value)), nullptr);
   }
   Page page(physical_type, dictionary.get(), row_count);
   for (size_t row = 0; row < row_count; ++row) page.append_value(value);
@@ -43,6 +42,7 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
       column.is_nullable = declared->is_nullable;
       column.type = declared->type;
     }
+    has_long_default_ |= column.has_long_default();
     column_pointers_.push_back(&column);
     columns_by_slot_[column.slot] = columns_by_id_[column.id.value] = &column;
   }

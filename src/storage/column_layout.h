@@ -18,9 +18,19 @@ namespace nyala::storage {
 /// A hidden column that is NULL in live rows, so that its null bitmap is the bitmap of live rows.
 inline constexpr ColumnId kDeletedColumnId{0xfffffffe};
 
+inline bool is_long_string(const ValueView& value) {
+  const auto* bytes = std::get_if<std::string_view>(&value);
+  return bytes != nullptr && bytes->size() > StringDictionary::kMaxEntryBytes;
+}
+
 struct ColumnInfo {
   /// Returns a page of `row_count` default values.
   Page create_default_page(size_t row_count) const;
+  /// True if the default is a string that is too long for a dictionary. Rows share its bytes.
+  bool has_long_default() const { return is_long_string(view_value(default_value)); }
+  bool is_long_default(const ValueView& value) const {
+    return is_long_string(value) && value == view_value(default_value);
+  }
 
   ColumnId id;
   /// The index of the column's page in each block. It is not reused while the store is open.
@@ -58,6 +68,7 @@ class ColumnLayout {
   std::span<const ColumnInfo* const> get_column_pointers() const { return column_pointers_; }
   /// Includes the slots of dropped columns.
   size_t get_slot_count() const { return columns_by_slot_.size(); }
+  bool has_long_default() const { return has_long_default_; }
 
   /// Return nullptr if there is no such column.
   const ColumnInfo* find_column(ColumnId id) const {
@@ -71,6 +82,7 @@ class ColumnLayout {
  private:
   uint64_t id_;
   Schema schema_;
+  bool has_long_default_ = false;
   std::vector<ColumnInfo> columns_;
   std::vector<const ColumnInfo*> column_pointers_;
   std::vector<const ColumnInfo*> key_columns_;

@@ -102,10 +102,15 @@ Result<Extent> DataFileWriter::append_extent(std::string_view contents) {
   }
   Extent extent{file_, file_->size_bytes + buffer_.size(), static_cast<uint32_t>(contents.size()),
                 compute_checksum(contents)};
-  buffer_.append(contents);
-  if (buffer_.size() >= kMaxBufferBytes / 2) {
+  const bool is_buffered = contents.size() < kMaxBufferBytes / 2;
+  if (is_buffered) buffer_.append(contents);
+  if (!is_buffered || buffer_.size() >= kMaxBufferBytes / 2) {
     const uint64_t previous_size = file_->size_bytes;
     RETURN_IF_ERROR(write_buffer());
+    if (!is_buffered) {
+      RETURN_IF_ERROR(handle_->write_bytes(file_->size_bytes, contents));
+      file_->size_bytes += contents.size();
+    }
     if (file_->size_bytes / kSyncIntervalBytes != previous_size / kSyncIntervalBytes) {
       RETURN_IF_ERROR(handle_->sync_data());
     }

@@ -15,11 +15,22 @@ namespace {
 
 /// An unordered tail is sorted once it has had no insert for this long in log time.
 constexpr Duration kTailIdleTime = std::chrono::seconds(10);
-/// A merge splits a block that updates have grown to this size.
-constexpr int64_t kOversizedBlockStringBytes = 8 * kMaxBlockStringBytes;
+/// Above the score of any merge for which no write waits.
+constexpr double kUrgentSplitScore = 1e6;
 constexpr size_t kMaxConcurrentReplayCount = 4;
 /// A round that replays at most this many rows is followed by the last one.
 constexpr size_t kFewReplayedRows = 200;
+
+/// Returns the size from which a block is split while the writes continue.
+size_t get_split_threshold_bytes(const StorageOptions& options) {
+  return std::clamp<size_t>(options.max_block_string_bytes / 2, kMaxBuiltBlockStringBytes,
+                            8 * kMaxBlockStringBytes);
+}
+
+bool has_oversized_block(const Rowset& rowset, size_t limit_bytes) {
+  return std::ranges::any_of(rowset.blocks,
+                             [=](const auto& block) { return block->is_oversized(limit_bytes); });
+}
 
 /// Returns true if so many blocks overlap that pruning is ineffective. The disorder of a parallel
 /// load of ascending keys stays below this, because sorting would double the cost of the load.
@@ -40,12 +51,9 @@ RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset)
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
                         .is_tail = &rowset == state.live->get_tail()};
   summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset);
+  summary.needs_rewrite |= has_oversized_block(rowset, get_split_threshold_bytes(options));
   size_t deleted_row_count = 0;
-  for (const auto& block : rowset.blocks) {
-    deleted_row_count += block->summary.deleted_row_count;
-    summary.needs_rewrite |=
-        block->summary.row_count > 1 && block->summary.string_bytes > kOversizedBlockStringBytes;
-  }
+  for (const auto& block : rowset.blocks) deleted_row_count += block->summary.deleted_row_count;
   // A small tail is not worth sealing for a few deleted rows.
   const size_t row_count = std::max(rowset.row_count, summary.is_tail ? options.rows_per_block : 0);
   summary.deleted_share = static_cast<double>(deleted_row_count) / static_cast<double>(row_count);
@@ -56,6 +64,8 @@ struct MergePlan {
   double score = 0;
   size_t backlog = 0;
   RowsetList inputs;
+  /// The input has a block above StorageOptions::max_block_string_bytes.
+  bool is_split = false;
 };
 
 MergePlan plan_merge(StoreState& state) {
@@ -64,7 +74,11 @@ MergePlan plan_merge(StoreState& state) {
   std::vector<RowsetSummary> summaries;
   std::vector<std::pair<std::string, std::string>> key_bounds;
   std::vector<std::string> sample_keys;
+  std::shared_ptr<Rowset> oversized;
   for (const auto& rowset : rowsets) {
+    if (has_oversized_block(*rowset, state.context.options.max_block_string_bytes)) {
+      oversized = rowset;
+    }
     summaries.push_back(summarize_rowset(state, *rowset));
     key_bounds.emplace_back(rowset->min_key, rowset->max_key);
     if (!is_unordered(*rowset)) {
@@ -86,6 +100,7 @@ MergePlan plan_merge(StoreState& state) {
   }
   const MergeChoice choice = choose_merge(summaries);
   MergePlan plan{choice.score, choice.score >= 1 ? count_merge_backlog(summaries) : 0};
+  if (oversized != nullptr) return {std::max(plan.score, 1.0), plan.backlog, {oversized}, true};
   for (const size_t index : choice.rowset_indexes) plan.inputs.push_back(rowsets[index]);
   return plan;
 }
@@ -137,21 +152,25 @@ Result<void> Merge::write_outputs() {
     const StoreLock lock(state_.mutex);
     fullness += input->get_fullness(context.options);
   }
-  const size_t batch_row_count =
+  const size_t max_batch_row_count =
       snapshot_->get_row_count_bound() / static_cast<size_t>(std::ceil(fullness));
+  size_t batch_row_count = max_batch_row_count;
 
   DataFileWriter writer(context.environment.get_file_system(),
                         state_.create_file(FileKind::kMerge));
   RowsetBuilder builder(state_, *snapshot_->layout, timestamp_, &writer, base_timestamp_);
   KeyRange range;
   do {
-    if (fullness > 1) {
+    range.upper.clear();
+    if (batch_row_count < snapshot_->get_row_count_bound()) {
       ASSIGN_OR_RETURN(range.upper, snapshot_->find_chunk_end(range.lower, batch_row_count));
     }
     RETURN_IF_ERROR(add_range(builder, range));
     ASSIGN_OR_RETURN(range.lower, builder.write_batch(range.upper.empty()));
     if (range.lower.empty()) range.lower = range.upper;
-  } while (!range.upper.empty());
+    // Where long rows end a batch early, the next one would measure the same rows again.
+    batch_row_count = std::min(max_batch_row_count, builder.get_preferred_row_count());
+  } while (!range.lower.empty());
   RETURN_IF_ERROR(write_merge_footer(writer));
   RETURN_IF_ERROR(state_.commit_file(writer));
   context.metrics.merge_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
@@ -302,6 +321,7 @@ Result<void> merge_rowsets(const std::shared_ptr<StoreState>& state, RowsetList 
 }  // namespace
 
 double get_merge_score(const StoreState& state) {
+  if (state.needs_split) return kUrgentSplitScore;
   return std::max(state.merge_score, is_tail_due(state) ? 1.0 : 0.0);
 }
 
@@ -315,6 +335,7 @@ void update_merge_score(StoreState& state) {
   const StoreLock lock(state.mutex);
   state.merge_score = plan.score;
   state.merge_backlog = plan.backlog;
+  if (!plan.is_split) state.needs_split = false;
 }
 
 Result<void> run_merge(const std::shared_ptr<StoreState>& state) {

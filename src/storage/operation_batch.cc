@@ -17,6 +17,17 @@ OperationBatch& OperationBatch::get_thread_batch() {
   return batch;
 }
 
+void OperationBatch::reset_input(std::string_view operations, size_t first_row_index) {
+  reader_.reset_input(operations);
+  for (size_t row_index = 0; row_index < first_row_index;) {
+    if (reader_.advance_row()) {
+      ++row_index;
+    } else if (!reader_.advance_run()) {
+      return;
+    }
+  }
+}
+
 const WritePlan& OperationBatch::get_plan(const ColumnLayout& layout, bool checks_row_size) {
   for (const WritePlan& plan : plans_) {
     if (plan.layout_id == layout.get_id() && plan.checks_row_size == checks_row_size &&

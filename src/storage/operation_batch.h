@@ -17,7 +17,8 @@ class OperationBatch {
 
   static OperationBatch& get_thread_batch();
 
-  void reset_input(std::string_view operations) { reader_.reset_input(operations); }
+  /// The first batch starts at row `first_row_index` of `operations`.
+  void reset_input(std::string_view operations, size_t first_row_index = 0);
   /// Decodes the next batch, and returns false if there is none.
   bool read_batch(const ColumnLayout& layout);
   bool has_failed() const { return reader_.has_failed(); }

@@ -16,8 +16,8 @@ namespace {
 constexpr size_t kCapacityStep = 8;
 /// A kString page is compacted when its arena exceeds twice its values by this much.
 constexpr size_t kArenaSlackBytes = 4096;
-/// The copies of a shorter string in all rows take no more than a full block.
-constexpr size_t kMinSharedStringBytes = 1024;
+/// The copies of a shorter string in all rows take no more than 1 MiB.
+constexpr size_t kMinSharedStringBytes = StringDictionary::kMaxEntryBytes + 1;
 /// A page whose values keep leaving the frame is widened, although they would fit a moved frame.
 constexpr uint32_t kMaxFrameChangeCount = 64;
 

@@ -28,7 +28,8 @@ constexpr ValueView kPlaceholderValue = std::string_view("-");
 
 bool RowMutator::should_start_deferring(const Block& block, const WritePlan& plan) const {
   SharedContext& context = state_.context;
-  if (&block == find_append_block()) return false;
+  // The undo of all deferred writes is built at once, and would repeat a long default in each.
+  if (&block == find_append_block() || layout_.has_long_default()) return false;
   const auto is_absent = [&](const ColumnInfo* column) { return !block.slots[column->slot].page; };
   return context.has_excess_dirty_pages() ||
          (!context.has_spare_cache() && std::ranges::any_of(plan.live_row_columns, is_absent)) ||

@@ -6,9 +6,24 @@
 namespace nyala::storage {
 namespace {
 
-/// The rows of a source up to this size count with their mean size. A row that would take an output
-/// block past this size starts another one, so that no output is due for a split again.
-constexpr int64_t kLargeBlockStringBytes = 2 * kMaxBlockStringBytes;
+/// The rows of a source up to this size count with their mean size.
+constexpr int64_t kSmallSourceStringBytes = 1 << 20;
+/// A row that would take an output block past this size starts another one. The mean sizes can be
+/// wrong for a source at each end of the block.
+constexpr int64_t kLargeBlockStringBytes = kMaxBuiltBlockStringBytes - 2 * kSmallSourceStringBytes;
+
+/// Returns a copy of the kString `page` in which the rows other than `rows` are NULL.
+Page select_strings(const Page& page, std::span<const uint16_t> rows) {
+  std::vector<std::string_view> strings(page.get_row_count());
+  RowBitmap nulls{};
+  for (size_t row = 0; row < strings.size(); ++row) set_bit(nulls.data(), row);
+  for (const uint16_t row : rows) {
+    if (page.is_null(row)) continue;
+    clear_bit(nulls.data(), row);
+    strings[row] = page.get_string(row);
+  }
+  return Page::create_strings(strings, nulls.data());
+}
 
 }  // namespace
 
@@ -17,13 +32,13 @@ Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> row
   const auto source_index = static_cast<uint32_t>(sources_.size());
   StoreLock lock(state_.mutex);
   RETURN_IF_ERROR(sources_.emplace_back(state_, layout_, timestamp_).open_block(lock, block));
-  // The summary omits the defaults of added columns, and is negative after they were overwritten.
+  // The summary omits the defaults of added columns.
   const int64_t string_bytes = std::max<int64_t>(block.summary.string_bytes, 0);
-  int64_t max_string_bytes = string_bytes;
+  int64_t max_string_bytes = std::max<int64_t>(block.get_max_string_bytes(), 0);
   for (const ColumnInfo& column : layout_.get_columns()) {
     max_string_bytes += block.summary.row_count * get_string_size(view_value(column.default_value));
   }
-  const bool is_large = max_string_bytes > kLargeBlockStringBytes;
+  const bool is_large = max_string_bytes > kSmallSourceStringBytes;
   const int64_t mean_bytes = is_large ? 0 : string_bytes / block.summary.row_count;
   ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, layout_, block));
   lock.unlock();
@@ -65,11 +80,21 @@ bool RowsetBuilder::cut_blocks(std::vector<OutputBlock>& outputs) const {
                 (row_count < remaining.size() &&
                  string_bytes + remaining[row_count].string_bytes > kLargeBlockStringBytes);
     } while (!is_full && row_count < remaining.size());
-    outputs.push_back({remaining.first(row_count), state_.create_block(layout_)});
-    outputs.back().pages.resize(layout_.get_slot_count());
+    outputs.push_back({remaining.first(row_count)});
     remaining = remaining.subspan(row_count);
   }
   return is_full;
+}
+
+size_t RowsetBuilder::count_fitting_blocks(std::span<const OutputBlock> outputs) const {
+  if (writer_ == nullptr) return outputs.size();
+  size_t count = 0;
+  for (size_t string_bytes = 0;
+       count < outputs.size() && string_bytes <= state_.context.options.max_rowset_string_bytes;
+       ++count) {
+    for (const SourceRow& row : outputs[count].rows) string_bytes += row.string_bytes;
+  }
+  return count;
 }
 
 Result<std::string> RowsetBuilder::write_batch(bool is_last) {
@@ -78,10 +103,19 @@ Result<std::string> RowsetBuilder::write_batch(bool is_last) {
                                                : left.key < right.key;
   });
   std::vector<OutputBlock> outputs;
+  const bool has_partial_block = !cut_blocks(outputs) && !is_last && outputs.size() > 1;
+  const size_t fitting_count = count_fitting_blocks(outputs);
+  const size_t output_count = std::min(fitting_count, outputs.size() - (has_partial_block ? 1 : 0));
+  preferred_row_count_ =
+      fitting_count < outputs.size()
+          ? 2 * static_cast<size_t>(outputs[fitting_count].rows.data() - rows_.data())
+          : SIZE_MAX;
   std::string resume_key;
-  if (!cut_blocks(outputs) && !is_last && outputs.size() > 1) {
-    resume_key = outputs.back().rows.front().key;
-    outputs.pop_back();
+  if (output_count < outputs.size()) resume_key = outputs[output_count].rows.front().key;
+  outputs.resize(output_count);
+  for (OutputBlock& output : outputs) {
+    output.block = state_.create_block(layout_);
+    output.pages.resize(layout_.get_slot_count());
   }
   for (const ColumnInfo& column : layout_.get_columns()) {
     RETURN_IF_ERROR(copy_column(column, outputs));
@@ -93,15 +127,36 @@ Result<std::string> RowsetBuilder::write_batch(bool is_last) {
   return resume_key;
 }
 
-Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
-                                        std::vector<OutputBlock>& outputs) {
-  std::vector<Page> source_pages;
+Result<std::vector<Page>> RowsetBuilder::read_source_pages(const ColumnInfo& column,
+                                                           std::span<const OutputBlock> outputs) {
+  std::vector<Page> pages;
+  std::vector<std::vector<uint16_t>> rows_by_source;
   size_t page_bytes = 0;
   for (BlockReader& source : sources_) {
-    ASSIGN_OR_RETURN(source_pages.emplace_back(), source.read_page(column));
-    page_bytes += source_pages.back().get_size_bytes();
+    ASSIGN_OR_RETURN(Page page, source.read_page(column));
+    // With unordered keys, a batch has a few rows of every block of the inputs.
+    if (page.get_kind() == PageKind::kString &&
+        page_bytes + page.get_size_bytes() > state_.context.options.max_rowset_string_bytes / 4) {
+      if (rows_by_source.empty()) {
+        rows_by_source.resize(sources_.size());
+        for (const OutputBlock& output : outputs) {
+          for (const SourceRow& row : output.rows)
+            rows_by_source[row.source_index].push_back(row.row);
+        }
+      }
+      const std::vector<uint16_t>& rows = rows_by_source[pages.size()];
+      if (rows.size() < page.get_row_count()) page = select_strings(page, rows);
+    }
+    page_bytes += page.get_size_bytes();
+    pages.push_back(std::move(page));
     charge_memory(page_bytes);
   }
+  return pages;
+}
+
+Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
+                                        std::vector<OutputBlock>& outputs) {
+  ASSIGN_OR_RETURN(const std::vector<Page> source_pages, read_source_pages(column, outputs));
   for (OutputBlock& output : outputs) {
     Page page(column.physical_type, column.dictionary.get(), output.rows.size());
     for (const SourceRow& source : output.rows) {

@@ -10,6 +10,9 @@
 
 namespace nyala::storage {
 
+/// The strings of a built block with several rows do not exceed this, if the sources are sorted.
+inline constexpr int64_t kMaxBuiltBlockStringBytes = 10 << 20;
+
 /// Builds clustered rowsets without history from the rows of other blocks at one timestamp. It
 /// works one column at a time, so it holds only the keys of a batch and one of its columns.
 /// Requires being the store's maintenance operation.
@@ -29,9 +32,12 @@ class RowsetBuilder {
   Result<void> add_rows(Block& block, std::span<const uint16_t> rows);
 
   /// Writes and clears the batch, whose keys must be above those of earlier batches. Unless
-  /// `is_last`, it may leave out a final partial block: it then returns that block's first key, and
-  /// otherwise "".
+  /// `is_last`, it may leave out a final partial block. With a writer, it also leaves out the
+  /// blocks after StorageOptions::max_rowset_string_bytes. Returns the first key that it left out,
+  /// or "".
   Result<std::string> write_batch(bool is_last);
+  /// Returns how many rows are worth adding to the next batch, judged by the last one's strings.
+  size_t get_preferred_row_count() const { return preferred_row_count_; }
 
   RowsetList take_rowsets() { return std::move(rowsets_); }
 
@@ -55,6 +61,11 @@ class RowsetBuilder {
   Result<void> measure_rows(std::span<SourceRow> rows);
   /// Splits the sorted batch into blocks, and returns whether the last one is full.
   bool cut_blocks(std::vector<OutputBlock>& outputs) const;
+  /// Returns how many of `outputs` fit the strings of a batch.
+  size_t count_fitting_blocks(std::span<const OutputBlock> outputs) const;
+  /// Returns the pages of `column` by source. They may lack the rows that are not in `outputs`.
+  Result<std::vector<Page>> read_source_pages(const ColumnInfo& column,
+                                              std::span<const OutputBlock> outputs);
   Result<void> copy_column(const ColumnInfo& column, std::vector<OutputBlock>& outputs);
   Result<void> finish_block(OutputBlock& output);
   /// Charges the batch's keys, the writer's buffer and `page_bytes`.
@@ -69,6 +80,7 @@ class RowsetBuilder {
   std::deque<BlockReader> sources_;
   std::vector<SourceRow> rows_;
   StringArena keys_;
+  size_t preferred_row_count_ = SIZE_MAX;
   RowsetList rowsets_;
   MemoryCharge working_memory_{state_.context.working_memory};
 };

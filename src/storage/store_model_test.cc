@@ -97,8 +97,13 @@ class ModelRun {
   void apply_entry(const LoggedEntry& entry) {
     if (const auto* write = std::get_if<LoggedWrite>(&entry.command)) {
       std::vector<RowOutcome> outcomes;
-      if (random_.draw_bool(0.5) ||
-          !check_ok(store_->try_apply_operations(entry.timestamp, write->operations, outcomes))) {
+      if (random_.draw_bool(0.3)) {
+        do {
+          store_->start_slice();
+        } while (!check_ok(store_->apply_slice(entry.timestamp, write->operations, outcomes.size(),
+                                               random_.draw_bool(0.5), outcomes)));
+      } else if (random_.draw_bool(0.5) || !check_ok(store_->try_apply_operations(
+                                               entry.timestamp, write->operations, outcomes))) {
         check_ok(store_->apply_operations(entry.timestamp, write->operations, outcomes));
       }
       ASSERT_EQ(write->outcomes, outcomes);

@@ -12,6 +12,7 @@
 #include "storage/overwritten_cells.h"
 #include "storage/rowset.h"
 #include "storage/shared_context.h"
+#include "storage/slice.h"
 #include "storage/timestamp_map.h"
 
 namespace nyala::storage {
@@ -80,6 +81,10 @@ struct StoreState final : CacheMember {
   /// The error after which a write was left incomplete.
   std::unique_ptr<const Error> failure ABSL_GUARDED_BY(mutex);
   MemoryAccounts accounts;
+  /// Only writer methods use this.
+  Slice slice{accounts};
+  /// See StoreStatus. The writer sets it, and each maintenance operation recomputes it.
+  std::atomic<bool> needs_split = false;
   std::shared_ptr<RowsetVersion> live ABSL_GUARDED_BY(mutex);
   /// `live` serves the snapshots from this timestamp on.
   Timestamp last_merge_time ABSL_GUARDED_BY(mutex);

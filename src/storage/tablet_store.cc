@@ -69,6 +69,16 @@ class Store final : public TabletStore {
                                      outcomes);
   }
 
+  void start_slice() override { state_->slice = Slice(state_->accounts); }
+  bool has_slice_ended() const override { return state_->slice.has_ended(); }
+
+  Result<bool> apply_slice(Timestamp timestamp, std::string_view operations, size_t first_row_index,
+                           bool may_block, std::vector<RowOutcome>& outcomes) override {
+    return storage::apply_operations(*state_, timestamp, operations,
+                                     may_block ? LoadMode::kMayBlock : LoadMode::kCachedOnly,
+                                     outcomes, first_row_index);
+  }
+
   std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) override {
     return storage::create_evaluator(state_, timestamp);
   }
@@ -152,6 +162,8 @@ class Store final : public TabletStore {
     return checkpoint;
   }
 
+  bool needs_split() const override { return state_->needs_split; }
+
   StoreStatus get_status() const override {
     const StoreState& state = *state_;
     const StoreLock lock(state.mutex);
@@ -164,6 +176,7 @@ class Store final : public TabletStore {
             .file_count = usage.get_file_count(),
             .compaction_score = get_merge_score(state),
             .merge_backlog = state.merge_backlog,
+            .needs_split = state.needs_split,
             .cleanup_score = get_cleanup_score(state)};
   }
 

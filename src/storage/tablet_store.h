@@ -40,6 +40,9 @@ struct StorageOptions {
   size_t max_rowset_row_count = size_t{1} << 18;
   /// The same for the strings of a rowset.
   size_t max_rowset_string_bytes = size_t{64} << 20;
+  /// Writes wait for the split of a block whose strings they have grown past this size. Requires
+  /// at least 10 MiB, because a split leaves blocks of up to that size.
+  size_t max_block_string_bytes = size_t{128} << 20;
   /// While the string dictionaries of all stores have this size, none takes another string.
   size_t dictionary_limit_bytes = SIZE_MAX;
 };
@@ -143,6 +146,8 @@ struct StoreStatus {
   /// While compaction is due: the most rowsets that overlap at one key, plus the rowsets that are
   /// due because of their deleted rows. Otherwise 0.
   size_t merge_backlog = 0;
+  /// A block exceeds max_block_string_bytes, so the next slice should wait for run_compaction.
+  bool needs_split = false;
   /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
   /// or free expired history or unreferenced file space.
   double cleanup_score = 0;
@@ -240,6 +245,16 @@ class TabletStore {
   /// would have to read a file. Then call apply_operations on the Executor.
   virtual Result<bool> try_apply_operations(Timestamp timestamp, std::string_view operations,
                                             std::vector<RowOutcome>& outcomes) = 0;
+  /// Starts a *slice*: a sequence of rows that ends once they have grown the buffers by 4 MiB, or
+  /// have set StoreStatus::needs_split. The caller may flush or compact between two slices.
+  virtual void start_slice() = 0;
+  virtual bool has_slice_ended() const = 0;
+  /// As apply_operations, or as try_apply_operations unless `may_block`, for the rows from
+  /// `first_row_index` on. Also returns false if the slice ends before
+  /// the last row. It appends an outcome for exactly the rows that it has applied.
+  virtual Result<bool> apply_slice(Timestamp timestamp, std::string_view operations,
+                                   size_t first_row_index, bool may_block,
+                                   std::vector<RowOutcome>& outcomes) = 0;
   /// Starts a dry run of writes at `timestamp`. The evaluator may outlive the store.
   virtual std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) = 0;
   /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`
@@ -283,6 +298,8 @@ class TabletStore {
   virtual FlushMark get_flush_mark() const = 0;
   /// Returns kNotFound if no flush has completed.
   virtual Result<StoreCheckpoint> get_checkpoint() const = 0;
+  /// Returns StoreStatus::needs_split. Takes no lock.
+  virtual bool needs_split() const = 0;
   /// Takes about 100 ns.
   virtual StoreStatus get_status() const = 0;
 };

@@ -43,12 +43,19 @@ class UndoRecordBuilder {
   std::string_view take_cells() { return {buffer_.data(), std::exchange(size_, 0)}; }
   /// Returns the record, which is valid until the next call.
   std::string_view finish_record(Timestamp timestamp, size_t row);
+  /// Frees the memory that a record with long strings has left. Requires !has_cells().
+  void release_large_buffer() {
+    if (buffer_.size() > kMaxSpareBytes) std::string().swap(buffer_);
+  }
 
  private:
+  static constexpr size_t kMaxSpareBytes = 256 << 10;
   static constexpr size_t kMaxCellOverheadBytes = 5 + value_codec::kMaxFixedBytes;
 
   char* reserve_bytes(size_t size) {
-    if (size_ + size > buffer_.size()) buffer_.resize(2 * (size_ + size));
+    if (size_ + size > buffer_.size()) {
+      buffer_.resize(size_ + size + std::min(size_ + size, kMaxSpareBytes));
+    }
     return buffer_.data() + size_;
   }
 
@@ -91,6 +98,7 @@ class UndoLog {
   /// Calls `visit(cells)` for the records of `row`, newest first, until it returns true.
   void visit_row_backward(size_t row, absl::FunctionRef<bool(std::string_view)> visit) const;
 
+  size_t get_size_bytes() const { return charge_.get_bytes(); }
   bool is_empty() const { return buffers_.empty(); }
   /// That of the last record that was appended, even if it has been discarded.
   Timestamp get_last_timestamp() const { return last_timestamp_; }

@@ -14,12 +14,14 @@ void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
   codec.code_fields(value.chunks, value.staged_chunk_count, value.first_sequence, value.file.index,
                     value.file.size_bytes, value.has_checked_rows, value.removes_tablet,
                     value.reports_row_outcomes, value.next_chunk_index, value.next_group_offset);
+  if (codec.has_version(4)) codec.code_fields(value.next_row_index);
 }
 void visit_fields(auto& codec, MessageOf<Work> auto& value) {
   codec.code_fields(value.id, value.age, value.write_index, value.write_command,
                     value.reserved_keys, value.body, value.needs_verification);
   if (codec.has_version(3))
     codec.code_fields(value.locks_all_keys, value.applied_catalog_time, value.min_write_versions);
+  if (codec.has_version(4)) codec.code_fields(value.write_outcomes);
 }
 void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
   codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,

@@ -10,11 +10,9 @@ namespace {
 constexpr size_t kMaxInlineBytes = 2 << 10;
 /// A leader accepts a longer stall of the loop, since its client would wait for the hand-off.
 constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
-/// Bounds the time until the first entry of an executor task is acknowledged, and the memory that
-/// is consumed between two calls of TabletOwner::admit_apply.
+/// Bounds the time until the first entry of an executor task is acknowledged. A task also ends with
+/// the store's slice, which bounds the memory that it consumes.
 constexpr size_t kMaxTaskBytes = 256 << 10;
-/// A small entry can overwrite a long string, so a task also ends at this growth of the buffers.
-constexpr size_t kMaxTaskBufferBytes = 4 << 20;
 /// The cost of an entry apart from its payload.
 constexpr size_t kEntryOverheadBytes = 32;
 
@@ -47,17 +45,13 @@ Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entri
   AppliedBatch batch{std::move(entries)};
   batch.results.reserve(batch.entries.size());
   size_t remaining_bytes = kMaxTaskBytes;
-  const TabletStore& store = *state.get_store();
-  size_t min_buffer_bytes = SIZE_MAX;
   while (true) {
     if (state.has_executable_work()) {
       RETURN_IF_ERROR(
           state.execute_held_work(ApplyMode::kMayBlock, remaining_bytes, batch.deferred_results));
     }
     if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
-    const size_t buffer_bytes = store.get_status().buffer_bytes;
-    min_buffer_bytes = std::min(min_buffer_bytes, buffer_bytes);
-    if (buffer_bytes - min_buffer_bytes > kMaxTaskBufferBytes) return batch;
+    if (state.get_store()->has_slice_ended()) return batch;
     const LogEntry& entry = batch.entries[batch.results.size()];
     RETURN_IF_ERROR(state.apply_entry(entry, ApplyMode::kMayBlock, batch.results.emplace_back()));
   }
@@ -201,11 +195,17 @@ void Tablet::fail_proposals(Term last_term) {
   }
 }
 
+bool Tablet::admit_slice() {
+  if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
+  store_->start_slice();
+  return true;
+}
+
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
   if (!is_writer_busy_ && queued_entries_.empty() && !summary_.has_executable_work &&
-      is_small_batch(entries, max_inline_bytes) && owner_.admit_apply() &&
+      is_small_batch(entries, max_inline_bytes) && admit_slice() &&
       !environment_.should_inject_fault("tablet.apply_on_executor")) {
     entries = entries.subspan(apply_inline(entries, max_inline_bytes));
     if (entries.empty() && !summary_.has_executable_work) return;
@@ -243,7 +243,7 @@ void Tablet::run_next_writer_task() {
   if (pending_flush_) {
     submit_flush();
   } else if (is_active() && (!queued_entries_.empty() || summary_.has_executable_work) &&
-             owner_.admit_apply()) {
+             admit_slice()) {
     submit_queued_entries();
   }
 }
@@ -338,6 +338,8 @@ void Tablet::finish_maintenance(Result<void> result, CompletionCallback on_done)
   is_in_maintenance_ = false;
   if (!result && !is_resource_error(result.error())) report_failure(result.error());
   on_done(std::move(result));
+  // The writer may have waited for a split.
+  run_next_writer_task();
 }
 
 void Tablet::create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) {

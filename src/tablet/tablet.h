@@ -29,6 +29,9 @@ class TabletOwner {
   /// Called before entries are applied. After false, the owner must call Tablet::resume_apply once
   /// it has memory again.
   virtual bool admit_apply() = 0;
+  /// Called instead while TabletStore::needs_split. Returns false if no compaction can run, so that
+  /// the tablet must not wait for one. If that happens later, it must call Tablet::resume_apply.
+  virtual bool request_split() = 0;
 
  protected:
   ~TabletOwner() = default;
@@ -114,6 +117,7 @@ class Tablet final : public StateMachine {
   };
 
   bool is_active() const { return !has_failed_ && !on_stopped_; }
+  bool admit_slice();
   /// Returns the number of leading entries that it applied.
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();

@@ -8,8 +8,9 @@
 namespace nyala {
 namespace {
 
-/// Version 2 added the transactions and the pending descriptor, and version 3 the last write time.
-constexpr uint8_t kFormatVersion = 3;
+/// Version 2 added the transactions and the pending descriptor, version 3 the last write time, and
+/// version 4 the position within partly applied operations.
+constexpr uint8_t kFormatVersion = 4;
 /// The cost of executing held work, apart from its operations.
 constexpr size_t kWorkOverheadBytes = 32;
 
@@ -157,10 +158,16 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
                                         ApplyMode mode, CommandResult& result) {
   if (const auto* write = std::get_if<WriteCommand>(&command)) {
     WorkQueue& queue = transactions_.get_queue();
-    if (queue.is_empty()) return apply_write(*write, entry.timestamp, mode, result);
+    RowOutcomes outcomes;
+    if (queue.is_empty()) {
+      ASSIGN_OR_RETURN(const bool is_done,
+                       apply_write(*write, entry.timestamp, mode, outcomes, result));
+      if (is_done || (mode == ApplyMode::kMustNotBlock && outcomes.empty())) return is_done;
+    }
     queue.add_local_work(entry.timestamp, {.age = entry.timestamp,
                                            .write_index = entry.index,
-                                           .write_command = encode_command(*write)});
+                                           .write_command = encode_command(*write),
+                                           .write_outcomes = std::move(outcomes)});
     empty_until_ = std::min(empty_until_, entry.timestamp);
     result->is_deferred = true;
   } else if (const auto* step = std::get_if<TransactionCommand>(&command)) {
@@ -221,8 +228,8 @@ uint32_t TabletState::find_min_write_version(TransactionId id) const {
 Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_bytes,
                                             std::vector<DeferredResult>& results) {
   WorkQueue& queue = transactions_.get_queue();
-  while (const auto* next = queue.find_executable_work()) {
-    const auto& [position, work] = *next;
+  while (auto* next = queue.find_executable_work()) {
+    auto& [position, work] = *next;
     const size_t cost = kWorkOverheadBytes + (work.write_index ? work.write_command.get_size()
                                                                : work.body.get_next_chunk_bytes());
     if (remaining_bytes < (mode == ApplyMode::kMayBlock ? 1 : cost)) return {};
@@ -236,8 +243,9 @@ Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_by
       continue;
     }
     CommandResult result = CommandReply{{WriteStatus::kApplied}};
-    ASSIGN_OR_RETURN(const bool is_done, apply_write(decode_held_write(work.write_command),
-                                                     position.first, mode, result));
+    ASSIGN_OR_RETURN(const bool is_done,
+                     apply_write(decode_held_write(work.write_command), position.first, mode,
+                                 work.write_outcomes, result));
     if (!is_done) return {};
     results.push_back({queue.take_executable_work().write_index, std::move(result)});
   }
@@ -254,37 +262,47 @@ void TabletState::finish_entry() {
   update_history_policy();
 }
 
-Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp timestamp,
-                                      ApplyMode mode, CommandResult& result) {
+std::optional<CommandResult> TabletState::check_write(const WriteCommand& command,
+                                                      Timestamp timestamp) const {
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
-    result = CommandReply{*std::move(earlier_result)};
-    return true;
+    return CommandReply{*std::move(earlier_result)};
   }
-  if (timestamp >= transactions_.get_close_time()) {
-    result = std::unexpected(make_closed_error());
-    return true;
-  }
+  if (timestamp >= transactions_.get_close_time()) return std::unexpected(make_closed_error());
   if (auto error =
           find_stale_catalog_error(command.identity.applied_catalog_time, catalog_commit_time_)) {
-    result = std::unexpected(*std::move(error));
-    return true;
+    return std::unexpected(*std::move(error));
   }
   if (command.schema_version < descriptor_->min_logged_version) {
-    result = std::unexpected(make_outdated_rules_error(command.schema_version));
-    return true;
+    return std::unexpected(make_outdated_rules_error(command.schema_version));
   }
   // A schema change was appended before this write, and applied after its validation.
   if (command.schema_version != descriptor_->schema.version) {
     if (auto valid = validate_operations(descriptor_->schema, command.operations); !valid) {
-      result = std::unexpected(std::move(valid).error());
+      return std::unexpected(std::move(valid).error());
+    }
+  }
+  return std::nullopt;
+}
+
+Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp timestamp,
+                                      ApplyMode mode, RowOutcomes& earlier_outcomes,
+                                      CommandResult& result) {
+  if (earlier_outcomes.empty()) {
+    if (std::optional<CommandResult> refusal = check_write(command, timestamp)) {
+      result = *std::move(refusal);
       return true;
     }
   }
   thread_local std::vector<RowOutcome> outcomes;
   outcomes.clear();
   ASSIGN_OR_RETURN(const bool is_done,
-                   apply_to_store(make_context(mode), timestamp, command.operations, outcomes));
-  if (!is_done) return false;
+                   apply_to_store(make_context(mode), timestamp, command.operations,
+                                  earlier_outcomes.size(), outcomes));
+  if (!is_done) {
+    earlier_outcomes.insert(earlier_outcomes.end(), outcomes.begin(), outcomes.end());
+    return false;
+  }
+  outcomes.insert(outcomes.begin(), earlier_outcomes.begin(), earlier_outcomes.end());
   retry_records_.record_write(command.identity, timestamp, outcomes, log_time_);
   empty_until_ = std::min(empty_until_, timestamp);
   result->commit_timestamp = timestamp;

@@ -83,13 +83,14 @@ class TabletState {
 
   /// Applies the next entry and sets `result`. With kMustNotBlock it returns false if a file has to
   /// be read; the entry must then be applied again. After an error the replica must be rebuilt.
-  /// Requires !has_executable_work().
+  /// If a slice ends, the rest of a write becomes executable work. Requires !has_executable_work().
   Result<bool> apply_entry(const LogEntry& entry, ApplyMode mode, CommandResult& result);
   /// True if an entry has released held work, which must execute before the next entry applies.
   bool has_executable_work() const { return transactions_.get_queue().has_executable_work(); }
   /// Executes about `remaining_bytes` of that work, subtracts what it has used, and appends the
-  /// results of the entries that were deferred. With kMustNotBlock it stops before a file read. A
-  /// flush may happen between two calls. Errors are those of apply_entry.
+  /// results of the entries that were deferred. It stops at the end of a slice and, with
+  /// kMustNotBlock, before a file read. A flush may happen between two calls. Errors are those of
+  /// apply_entry.
   Result<void> execute_held_work(ApplyMode mode, size_t& remaining_bytes,
                                  std::vector<DeferredResult>& results);
   /// See TabletStore::begin_flush.
@@ -111,8 +112,11 @@ class TabletState {
                           CommandResult& result);
   /// Requires !has_executable_work().
   void finish_entry();
+  /// Continues after the rows that have `earlier_outcomes`, and extends them if it returns false.
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
-                           CommandResult& result);
+                           RowOutcomes& earlier_outcomes, CommandResult& result);
+  /// Returns the result of a write that must not be applied, or nothing.
+  std::optional<CommandResult> check_write(const WriteCommand& command, Timestamp timestamp) const;
   /// Returns the least version for writes that the commit of `id` would set, or 0.
   uint32_t find_min_write_version(TransactionId id) const;
   void apply_alter(AlterCommand command);

@@ -187,6 +187,69 @@ class TabletTransactionTest : public TabletStateTest {
   static constexpr TransactionId kSecondId{ClientId{12}, 1};
 };
 
+class SlicedApplyTest : public TabletTransactionTest {
+ protected:
+  static constexpr int64_t kRowCount = 20;
+  static constexpr ColumnId kTextColumn{3};
+
+  SlicedApplyTest() {
+    TabletDescriptor altered = make_descriptor();
+    altered.schema.version = 2;
+    altered.schema.columns.push_back({.id = kTextColumn,
+                                      .name = "text",
+                                      .type = {TypeKind::kText},
+                                      .default_value = std::string(1 << 20, 'x')});
+    check_ok(apply_command(AlterCommand{altered}));
+    // A row that is applied twice would have another outcome.
+    for (int64_t key = 0; key < kRowCount; ++key) {
+      operations_ += encode_increment(key) + encode_increment(key / 2);
+      expected_outcomes_.insert(expected_outcomes_.end(),
+                                {RowOutcome::kInserted, RowOutcome::kUpdated});
+    }
+  }
+
+  /// Restarts after each slice.
+  void finish_slices() {
+    size_t slice_count = 0;
+    for (; state_->has_executable_work(); ++slice_count) {
+      ASSERT_LT(slice_count, kRowCount);
+      EXPECT_LT(state_->get_store()->get_status().buffer_bytes, 8 << 20);
+      flush_and_reopen_state();
+      EXPECT_EQ(state_->get_summary().first_unexecuted_time, now_);
+      state_->get_store()->start_slice();
+      execute_held_work();
+    }
+    EXPECT_GE(slice_count, 3);
+    EXPECT_EQ(state_->get_store()->get_status().row_count_bound, kRowCount);
+  }
+
+  std::string operations_;
+  RowOutcomes expected_outcomes_;
+};
+
+TEST_F(SlicedApplyTest, applies_each_row_of_a_native_write_once) {
+  const WriteCommand write{{ClientId{1}, 1, 1, 0, now_}, 2, operations_};
+  ASSERT_TRUE(check_ok(apply_command(write)).is_deferred);
+  finish_slices();
+  const Timestamp write_time = now_;
+  const CommandReply reply = check_ok(apply_command(write));
+  EXPECT_EQ(reply.outcomes, expected_outcomes_);
+  EXPECT_EQ(reply.commit_timestamp, write_time);
+}
+
+TEST_F(SlicedApplyTest, applies_each_row_of_a_transaction_once) {
+  std::string groups;
+  append_group(groups, {.operations = operations_});
+  append_group(groups, {.operations = encode_increment(0)});
+  expected_outcomes_.push_back(RowOutcome::kUpdated);
+  TransactionCommand command{{.step = kExecute, .id = kFirstId, .attempt_time = now_},
+                             {.schema_version = 2, .operations = SharedBytes(std::move(groups))}};
+  command.header.reports_row_outcomes = true;
+  check_ok(apply_command(command));
+  finish_slices();
+  EXPECT_EQ(check_ok(apply_command(command)).transaction->outcomes, expected_outcomes_);
+}
+
 TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) {
   const Timestamp prepare_time = prepare_increment(kFirstId, now_, 1).timestamp;
   const WriteIdentity identity{ClientId{1}, 1, 1, 0, now_};

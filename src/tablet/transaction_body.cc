@@ -50,18 +50,15 @@ Error make_outdated_rules_error(uint32_t schema_version) {
 }
 
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
-                            std::string_view operations, std::vector<RowOutcome>& outcomes) {
-  if (context.mode == ApplyMode::kMustNotBlock) {
-    ASSIGN_OR_RETURN(const bool is_done,
-                     context.store.try_apply_operations(timestamp, operations, outcomes));
-    if (!is_done) return false;
-  } else {
-    RETURN_IF_ERROR(context.store.apply_operations(timestamp, operations, outcomes));
-  }
+                            std::string_view operations, size_t first_row_index,
+                            std::vector<RowOutcome>& outcomes) {
+  ASSIGN_OR_RETURN(const bool is_done,
+                   context.store.apply_slice(timestamp, operations, first_row_index,
+                                             context.mode == ApplyMode::kMayBlock, outcomes));
   if (std::ranges::any_of(outcomes, is_applied)) {
     context.last_write_time = std::max(context.last_write_time, timestamp);
   }
-  return true;
+  return is_done;
 }
 
 void TransactionBody::stage_chunk(const StagingDirectory& staging, LogIndex index,
@@ -179,9 +176,8 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
   for (ByteReader reader(groups.get_view().substr(next_group_offset)); !reader.is_at_end();) {
     outcomes.clear();
     ASSIGN_OR_RETURN(const bool is_done,
-                     apply_to_store(context, timestamp, read_group(reader).operations, outcomes));
-    if (!is_done) return false;
-    next_group_offset = groups.get_size() - reader.get_remaining().size();
+                     apply_to_store(context, timestamp, read_group(reader).operations,
+                                    next_row_index, outcomes));
     for (const RowOutcome outcome : outcomes) {
       const auto index = static_cast<size_t>(outcome);
       if (index >= reply.outcome_counts.size()) reply.outcome_counts.resize(index + 1);
@@ -190,6 +186,9 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
     if (reports_row_outcomes) {
       reply.outcomes.insert(reply.outcomes.end(), outcomes.begin(), outcomes.end());
     }
+    next_row_index = is_done ? 0 : next_row_index + outcomes.size();
+    if (!is_done) return false;
+    next_group_offset = groups.get_size() - reader.get_remaining().size();
   }
   ++next_chunk_index;
   next_group_offset = 0;

@@ -27,9 +27,10 @@ struct ExecutionContext {
 /// The error of a logged write whose `schema_version` is below min_logged_version.
 Error make_outdated_rules_error(uint32_t schema_version);
 
-/// TabletStore::apply_operations or, with kMustNotBlock, try_apply_operations.
+/// See TabletStore::apply_slice.
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
-                            std::string_view operations, std::vector<RowOutcome>& outcomes);
+                            std::string_view operations, size_t first_row_index,
+                            std::vector<RowOutcome>& outcomes);
 
 /// Where a chunk is stored differs between replicas, and affects no result. Methods that return a
 /// bool return false if they would have to block, and must then be called again with kMayBlock.
@@ -61,6 +62,7 @@ struct TransactionBody {
   Result<bool> verify_operations(const ExecutionContext& context, Timestamp timestamp,
                                  TransactionReply& reply) const;
   /// Applies the rest of the next chunk and adds its outcomes to `reply`. Requires !is_executed().
+  /// Also returns false at the end of a slice.
   Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
                              TransactionReply& reply);
 
@@ -72,9 +74,10 @@ struct TransactionBody {
   bool has_checked_rows = false;
   bool removes_tablet = false;
   bool reports_row_outcomes = false;
-  /// The position of the first group that has not been applied.
+  /// The position of the first row that has not been applied.
   uint32_t next_chunk_index = 0;
   uint64_t next_group_offset = 0;
+  uint64_t next_row_index = 0;
 };
 
 }  // namespace nyala

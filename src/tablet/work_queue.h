@@ -19,6 +19,8 @@ struct Work {
   /// Of a native write: its log entry and its uncompressed payload.
   LogIndex write_index;
   SharedBytes write_command;
+  /// Of a native write: those of the leading rows that earlier slices have applied.
+  RowOutcomes write_outcomes;
   /// Of a reservation: an encoded KeyFootprint.
   SharedBytes reserved_keys;
   TransactionBody body;

@@ -71,6 +71,7 @@ Backlog MaintenanceScheduler::poll_tablets(Timestamp now) {
   for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
     const StoreStatus status = tablet->get_store()->get_status();
     add_to_backlog(*tablet, status, backlog);
+    if (status.needs_split) tablet->resume_apply();
     if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, status, now);
   }
   metrics_.merge_backlog.Set(static_cast<double>(backlog.merge_backlog));
@@ -119,13 +120,21 @@ double MaintenanceScheduler::get_buffer_pressure() const {
 }
 
 void MaintenanceScheduler::handle_write_pressure() {
-  if (is_pressure_check_pending_ || running_flush_count_ == max_flush_count_ || flush_retry_time_) {
-    return;
-  }
-  is_pressure_check_pending_ = true;
+  if (running_flush_count_ != max_flush_count_ && !flush_retry_time_) defer_operations();
+}
+
+bool MaintenanceScheduler::request_split() {
+  if (!may_compact(environment_.get_loop().get_monotonic_time())) return false;
+  expire_ranking();
+  if (running_compaction_count_ != max_compaction_count_) defer_operations();
+  return true;
+}
+
+void MaintenanceScheduler::defer_operations() {
+  if (std::exchange(is_start_deferred_, true)) return;
   environment_.get_loop().defer_task([this] {
     start_operations();
-    is_pressure_check_pending_ = false;
+    is_start_deferred_ = false;
   });
 }
 
@@ -176,8 +185,7 @@ void MaintenanceScheduler::start_operations() {
   }
   // Compaction chooses first, or a tablet that is always due for a flush would never be compacted.
   const double write_pressure = registry_.get_write_pressure();
-  const bool may_compact = !flush_retry_time_ && now >= compaction_retry_time_;
-  while (may_compact && running_compaction_count_ < max_compaction_count_) {
+  while (may_compact(now) && running_compaction_count_ < max_compaction_count_) {
     const std::optional<size_t> index = choose_compaction(candidates);
     if (!index) break;
     start_compaction(*tablets[*index]);

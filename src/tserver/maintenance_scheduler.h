@@ -28,6 +28,8 @@ class MaintenanceScheduler {
   Backlog poll_tablets(Timestamp now);
   /// Starts flushes at the end of this event loop iteration, if a slot is free.
   void handle_write_pressure();
+  /// See TabletOwner::request_split.
+  bool request_split();
   /// Makes the next choice rank all tablets. Call it when the write buffers have changed much.
   void expire_ranking() { is_ranking_expired_ = true; }
   /// True from a flush that failed with kDiskFull until one succeeds or none is needed.
@@ -66,7 +68,12 @@ class MaintenanceScheduler {
   void rank_tablets(MonotonicTime now);
   /// Adds the tablet to the ranking if it has no operation in progress.
   void rank_tablet(const Tablet* tablet, MonotonicTime now);
+  bool may_compact(MonotonicTime now) const {
+    return !flush_retry_time_ && now >= compaction_retry_time_;
+  }
   void start_operations();
+  /// Calls start_operations at the end of this event loop iteration.
+  void defer_operations();
   /// Calls start_operations after the end of an operation on `tablet_id`.
   void continue_operations(TabletId tablet_id);
   void start_flush(Tablet& tablet, bool is_urgent);
@@ -89,7 +96,7 @@ class MaintenanceScheduler {
   bool is_ranking_expired_ = true;
   size_t running_flush_count_ = 0;
   size_t running_compaction_count_ = 0;
-  bool is_pressure_check_pending_ = false;
+  bool is_start_deferred_ = false;
   bool is_disk_full_ = false;
   /// After a resource error, the operation is not tried again before this time.
   std::optional<MonotonicTime> flush_retry_time_;

@@ -14,6 +14,7 @@ constexpr std::chrono::duration<double> kGrowthTime{4};
 /// A merge holds one column of up to 8 rowsets, so under a small limit rowsets shrink in
 /// proportion. The smaller they are, the more often the disorder of a parallel load causes a merge.
 constexpr size_t kMaxRowsetDivisor = 4;
+constexpr size_t kMinSplitBytes = size_t{12} << 20;
 
 /// The room above the target is for bursts of reads, which arrive faster than evicted memory is
 /// returned.
@@ -67,6 +68,8 @@ StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
   options.block_cache_bytes = get_block_cache_bytes({});
   options.dirty_page_limit_bytes = get_dirty_page_bytes({});
   options.dictionary_limit_bytes = limit_bytes_ / 16;
+  options.max_block_string_bytes =
+      std::min(options.max_block_string_bytes, std::max(limit_bytes_ / 20, kMinSplitBytes));
   const size_t divisor = std::clamp<size_t>(kSmallLimitBytes / limit_bytes_, 1, kMaxRowsetDivisor);
   options.max_rowset_row_count /= divisor;
   options.max_rowset_string_bytes /= divisor;

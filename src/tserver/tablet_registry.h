@@ -22,6 +22,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     std::function<void()> on_write_pressure;
     /// Runs each time the write buffers have grown or shrunk by 1/64 of the memory limit.
     std::function<void()> on_buffer_change;
+    /// See TabletOwner::request_split.
+    std::function<bool()> request_split;
   };
 
   TabletRegistry(Environment& environment, StorageContext& storage, const MemoryBudget& budget,
@@ -46,6 +48,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     callbacks_.on_unresolved_state(tablet.get_tablet_id());
   }
   bool admit_apply() override;
+  bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
   /// Returns the pressure of the write buffers if they had `extra_bytes` more.

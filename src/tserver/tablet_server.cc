@@ -67,7 +67,8 @@ class TabletServer final : public Server, public TabletService {
                        [this] {
                          scheduler_.expire_ranking();
                          balance_memory();
-                       }}),
+                       },
+                   .request_split = [this] { return scheduler_.request_split(); }}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());

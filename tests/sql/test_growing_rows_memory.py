@@ -1,0 +1,102 @@
+"""Updates that grow rows, or that replace much more than they store, keep the memory limit."""
+
+import hashlib
+
+import pytest
+from faults.memory import assert_nodes_within
+
+LIMIT_MIB = 256
+
+
+@pytest.fixture
+def small_cluster(create_cluster):
+    return create_cluster(tservers=1, masters=1, memory_limit=f"{LIMIT_MIB}MiB")
+
+
+def assert_result_survives_restart(cluster, session, query, expected):
+    assert session.execute(query).fetchall() == expected
+    assert_nodes_within(cluster, LIMIT_MIB)
+    cluster.kill_nodes("tserver-0")
+    cluster.start_nodes("tserver-0")
+    assert session.execute(query).fetchall() == expected
+    assert_nodes_within(cluster, LIMIT_MIB)
+
+
+def open_session(cluster):
+    session = cluster.open_connection()
+    session.execute("SET nyala.commit_timeout = '240s'")
+    return session
+
+
+@pytest.mark.parametrize(
+    ("tablet_count", "is_one_statement"), [(1, False), (8, False), (1, True), (8, True)]
+)
+def test_existing_rows_grow(small_cluster, tablet_count, is_one_statement):
+    row_count = 500
+    session = open_session(small_cluster)
+    session.execute(
+        f"CREATE TABLE shipments (id int PRIMARY KEY, receipt text) WITH (tablets = {tablet_count})"
+    )
+    session.execute("INSERT INTO shipments SELECT generate_series(0, 5000)")
+    upsert = (
+        "INSERT INTO shipments SELECT g, repeat(md5(g::text), 32000) "
+        "FROM generate_series(%s::int, %s::int) g "
+        "ON CONFLICT (id) DO UPDATE SET receipt = excluded.receipt"
+    )
+    step = row_count if is_one_statement else 1
+    for first_id in range(0, row_count, step):
+        session.execute(upsert, [first_id, first_id + step - 1])
+    assert_result_survives_restart(
+        small_cluster,
+        session,
+        "SELECT id, length(receipt), right(receipt, 32) FROM shipments "
+        "WHERE receipt IS NOT NULL ORDER BY id",
+        [
+            (row_id, 1_024_000, hashlib.md5(str(row_id).encode()).hexdigest())
+            for row_id in range(row_count)
+        ],
+    )
+
+
+@pytest.mark.parametrize(
+    ("value", "expected_size"), [("NULL", None), ("repeat(md5(id::text), 6250)", 200_000)]
+)
+def test_long_default_is_overwritten(small_cluster, value, expected_size):
+    session = open_session(small_cluster)
+    session.execute("CREATE TABLE users (id int PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("INSERT INTO users SELECT generate_series(1, 2000)")
+    session.execute("ALTER TABLE users ADD avatar text DEFAULT repeat('d', 200000)")
+    reader = small_cluster.open_connection()
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.execute("SELECT count(*) FROM users")
+    session.execute(f"UPDATE users SET avatar = {value}")
+    assert reader.execute("SELECT avatar FROM users WHERE id = 7").fetchall() == [("d" * 200_000,)]
+    reader.execute("COMMIT")
+    assert_result_survives_restart(
+        small_cluster,
+        session,
+        "SELECT length(avatar), count(*) FROM users GROUP BY 1",
+        [(expected_size, 2000)],
+    )
+
+
+@pytest.mark.parametrize("atomic_commit", ["on", "off"])
+def test_one_entry_overwrites_many_blocks(small_cluster, atomic_commit):
+    session = open_session(small_cluster)
+    session.execute(
+        "CREATE TABLE files (id int PRIMARY KEY, body text, version int) WITH (tablets = 1)"
+    )
+    session.execute(f"SET nyala.atomic_commit = {atomic_commit}")
+    session.execute(
+        "INSERT INTO files SELECT g, repeat(md5(g::text), 32000), 1 FROM generate_series(1, 400) g"
+    )
+    session.execute(
+        "INSERT INTO files SELECT generate_series(1, 400), '', 1 "
+        "ON CONFLICT (id) DO UPDATE SET body = excluded.body, version = files.version + 1"
+    )
+    assert_result_survives_restart(
+        small_cluster,
+        session,
+        "SELECT body, version, count(*) FROM files GROUP BY 1, 2",
+        [("", 2, 400)],
+    )
