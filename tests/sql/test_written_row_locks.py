@@ -66,6 +66,38 @@ def test_writers_of_one_row_do_not_both_commit_after_reading_others(sessions):
         assert fetch_rows(sessions[0], "TABLE keys") == [(1,)]
 
 
+def test_a_write_that_stems_from_a_read_does_not_overwrite_a_later_one(sessions):
+    sessions[0].execute(f"CREATE FUNCTION read_value() RETURNS int STABLE RETURN ({READ_ROW})")
+    replacement = "ON CONFLICT (id) DO UPDATE SET value = excluded.value"
+    for statement in [
+        f"UPDATE t SET value = ({READ_ROW}) + 1 WHERE id = 1",
+        f"UPDATE t SET value = ({READ_LOG}) WHERE id = 1",
+        f"UPDATE t SET value = coalesce(({READ_ROW}) + 1, value) WHERE id = 1",
+        "UPDATE t SET value = u.value + 1 FROM t u WHERE u.id = t.id RETURNING u.value",
+        "WITH u AS MATERIALIZED (TABLE t) UPDATE t SET value = u.value FROM u WHERE u.id = t.id",
+        "UPDATE t SET value = read_value() + 1 WHERE id = 1",
+        f"INSERT INTO t SELECT id, value + 1 FROM t {replacement}",
+        f"INSERT INTO t VALUES (1, ({READ_LOG})) {replacement}",
+        UPSERT.format(1) + "value = read_value() + 1",
+    ]:
+        assert try_commit(sessions, statement, INCREMENT) == "40001", statement
+        assert try_commit(sessions, statement, LOCK_ROW) == "COMMIT", statement
+    for statement in [
+        "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE value = 0 LIMIT 5) AND id < 2",
+        f"INSERT INTO t VALUES (1, get_value(1) + 1) {replacement}",
+    ]:
+        assert try_commit(sessions, statement, INCREMENT) == "40001", statement
+        assert try_commit(sessions, statement, "UPDATE t SET value = 1 WHERE id = 2") == "COMMIT"
+    sessions[0].execute(
+        "CREATE FUNCTION get_one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
+    )
+    for statement in [
+        "UPDATE t SET value = value + keys.id FROM keys WHERE keys.id = t.id",
+        f"INSERT INTO t VALUES (1, get_one()) {replacement}",
+    ]:
+        assert try_commit(sessions, statement, INCREMENT) == "COMMIT", statement
+
+
 def test_deletion_of_a_locked_row_is_a_conflict(sessions):
     for lock in LOCKING_STATEMENTS:
         assert try_commit(sessions, f"{lock}; {READ_LOG}", "DELETE FROM t") == "40001", lock

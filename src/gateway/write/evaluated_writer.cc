@@ -45,6 +45,7 @@ EvaluatedWriter::EvaluatedWriter(const WritePlan& plan, StatementWrites& writes,
       source_(source),
       returning_(returning),
       executor_(executor),
+      checks_later_writes_(plan.has_unchecked_reads && writes.allows_later_writes()),
       locked_rows_(schema_, {.kind = OperationKind::kUpdate}, {}) {
   pg_call([&] {
     initialize_expressions();
@@ -77,8 +78,10 @@ void EvaluatedWriter::initialize_expressions() {
     }
   }
   attributes = bms_join(attributes, find_attributes(plan_.assignments));
-  foreach_node(TargetEntry, entry, plan_.assumed_values) {
-    attributes = bms_add_member(attributes, entry->resno);
+  // A value that stems from an unchecked read must not overwrite a later write.
+  for (const List* entries :
+       {plan_.assumed_values, checks_later_writes_ ? plan_.assignments : NIL}) {
+    foreach_node(TargetEntry, entry, entries) attributes = bms_add_member(attributes, entry->resno);
   }
   const Bitmapset* condition_attributes = find_attributes(plan_.conditions);
   condition_columns_ = list_column_ids(condition_attributes);
@@ -250,7 +253,12 @@ void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow
     return;
   }
   if (checks.has_columns()) checks.check_values(key, pending.row);
-  if (!writes_.has_nested_read()) return;
+  if (!writes_.has_nested_read()) {
+    if (checks_later_writes_ && plan_.command == WriteCommand::kDelete) {
+      checks.check_version(key, checks_->read_timestamp);
+    }
+    return;
+  }
   // After any concurrent write of the row, PostgreSQL would call the functions again.
   const bool uses_source_snapshot = plan_.has_volatile_source && !is_insertion(plan_.command);
   checks.check_version(

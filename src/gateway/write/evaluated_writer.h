@@ -82,6 +82,7 @@ class EvaluatedWriter {
   ReturningRows& returning_;
   KeyIndex written_keys_;
   EState* executor_;
+  const bool checks_later_writes_;
   ExprContext* context_ = nullptr;
 
   /// The stored values that a written row depends on, and those that a skipped one does.

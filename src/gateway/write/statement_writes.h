@@ -8,6 +8,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/row_checks.h"
+#include "gateway/transaction/row_locks.h"
 #include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
@@ -52,6 +53,10 @@ class StatementWrites {
   bool has_nested_read() const { return has_nested_read_; }
   /// The timestamp of the statement's own snapshot, or kMaxTimestamp if it has read none.
   Timestamp get_source_timestamp() const { return source_timestamp_; }
+
+  /// True if another transaction can write the rows after the statement has returned, where
+  /// PostgreSQL would make it wait, and no check of the whole row detects that.
+  bool allows_later_writes() const { return !is_immediate_ && are_row_locks_checked(); }
 
   /// Moves the rows of `builder` to the transaction's buffer. Throws for an invalid row, and for a
   /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.

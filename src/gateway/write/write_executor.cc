@@ -1,9 +1,20 @@
 #include "gateway/write/write_executor.h"
 
+#include <algorithm>
+
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/write_errors.h"
 
 namespace nyala {
+namespace {
+
+/// False for a blind plan that only inserts rows and increments values.
+bool replaces_values(const WritePlan& plan) {
+  return plan.command == WriteCommand::kDelete || plan.program != NIL ||
+         std::ranges::contains(list_blind_values(plan), UpdateAction::kSet, &BlindValue::action);
+}
+
+}  // namespace
 
 WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* executor,
                              bool is_immediate)
@@ -22,6 +33,8 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
+    may_overwrite_later_write_ =
+        plan.has_unchecked_reads && writes_.allows_later_writes() && replaces_values(plan);
   }
   get_transaction().add_running_write(*this);
 }
@@ -91,6 +104,16 @@ bool WriteExecutor::register_key() {
          !writes_.is_written_by_function(key, writes_.get_first_operation());
 }
 
+bool WriteExecutor::evaluate_blind_row() {
+  const auto needs_check = [this] {
+    return may_overwrite_later_write_ &&
+           (writes_.has_nested_read() || writes_.get_source_timestamp() != kMaxTimestamp);
+  };
+  // The evaluation itself may be the first to read a table.
+  return !needs_check() && pg_call([&] { return blind_writer_->evaluate_row(source_); }) &&
+         !needs_check();
+}
+
 void WriteExecutor::write_row(TupleTableSlot* source_slot) {
   add_row(source_slot);
   // The RETURNING clause of a later blind row must not overtake that of a queued row.
@@ -116,7 +139,7 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
     if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard() &&
         !writes_.has_nested_operations())
       return;
-  } else if (blind_writer_ && pg_call([&] { return blind_writer_->evaluate_row(source_); })) {
+  } else if (blind_writer_ && evaluate_blind_row()) {
     blind_writer_->append_row();
     if (plan_.returning != NIL) {
       pg_call([&] { returning_.add_row(nullptr, source_.get_proposed_row()); });

@@ -37,6 +37,8 @@ class WriteExecutor final : public RunningWrite {
   void add_row(TupleTableSlot* source_slot);
   /// Returns false if an earlier source row had the same key, or a function has written that row.
   bool register_key();
+  /// Returns false if the current source row needs the EvaluatedWriter.
+  bool evaluate_blind_row();
   void flush_rows();
   void flush_rows_in_function();
 
@@ -48,6 +50,8 @@ class WriteExecutor final : public RunningWrite {
   KeyIndex source_keys_;
   /// The error of buffering rows for a function, whose exception handler may have caught it.
   std::optional<SqlError> buffering_error_;
+  /// Once the statement has read a table, its rows need checks of the values that they replace.
+  bool may_overwrite_later_write_ = false;
   std::optional<BlindWriter> blind_writer_;
   /// Created for the first row that needs it.
   std::optional<EvaluatedWriter> evaluated_writer_;

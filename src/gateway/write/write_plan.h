@@ -65,6 +65,8 @@ struct WritePlan {
   bool has_volatile_source = false;
   /// No function can observe that source rows are produced before the earlier ones are evaluated.
   bool can_queue_rows = true;
+  /// A join, a subquery or a function may read a Nyala table, and the commit checks no such read.
+  bool has_unchecked_reads = false;
 };
 
 /// These require PostgreSQL mode.
