@@ -7,7 +7,8 @@ applied.
 
 **Cause:** Probably the driver's own `DEALLOCATE ALL`, which a cancellation can hit after the statement. With prepared
 statements off, 24,453 inserts in four forms under a stream of cancellations gave 57014 for 6,826 and 40003 for 110, and
-no row of the former was stored. That sample is too small to exclude the reported rate.
+no row of the former was stored. A later run of 614,543 inserts gave 57014 for 139,264 and 40003 for 652, again
+with none of the former stored. The reported rate would have given about 3.
 
 **Fix:** None.
 
