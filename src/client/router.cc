@@ -17,6 +17,8 @@ constexpr Duration kProbeInterval = 40ms;
 constexpr Duration kRefreshTimeout = 5s;
 /// How long the master holds a repeated request for a table whose new tablets are not placed.
 constexpr Duration kPlacementWait = 200ms;
+/// A range drop that only needs an election ends within this time.
+constexpr Duration kMaxRangeDropWait = 5s;
 /// The refresh interval when a server says that the routes or the schema are outdated.
 constexpr Duration kOutdatedRefreshInterval = 50ms;
 /// Other failures are left to hints for this long, which is also their refresh interval.
@@ -149,17 +151,30 @@ void Router::assign_replicas(RemoteTablet& tablet, const std::vector<Address>& a
 
 void Router::fetch_table(const pb::GetTableRequest& request, Duration timeout,
                          Callback<TableHandle> on_result) {
-  auto on_response = [this, request = request, deadline = scheduler_.get_time() + timeout,
-                      on_result = std::move(on_result)](
+  const MonotonicTime range_drop_deadline =
+      request.has_name() ? scheduler_.get_time() + std::min(timeout / 2, kMaxRangeDropWait)
+                         : MonotonicTime::max();
+  poll_table(request, timeout, range_drop_deadline, std::move(on_result));
+}
+
+void Router::poll_table(const pb::GetTableRequest& request, Duration timeout,
+                        MonotonicTime range_drop_deadline, Callback<TableHandle> on_result) {
+  auto on_response = [this, request = request, range_drop_deadline,
+                      deadline = scheduler_.get_time() + timeout, on_result = std::move(on_result)](
                          const Result<pb::GetTableResponse>& response) mutable {
     Result<TableHandle> table = response.and_then([&](const pb::GetTableResponse& message) {
       return convert_cluster_table(message, {*cluster_pin_});
     });
+    // The caller gets the routes that it would have cached, had it come before the range drop.
+    if (response && response->has_before_range_drop() &&
+        scheduler_.get_time() > range_drop_deadline) {
+      table = convert_cluster_table(response->before_range_drop(), {*cluster_pin_});
+    }
     const Duration remaining = deadline - scheduler_.get_time();
     if (response && !table && table.error().code == ErrorCode::kUnavailable &&
         remaining > 2 * kPlacementWait) {
       request.set_wait_ms(kPlacementWait / 1ms);
-      return fetch_table(request, remaining, std::move(on_result));
+      return poll_table(request, remaining, range_drop_deadline, std::move(on_result));
     }
     if (table) {
       RemoteTable& remote_table = tables_[(*table)->id];

@@ -96,7 +96,7 @@ class Router {
 
   /// Returns the routes of `table`, or of a newer version that is already known.
   const RoutesHandle& resolve_table(const TableHandle& table);
-  /// Asks the master, and adopts its routes.
+  /// Asks the master, and adopts its routes. A request by name waits at most 5 s for a range drop.
   void fetch_table(const pb::GetTableRequest& request, Duration timeout,
                    Callback<TableHandle> on_result);
   /// Fetches `tables`, which must not be empty, in parallel. The result is one of their errors.
@@ -120,6 +120,9 @@ class Router {
   void observe_configuration(RemoteTablet& tablet, LogIndex index);
 
  private:
+  /// After `range_drop_deadline`, it accepts GetTableResponse.before_range_drop.
+  void poll_table(const pb::GetTableRequest& request, Duration timeout,
+                  MonotonicTime range_drop_deadline, Callback<TableHandle> on_result);
   void install_routes(RemoteTable& remote_table, const TableHandle& table);
   void rotate_leader(RemoteTablet& tablet);
   void send_probes();

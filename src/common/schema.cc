@@ -122,4 +122,14 @@ Result<Schema> decode_schema(std::string_view encoded) {
   return schema;
 }
 
+uint32_t read_schema_version(std::string_view encoded) {
+  return ByteReader(encoded.substr(sizeof kSchemaFormatVersion)).read_fixed<uint32_t>();
+}
+
+void write_schema_version(std::string& encoded, uint32_t version) {
+  std::string field;
+  ByteWriter(field).write_fixed(version);
+  encoded.replace(sizeof kSchemaFormatVersion, field.size(), field);
+}
+
 }  // namespace nyala

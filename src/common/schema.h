@@ -46,5 +46,8 @@ Result<void> validate_schema(const Schema& schema);
 std::string encode_schema(const Schema& schema);
 /// Decodes and validates.
 Result<Schema> decode_schema(std::string_view encoded);
+/// These two access Schema::version in a valid result of encode_schema, in constant time.
+uint32_t read_schema_version(std::string_view encoded);
+void write_schema_version(std::string& encoded, uint32_t version);
 
 }  // namespace nyala

@@ -11,6 +11,13 @@ extern "C" {
 
 namespace nyala {
 
+/// True if this transaction has written `tuple` in `first_command_id` or later. Requires PostgreSQL
+/// mode.
+inline bool is_written_since(HeapTuple tuple, CommandId first_command_id) {
+  return TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(tuple->t_data)) &&
+         HeapTupleHeaderGetCmin(tuple->t_data) >= first_command_id;
+}
+
 /// Calls `visit` with each HeapTuple, in PostgreSQL mode.
 void scan_catalog(Oid catalog_id, const auto& visit) {
   pg_call([&] {

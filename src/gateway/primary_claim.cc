@@ -4,10 +4,7 @@
 
 #include <chrono>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 
-#include "common/bytes.h"
 #include "gateway/error_bridge.h"
 #include "gateway/local_features.h"
 #include "gateway/shared_state.h"
@@ -19,21 +16,11 @@ namespace {
 constexpr auto kMaxStartDelay = std::chrono::seconds(15);
 constexpr int kPollMicroseconds = 100'000;
 
-/// Equal for two gateways only if the start of the later one has ended the earlier one's processes.
-uint64_t make_primary_id() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  std::error_code ignored_error;
-  const auto pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", ignored_error);
-  return hash_bytes(fmt::format("{} {} {}", boot_id, pid_namespace.string(), cluster_name)) | 1;
-}
-
 }  // namespace
 
 void add_primary_claim(pb::ReadDdlLogRequest& request) {
   if (!requests_primary()) return;
-  static const uint64_t primary_id = make_primary_id();
-  request.set_primary_id(primary_id);
+  request.set_primary_id(request.instance_id());
   request.set_was_primary(get_registration().is_primary);
 }
 

@@ -79,11 +79,6 @@ std::vector<ColumnId> read_key_columns(Relation relation) {
 
 ObjectAddress get_relation_address(Oid relation_id) { return {RelationRelationId, relation_id, 0}; }
 
-Result<TableHandle> open_table(TableId id) {
-  if (TableHandle table = find_cached_table(id)) return table;
-  return fetch_table(id, kFetchTimeout);
-}
-
 }  // namespace
 
 bool is_nyala_relation(Relation relation) {
@@ -166,7 +161,7 @@ TableHandle open_table_for_scan(Relation relation) {
   if (pending.has_dropped_range) {
     throw_unsupported("cannot use a table in the transaction that drops one of its ranges");
   }
-  TableHandle table = get_or_throw(open_table(local->table_id));
+  TableHandle table = get_or_throw(open_cached_table(local->table_id, kFetchTimeout));
   // Column IDs ascend, so a cached table that lacks any added column lacks the last one.
   if (!pending.is_changed &&
       table->schema.find_column(local->schema.columns.back().id) == nullptr) {
@@ -198,7 +193,7 @@ double get_row_count_estimate(Relation relation) {
 TableHandle open_stored_table(Oid relation_id) {
   const TableId id = get_table_id(relation_id);
   if (!id) return nullptr;
-  Result<TableHandle> table = open_table(id);
+  Result<TableHandle> table = open_cached_table(id, kFetchTimeout);
   if (!table && table.error().code == ErrorCode::kNotFound) return nullptr;
   return get_or_throw(std::move(table));
 }

@@ -55,6 +55,11 @@ struct SharedState {
   };
 
   TableSlot& get_table_slot(TableId id) { return table_slots[id.value % table_slots.size()]; }
+  /// Increases when another gateway locks the sequence, which discards this gateway's block of it.
+  /// Sequences whose IDs are congruent share a count, which costs only a gap in their values.
+  std::atomic<uint64_t>& get_sequence_lock_count(uint64_t cluster_sequence_id) {
+    return sequence_lock_counts[cluster_sequence_id % sequence_lock_counts.size()];
+  }
 
   /// Identifies this gateway to the masters as a reader of the DDL log.
   uint64_t reader_id = 0;
@@ -75,6 +80,7 @@ struct SharedState {
   /// See ClientOptions::shared_min_timestamp.
   std::atomic<Timestamp> min_write_timestamp;
   std::array<TableSlot, 16384> table_slots;
+  std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
 };
 
 void install_shared_state_hooks();

@@ -55,6 +55,34 @@ void write_cache_file(const Table& table) {
   ++get_shared_state().get_table_slot(table.id).generation;
 }
 
+TableHandle store_cached_table(TableHandle table) {
+  SharedState& shared_state = get_shared_state();
+  pg_call([&] {
+    LWLockAcquire(shared_state.table_cache_lock, LW_EXCLUSIVE);
+    cpp_call([&] { write_cache_file(*table); });
+    LWLockRelease(shared_state.table_cache_lock);
+  });
+  return table;
+}
+
+Result<pb::GetTableResponse> request_table(TableId id, Duration timeout,
+                                           std::chrono::milliseconds ready_timeout) {
+  pb::GetTableRequest request;
+  request.set_table_id(id.value);
+  request.set_wait_ms(ready_timeout.count());
+  ASSIGN_OR_RETURN(pb::GetTableResponse response, call_master(get_backend_client(), kGetTableMethod,
+                                                              request, timeout + ready_timeout));
+  get_shared_state().get_table_slot(id).row_count = response.statistics().row_count();
+  return response;
+}
+
+Result<TableHandle> get_placed_table(const pb::GetTableResponse& response) {
+  Result<TableHandle> table = convert_table(response);
+  // The client waits for new tablets to be placed, which must not delay the DDL log.
+  if (table || AmBackgroundWorkerProcess()) return table;
+  return get_backend_client().open_table(TableId{response.table().table_id()});
+}
+
 /// The file has the reader ID and the generation, and then the servers that the masters have
 /// recorded for them.
 Result<void> set_probe_servers(const std::map<uint64_t, Address>& addresses, Duration timeout) {
@@ -88,33 +116,22 @@ TableHandle find_cached_table(TableId id) {
   return entry.table;
 }
 
+Result<TableHandle> open_cached_table(TableId id, Duration timeout) {
+  if (TableHandle table = find_cached_table(id)) return table;
+  ASSIGN_OR_RETURN(const pb::GetTableResponse response, request_table(id, timeout, {}));
+  return get_placed_table(response.has_before_range_drop() ? response.before_range_drop()
+                                                           : response)
+      .transform(store_cached_table);
+}
+
 Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
                                          std::chrono::milliseconds ready_timeout) {
-  pb::GetTableRequest request;
-  request.set_table_id(id.value);
-  request.set_wait_ms(ready_timeout.count());
-  ASSIGN_OR_RETURN(
-      const pb::GetTableResponse response,
-      call_master(get_backend_client(), kGetTableMethod, request, timeout + ready_timeout));
-  Result<TableHandle> placed_table = convert_table(response);
-  // The client waits for new tablets to be placed, which must not delay the DDL log.
-  if (!placed_table && !AmBackgroundWorkerProcess()) {
-    placed_table = get_backend_client().open_table(id);
-  }
-  get_shared_state().get_table_slot(id).row_count = response.statistics().row_count();
-  return placed_table;
+  return request_table(id, timeout, ready_timeout).and_then(get_placed_table);
 }
 
 Result<TableHandle> fetch_table(TableId id, Duration timeout,
                                 std::chrono::milliseconds ready_timeout) {
-  ASSIGN_OR_RETURN(TableHandle table, fetch_uncached_table(id, timeout, ready_timeout));
-  SharedState& shared_state = get_shared_state();
-  pg_call([&] {
-    LWLockAcquire(shared_state.table_cache_lock, LW_EXCLUSIVE);
-    cpp_call([&] { write_cache_file(*table); });
-    LWLockRelease(shared_state.table_cache_lock);
-  });
-  return table;
+  return fetch_uncached_table(id, timeout, ready_timeout).transform(store_cached_table);
 }
 
 void remove_cached_table(TableId id) {

@@ -13,6 +13,10 @@ namespace nyala {
 /// Returns nullptr if the table is not cached.
 TableHandle find_cached_table(TableId id);
 
+/// Fetches the table only if it is not cached. While a range drop waits for its tablets, the result
+/// may be the table from before it.
+Result<TableHandle> open_cached_table(TableId id, Duration timeout);
+
 /// Fetches the table from the masters and caches it. Waits up to `ready_timeout` for its tablets to
 /// have leaders with the current schema.
 Result<TableHandle> fetch_table(TableId id, Duration timeout,

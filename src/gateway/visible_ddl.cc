@@ -61,17 +61,6 @@ Timestamp get_observed_commit_time() {
   return get_backend_client().get_async_client().get_statistics().catalog_commit_time;
 }
 
-/// Requires PostgreSQL mode.
-bool is_blocking_catalog_worker() {
-  ArrayType* blockers = DatumGetArrayTypeP(
-      DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(get_shared_state().catalog_worker_pid)));
-  const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(blockers)),
-                       ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)));
-  const bool is_blocking = std::ranges::contains(pids, MyProcPid);
-  pfree(blockers);
-  return is_blocking;
-}
-
 /// Returns UINT64_MAX if the masters do not answer.
 uint64_t fetch_last_position() {
   pb::ReadDdlLogRequest request;
@@ -219,6 +208,16 @@ void throw_concurrent_ddl(std::string detail) {
                  .message = "could not serialize access because of concurrent DDL",
                  .detail = std::move(detail),
                  .hint = "Retry the transaction."};
+}
+
+bool is_blocking_catalog_worker() {
+  ArrayType* blockers = DatumGetArrayTypeP(
+      DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(get_shared_state().catalog_worker_pid)));
+  const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(blockers)),
+                       ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)));
+  const bool is_blocking = std::ranges::contains(pids, MyProcPid);
+  pfree(blockers);
+  return is_blocking;
 }
 
 void wait_for_visible_ddl() { wait_until_applied(get_observed_commit_time()); }

@@ -14,6 +14,9 @@ void install_visible_ddl_hooks();
 /// Throws SQLSTATE 40001.
 [[noreturn]] void throw_concurrent_ddl(std::string detail);
 
+/// True if the replay of the DDL log waits for a lock of this backend. Requires PostgreSQL mode.
+bool is_blocking_catalog_worker();
+
 /// Waits until the gateway has applied the DDL of every transaction whose rows this backend may
 /// have read. The backend's locks then show that the DDL changed none of its relations. Throws
 /// SQLSTATE 40001 if the DDL needs one of those locks.

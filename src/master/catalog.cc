@@ -30,7 +30,8 @@ std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
 }
 
 bool is_staging_request(const pb::ChangeCatalogRequest& request) {
-  return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty();
+  return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty() ||
+         request.locked_sequence_id() != 0;
 }
 
 /// Gateways could not show a table that has the name of a view or sequence. PostgreSQL has already
@@ -77,7 +78,7 @@ class Catalog::Transaction {
     }
     if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
     if (!change.has_create_table() && !change.has_drop_table()) {
-      if (auto altered = alter_table_record(*table, change, timestamp_, next_id_); !altered) {
+      if (auto altered = alter_table(table_id, *table, change); !altered) {
         return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
       }
     }
@@ -175,6 +176,22 @@ class Catalog::Transaction {
   }
 
  private:
+  Result<void> alter_table(TableId table_id, pb::TableRecord& table,
+                           const pb::TableChange& change) {
+    const auto [schema, is_first_change] = schemas_.try_emplace(table_id);
+    if (is_first_change) {
+      ASSIGN_OR_RETURN(schema->second, decode_schema(table.definition().schema()));
+    }
+    if (!changes_ranges(change) || commit_timestamp_ != 0) {
+      table.clear_before_range_drop();
+    } else if (is_first_change && !catalog_.has_unfenced_tablets(table_id)) {
+      // store_table removes this again unless a range is dropped.
+      *table.mutable_before_range_drop()->mutable_definition() = table.definition();
+      *table.mutable_before_range_drop()->mutable_ranges() = table.ranges();
+    }
+    return alter_table_record(table, schema->second, change, timestamp_, next_id_);
+  }
+
   TableId find_table_id(const std::string& name) const {
     for (const auto* table_ids : {&changed_table_ids_, &std::as_const(catalog_.table_ids_)}) {
       if (const auto entry = table_ids->find(name); entry != table_ids->end()) return entry->second;
@@ -228,6 +245,8 @@ class Catalog::Transaction {
   uint64_t next_id_;
   /// An absent record is a dropped table.
   std::map<TableId, std::optional<pb::TableRecord>> changed_tables_;
+  /// Those of the altered tables, decoded.
+  std::map<TableId, Schema> schemas_;
   /// An ID of 0 is a name that was released.
   std::map<std::string, TableId> changed_table_ids_;
   /// From each staged table to the table that gets its tablets.
@@ -243,7 +262,7 @@ Catalog::Catalog(const pb::CatalogState& state)
   sql_objects_ = state.sql_objects();
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
-    tables_[table_id] = table;
+    compact_initial_tables(tables_[table_id] = table);
     if (table.definition().is_staged()) {
       staged_table_ids_.insert(table_id);
     } else {
@@ -270,6 +289,9 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::SequenceValue& sequence : state.sequences()) {
     sequence_values_[sequence.sequence_id()] = sequence.value();
   }
+  for (const pb::SequenceLock& lock : state.sequence_locks()) {
+    sequence_lock_positions_[lock.sequence_id()] = lock.position();
+  }
 }
 
 pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
@@ -292,6 +314,11 @@ pb::CatalogState Catalog::make_state() const {
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
   for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
   for (const auto& [id, value] : sequence_values_) *state.add_sequences() = find_sequence(id);
+  for (const auto& [id, position] : sequence_lock_positions_) {
+    pb::SequenceLock& lock = *state.add_sequence_locks();
+    lock.set_sequence_id(id);
+    lock.set_position(position);
+  }
   for (const TransactionId& id : aborted_transactions_) {
     *state.add_aborted_transactions() = convert_to_message(id);
   }
@@ -361,10 +388,23 @@ pb::SequenceValue Catalog::find_sequence(uint64_t sequence_id) const {
   return sequence;
 }
 
+uint64_t Catalog::find_sequence_lock(uint64_t sequence_id) const {
+  const auto lock = sequence_lock_positions_.find(sequence_id);
+  return lock == sequence_lock_positions_.end() ? 0 : lock->second;
+}
+
 Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) {
   const pb::SequenceValue& expected = request.expected();
+  const uint64_t lock_position = find_sequence_lock(expected.sequence_id());
+  if (request.released_lock_position() != 0) {
+    if (lock_position == request.released_lock_position() && lock_position != kEndOfDdlLog) {
+      sequence_lock_positions_.erase(expected.sequence_id());
+    }
+    return {};
+  }
   const pb::SequenceValue actual = find_sequence(expected.sequence_id());
-  if (actual.has_value() != expected.has_value() || actual.value() != expected.value()) {
+  if (lock_position != 0 || actual.has_value() != expected.has_value() ||
+      actual.value() != expected.value()) {
     return make_error(ErrorCode::kConflict, "sequence {} has changed", expected.sequence_id());
   }
   sequence_values_[expected.sequence_id()] = request.new_value();
@@ -378,7 +418,7 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
     return std::ranges::contains(update.removed_ids(), gateway.reader_id());
   };
   for (const Gateway& gateway : gateways) {
-    if (update.is_eviction() && is_removed(gateway) && !gateway.probe_server_ids().empty()) {
+    if (update.is_eviction() && is_removed(gateway)) {
       *gateways_.add_unfenced_gateways() = gateway;
     }
   }
@@ -388,8 +428,10 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
       !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
     Gateway& gateway = *gateways.Add();
     gateway.set_reader_id(update.registered_id());
+    gateway.set_instance_id(update.registered_instance_id());
     gateway.set_position(get_version());
   }
+  gateways_.set_recorded_eviction_count(gateways_.recorded_eviction_count() + update.is_eviction());
   gateways_.set_enforced_position(
       std::max(gateways_.enforced_position(), update.enforced_position()));
   gateways_.set_fenced_eviction_count(
@@ -399,6 +441,7 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
                                         gateways_.fenced_eviction_count()));
   if (gateways_.fenced_eviction_count() == gateways_.eviction_count()) {
     gateways_.clear_unfenced_gateways();
+    gateways_.clear_recorded_eviction_count();
   }
   if (!update.has_primary()) return;
   pb::GatewayRecords::Primary& primary = *gateways_.mutable_primary();
@@ -462,6 +505,14 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   for (const uint64_t table_id : request.abandoned_table_ids()) {
     if (staged_table_ids_.contains({table_id})) store_table({table_id}, nullptr);
   }
+  for (const pb::SequenceLock& lock : request.sequence_locks()) {
+    sequence_lock_positions_[lock.sequence_id()] = kEndOfDdlLog;
+  }
+  if (request.locked_sequence_id() != 0) {
+    sequence_lock_positions_.try_emplace(request.locked_sequence_id(), get_version() + 1);
+    ddl_entry.set_locked_sequence_id(request.locked_sequence_id());
+    ddl_entry.set_locking_reader_id(request.reader_id());
+  }
   ddl_entry.set_request_id(request.request_id());
   ddl_entry.set_is_staging(is_staging_request(request));
   ddl_entry.set_sql_payload(request.sql_payload());
@@ -485,6 +536,12 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
       (request.expected_position() > get_version() || has_conflicting_entry(request))) {
     return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
                       request.expected_position(), get_version());
+  }
+  for (const pb::SequenceLock& lock : request.sequence_locks()) {
+    const uint64_t position = find_sequence_lock(lock.sequence_id());
+    if (position != 0 && position <= lock.position()) continue;
+    return make_error(ErrorCode::kConflict,
+                      "another gateway has used a sequence after this transaction restarted it");
   }
   if (!request.has_transaction_id()) return {};
   const TransactionId id = convert_from_message(request.transaction_id());
@@ -575,7 +632,8 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
       tablet.set_tablet_id(tablet_id.value);
       tablet.set_table_id(table_id.value);
     }
-    tables_[table_id] = std::move(*table);
+    if (dropped_ids.empty() && !has_unfenced_tablets(table_id)) table->clear_before_range_drop();
+    compact_initial_tables(tables_[table_id] = std::move(*table));
   }
   for (const TabletId tablet_id : dropped_ids) {
     tablets_.at(tablet_id).set_is_dropped(true);
@@ -627,26 +685,36 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
   undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
   for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
-    if (fence_tablet({tablet_id}, entry.timestamp())) tablets_.erase({tablet_id});
+    if (fence_tablet({tablet_id}, entry.timestamp())) delete_tablet({tablet_id});
   }
   for (const uint64_t tablet_id : entry.closed_tablet_ids()) {
     fence_tablet({tablet_id}, entry.timestamp());
   }
-  for (const auto& placement : entry.placements()) place_range(placement);
+  std::set<TableId> placed_table_ids;
+  for (const auto& placement : entry.placements()) place_range(placement, placed_table_ids);
 }
 
-void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement) {
+void Catalog::delete_tablet(TabletId tablet_id) {
+  pb::TabletRecord tablet = std::move(tablets_.extract(tablet_id).mapped());
+  const auto table = tables_.find({tablet.table_id()});
+  if (table == tables_.end() || !table->second.has_before_range_drop()) return;
+  *table->second.mutable_before_range_drop()->add_deleted_tablets() = std::move(tablet);
+}
+
+void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement,
+                          std::set<TableId>& placed_table_ids) {
   const TableId table_id{placement.table_id()};
   if (!tables_.contains(table_id) || has_unfenced_tablets(table_id)) return;
   pb::TableRecord& table = tables_.at(table_id);
   auto& ranges = *table.mutable_ranges();
   const auto range =
       std::ranges::find(ranges, placement.first_tablet_id(), &pb::RangeRecord::first_tablet_id);
-  if (range == ranges.end() || range->has_initial_table()) return;
-  *range->mutable_initial_table() = table.definition();
-  if (table.truncated_table_id() != 0) {
-    range->mutable_initial_table()->set_table_id(table.truncated_table_id());
+  if (range == ranges.end() || range->has_initial_table_index()) return;
+  if (placed_table_ids.insert(table_id).second) {
+    pb::TableDefinition& initial_table = *table.add_initial_tables() = table.definition();
+    if (table.truncated_table_id() != 0) initial_table.set_table_id(table.truncated_table_id());
   }
+  range->set_initial_table_index(table.initial_tables_size() - 1);
   for (const auto& [tablet_id, membership] :
        std::views::zip(list_tablet_ids(table, *range), placement.memberships())) {
     *tablets_.at(tablet_id).mutable_membership() = membership;
@@ -662,7 +730,9 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
   const TableId table_id{tablet.table_id()};
   if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
   const auto table = tables_.find(table_id);
-  if (table != tables_.end() && !tablet.is_closed_by_commit()) {
+  if (table == tables_.end()) return true;
+  if (!has_unfenced_tablets(table_id)) table->second.clear_before_range_drop();
+  if (!tablet.is_closed_by_commit()) {
     refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
   }
   return true;

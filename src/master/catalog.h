@@ -71,6 +71,8 @@ class Catalog {
   const std::set<TableId>& get_staged_table_ids() const { return staged_table_ids_; }
   /// The result has no value if the sequence was never updated.
   pb::SequenceValue find_sequence(uint64_t sequence_id) const;
+  /// Returns SequenceLock.position, or 0 if the sequence has no lock.
+  uint64_t find_sequence_lock(uint64_t sequence_id) const;
   /// True while a dropped tablet of the table, which may itself be dropped, can still serve.
   bool has_unfenced_tablets(TableId table_id) const { return unfenced_counts_.contains(table_id); }
 
@@ -95,7 +97,10 @@ class Catalog {
   void update_gateways(const pb::UpdateGateways& update);
   Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
-  void place_range(const pb::CatalogEntry::PlaceRange& placement);
+  /// `placed_table_ids` has the tables whose last initial table the current entry has added.
+  void place_range(const pb::CatalogEntry::PlaceRange& placement,
+                   std::set<TableId>& placed_table_ids);
+  void delete_tablet(TabletId tablet_id);
   /// Returns false unless the tablet has a record and is dropped.
   bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
   Result<void> register_server(const pb::RegisterServerRequest& request);
@@ -112,6 +117,7 @@ class Catalog {
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
   std::map<uint64_t, int64_t> sequence_values_;
+  std::map<uint64_t, uint64_t> sequence_lock_positions_;
   pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;
   pb::GatewayRecords gateways_;

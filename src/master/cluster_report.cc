@@ -54,6 +54,35 @@ void add_table_health(const Catalog& catalog, const ClusterView& view, const pb:
   }
 }
 
+void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
+                     const pb::RemovedProducers& removed_producers,
+                     pb::GetTableResponse& response) {
+  *response.mutable_table() = table.definition();
+  std::map<TabletId, const pb::TabletRecord*> deleted_tablets;
+  for (const pb::TabletRecord& tablet : table.deleted_tablets()) {
+    deleted_tablets[{tablet.tablet_id()}] = &tablet;
+  }
+  for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();
+       ++bucket) {
+    for (const pb::RangeRecord& range : table.ranges()) {
+      const TabletId tablet_id{range.first_tablet_id() + bucket};
+      const pb::Membership& membership = deleted_tablets.contains(tablet_id)
+                                             ? deleted_tablets[tablet_id]->membership()
+                                             : catalog.get_tablets().at(tablet_id).membership();
+      pb::TabletLocation& location = *response.add_tablets();
+      location.set_tablet_id(tablet_id.value);
+      location.mutable_partition()->set_bucket(bucket);
+      *location.mutable_partition()->mutable_range() = range.bounds();
+      location.set_creation_timestamp(range.creation_timestamp());
+      location.set_has_removed_producers(
+          overlaps_removed_range(removed_producers, range.bounds(), view.get_timestamp()));
+      *location.mutable_replicas() = membership.members();
+      const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
+      location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());
+    }
+  }
+}
+
 }  // namespace
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
@@ -118,35 +147,25 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   response.set_timestamp(view.get_timestamp().value);
   response.set_is_ready(is_table_ready(catalog, view, table));
   response.set_has_unfenced_tablets(catalog.has_unfenced_tablets({table.definition().table_id()}));
-  *response.mutable_table() = table.definition();
   *response.mutable_statistics() = sum_statistics(view, table);
-  for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();
-       ++bucket) {
-    for (const pb::RangeRecord& range : table.ranges()) {
-      const TabletId tablet_id{range.first_tablet_id() + bucket};
-      const pb::Membership& membership = catalog.get_tablets().at(tablet_id).membership();
-      pb::TabletLocation& location = *response.add_tablets();
-      location.set_tablet_id(tablet_id.value);
-      location.mutable_partition()->set_bucket(bucket);
-      *location.mutable_partition()->mutable_range() = range.bounds();
-      location.set_creation_timestamp(range.creation_timestamp());
-      location.set_has_removed_producers(
-          overlaps_removed_range(table.removed_producers(), range.bounds(), view.get_timestamp()));
-      *location.mutable_replicas() = membership.members();
-      const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
-      location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());
-    }
+  describe_routes(catalog, view, table, table.removed_producers(), response);
+  if (response.has_unfenced_tablets() && table.has_before_range_drop()) {
+    describe_routes(catalog, view, table.before_range_drop(), table.removed_producers(),
+                    *response.mutable_before_range_drop());
   }
   return response;
 }
 
-pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view) {
+pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
+                                       bool omits_definitions) {
   pb::ListTablesResponse response;
   response.set_catalog_version(catalog.get_version());
   for (const auto& [name, table_id] : catalog.get_table_ids()) {
     const pb::TableRecord& table = catalog.get_tables().at(table_id);
     pb::ListTablesResponse::Entry& entry = *response.add_tables();
-    *entry.mutable_table() = table.definition();
+    if (!omits_definitions) *entry.mutable_table() = table.definition();
+    entry.mutable_table()->set_table_id(table_id.value);
+    entry.set_schema_version(get_schema_version(table.definition()));
     *entry.mutable_statistics() = sum_statistics(view, table);
     add_table_health(catalog, view, table, *entry.mutable_health());
   }

@@ -12,7 +12,8 @@ bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::T
 pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& view,
                                     const pb::TableRecord& table);
 
-pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view);
+pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
+                                       bool omits_definitions);
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
 void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,

@@ -120,6 +120,10 @@ class ClusterView {
   /// The fence that heartbeat responses announce, if it is not yet in force. See GatewayRegistry.
   void set_gateway_fence(uint64_t fence) { gateway_fence_ = fence; }
   uint64_t get_gateway_fence() const { return gateway_fence_; }
+  /// Takes the durable fence of a server that has reported it outside a heartbeat.
+  void record_server_fence(ServerId server_id, uint64_t fence) {
+    servers_[server_id].gateway_fence = std::max(servers_[server_id].gateway_fence, fence);
+  }
 
   /// These return an empty view for an unknown ID.
   const ServerView& get_server(ServerId server_id) const;

@@ -17,7 +17,7 @@ bool restricts_requests(const pb::TableChange& change) {
 }  // namespace
 
 DdlRequirements::DdlRequirements(const pb::DdlEntry& entry)
-    : gateway_position_(changes_definitions(entry) ? entry.position() : 0) {
+    : gateway_position_(needs_gateways(entry) ? entry.position() : 0) {
   tables_.merge(list_table_requirements(entry));
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/ddl_entry.h"
+#include "protocol/master_client.h"
 
 namespace nyala {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kSilenceTimeout = 4s;
 constexpr Duration kStallTimeout = 15s;
 /// The silence of a gateway after which its staged tables are dropped.
 constexpr Duration kStagingTimeout = 10s;
+constexpr Duration kFenceCallTimeout = 2s;
 constexpr int kMaxGatewayCount = 4096;
 
 /// A majority with the fence passes it to every later leader with its votes, and to an earlier one
@@ -76,7 +78,9 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
     : environment_(environment),
       loop_(environment.get_loop()),
       replica_(replica),
-      coordinator_(coordinator) {
+      coordinator_(coordinator),
+      rpc_client_(environment),
+      tick_time_(loop_.get_monotonic_time()) {
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
@@ -114,6 +118,7 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
     progress.position = std::max(progress.position, request.after_position());
   }
   progress.generation = std::max(progress.generation, request.gateway_generation());
+  progress.instance_id = request.instance_id();
   progress.contact_time = loop_.get_monotonic_time();
   progress.request_time = progress.contact_time;
   if (request.primary_id() != 0) claim_primary(request, update);
@@ -127,6 +132,7 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
   }
   progress.stall_start_time.reset();
   update.set_registered_id(request.reader_id());
+  update.set_registered_instance_id(request.instance_id());
   propose_update(update, std::move(on_done));
 }
 
@@ -185,17 +191,54 @@ void GatewayRegistry::require_position(uint64_t position) {
   required_position_ = std::max(required_position_, position);
 }
 
+bool GatewayRegistry::is_generation_acknowledged() {
+  return std::ranges::all_of(get_records().gateways(), [this](const auto& gateway) {
+    return get_progress(gateway.reader_id()).generation >= get_generation();
+  });
+}
+
+bool GatewayRegistry::has_returned(const pb::GatewayRecords::Gateway& evicted, uint64_t position,
+                                   uint64_t own_reader_id) const {
+  return std::ranges::any_of(progress_, [&](const auto& entry) {
+    const auto& [reader_id, progress] = entry;
+    const bool is_same_gateway =
+        reader_id == evicted.reader_id() ||
+        (progress.instance_id != 0 && progress.instance_id == evicted.instance_id());
+    // A new registration does not suffice: until it has caught up, it can use its old generation.
+    return is_same_gateway && (reader_id == own_reader_id || progress.position >= position);
+  });
+}
+
 bool GatewayRegistry::is_position_in_force(uint64_t position, uint64_t own_reader_id) {
-  if (position <= get_records().enforced_position()) return true;
-  return get_records().fenced_eviction_count() == get_records().eviction_count() &&
-         std::ranges::all_of(get_records().gateways(), [&](const auto& gateway) {
-           return gateway.reader_id() == own_reader_id || gateway.position() >= position ||
-                  get_progress(gateway.reader_id()).position >= position;
-         });
+  const pb::GatewayRecords& records = get_records();
+  if (position <= records.enforced_position()) return true;
+  if (records.fenced_eviction_count() < records.eviction_count()) {
+    if (records.fenced_eviction_count() + records.recorded_eviction_count() <
+            records.eviction_count() ||
+        !is_generation_acknowledged()) {
+      return false;
+    }
+    for (const pb::GatewayRecords::Gateway& gateway : records.unfenced_gateways()) {
+      if (!has_returned(gateway, position, own_reader_id)) return false;
+    }
+  }
+  return std::ranges::all_of(records.gateways(), [&](const auto& gateway) {
+    return gateway.reader_id() == own_reader_id || gateway.position() >= position ||
+           get_progress(gateway.reader_id()).position >= position;
+  });
 }
 
 void GatewayRegistry::handle_tick() {
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
+  // While this master was busy or paused, it could not hear any gateway.
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const Duration delay = now - std::exchange(tick_time_, now) - kTickInterval;
+  if (delay > kTickInterval) {
+    for (Progress& progress : progress_ | std::views::values) {
+      progress.contact_time = std::min(now, progress.contact_time + delay);
+      if (progress.stall_start_time) *progress.stall_start_time += delay;
+    }
+  }
   if (!replica_.is_leader() || is_tick_proposal_pending_) return;
   check_term();
   pb::UpdateGateways update;
@@ -250,13 +293,33 @@ void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
   }
   if (get_records().fenced_eviction_count() == get_records().eviction_count()) return;
   // An earlier fence would refuse the gateways that are still registered.
-  for (const pb::GatewayRecords::Gateway& gateway : get_records().gateways()) {
-    if (get_progress(gateway.reader_id()).generation < get_generation()) return;
-  }
+  if (!is_generation_acknowledged()) return;
   view.set_gateway_fence(get_generation());
   if (is_fence_in_force(catalog, view, get_generation())) {
-    update.set_fenced_eviction_count(get_records().eviction_count());
+    return update.set_fenced_eviction_count(get_records().eviction_count());
   }
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (!server.is_replaced() && !view.is_server_live(server_id) &&
+        view.get_server(server_id).gateway_fence < get_generation()) {
+      send_fence(server_id, server.address());
+    }
+  }
+}
+
+void GatewayRegistry::send_fence(ServerId server_id, const Address& address) {
+  if (!called_server_ids_.insert(server_id).second) return;
+  pb::RaiseFenceRequest request;
+  request.set_server_id(server_id.value);
+  request.set_gateway_fence(get_generation());
+  const auto on_response = [this, server_id](const Result<SharedBytes>& bytes) {
+    called_server_ids_.erase(server_id);
+    if (!bytes || !replica_.is_leader()) return;
+    if (const auto response = parse_message<pb::RaiseFenceResponse>(bytes->get_view())) {
+      coordinator_.get_view().record_server_fence(server_id, response->gateway_fence());
+    }
+  };
+  rpc_client_.send_call(address, kRaiseFenceMethod, request.SerializeAsString(), kFenceCallTimeout,
+                        on_response);
 }
 
 // If the owner is still running, its commit fails and has no effect.

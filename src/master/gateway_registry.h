@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "master/coordinator.h"
 
@@ -11,7 +12,8 @@ namespace nyala {
 /// A gateway registers in the catalog, and DDL waits until every registered one has applied it. One
 /// that does not is evicted, which starts a new generation. The others adopt that, and the tablet
 /// servers then raise their fence to it. DDL returns only once no tablet can serve an older
-/// generation. The timeouts decide who is evicted, and never whether an answer is right.
+/// generation, or the evicted gateways have returned and applied it. The timeouts decide who is
+/// evicted, and never whether an answer is right.
 ///
 /// Thread ownership: the event loop. Every method requires that this master leads.
 class GatewayRegistry {
@@ -37,6 +39,7 @@ class GatewayRegistry {
   struct Progress {
     uint64_t position = 0;
     uint64_t generation = 0;
+    uint64_t instance_id = 0;
     /// Of the last request or response.
     MonotonicTime contact_time;
     MonotonicTime request_time;
@@ -52,6 +55,11 @@ class GatewayRegistry {
   /// Forgets what was heard in an earlier term.
   void check_term();
   Progress& get_progress(uint64_t reader_id);
+  /// True if every registered gateway has the current generation.
+  bool is_generation_acknowledged();
+  /// True if `evicted`, or the gateway that a restart has made of it, has applied `position`.
+  bool has_returned(const pb::GatewayRecords::Gateway& evicted, uint64_t position,
+                    uint64_t own_reader_id) const;
 
   /// Leaves `update` as it is unless the gateway can become the primary now.
   void claim_primary(const pb::ReadDdlLogRequest& request, pb::UpdateGateways& update);
@@ -59,6 +67,8 @@ class GatewayRegistry {
   void handle_tick();
   void evict_late_gateways(pb::UpdateGateways& update);
   void advance_fence(pb::UpdateGateways& update);
+  /// Reaches a server that cannot connect to the masters, but accepts their connections.
+  void send_fence(ServerId server_id, const Address& address);
   void drop_abandoned_tables();
   void propose_update(const pb::UpdateGateways& update, CompletionCallback on_done);
 
@@ -66,6 +76,10 @@ class GatewayRegistry {
   EventLoop& loop_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
+  RpcClient rpc_client_;
+  /// The servers with a pending call of send_fence.
+  std::set<ServerId> called_server_ids_;
+  MonotonicTime tick_time_;
   Term term_;
   std::map<uint64_t, Progress> progress_;
   uint64_t required_position_ = 0;

@@ -111,19 +111,20 @@ class ReconciliationPass {
         has_unfenced_tablets ? 0 : get_schema_version(table.definition());
     std::optional<uint32_t> min_version;
     for (const pb::RangeRecord& range : table.ranges()) {
-      if (!range.has_initial_table()) continue;
+      if (!range.has_initial_table_index()) continue;
+      const pb::TableDefinition& initial_table = table.initial_tables(range.initial_table_index());
       // New tablets must not accept writes while a client that does not know them can still
       // complete a read of the others.
       const auto may_start_tablet = [&] {
         if (!min_version) min_version = find_min_schema_version(table);
-        return *min_version >= get_schema_version(range.initial_table());
+        return *min_version >= get_schema_version(initial_table);
       };
       for (const TabletId tablet_id : list_tablet_ids(table, range)) {
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
         if (record_membership(tablet, tablet_view)) continue;
         if (!tablet_view.replicas.empty() || may_start_tablet()) {
-          create_initial_replicas(tablet, tablet_view, range);
+          create_initial_replicas(tablet, tablet_view, range, initial_table);
         }
         delete_removed_replicas(tablet, tablet_view);
         instruct_leader(tablet, tablet_view, table.definition(), schema_version);
@@ -137,8 +138,9 @@ class ReconciliationPass {
   uint32_t find_min_schema_version(const pb::TableRecord& table) const {
     uint32_t min_version = UINT32_MAX;
     for (const pb::RangeRecord& range : table.ranges()) {
-      if (!range.has_initial_table()) continue;
-      const uint32_t initial_version = get_schema_version(range.initial_table());
+      if (!range.has_initial_table_index()) continue;
+      const uint32_t initial_version =
+          get_schema_version(table.initial_tables(range.initial_table_index()));
       for (const TabletId tablet_id : list_tablet_ids(table, range)) {
         uint32_t version = initial_version;
         for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
@@ -161,7 +163,8 @@ class ReconciliationPass {
 
   /// Once the membership has changed, the group is running and its leader copies to absent members.
   void create_initial_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view,
-                               const pb::RangeRecord& range) {
+                               const pb::RangeRecord& range,
+                               const pb::TableDefinition& initial_table) {
     if (tablet.membership().index() > 0) return;
     for (const pb::Member& member : tablet.membership().members()) {
       const ServerId server_id{member.server_id()};
@@ -171,8 +174,7 @@ class ReconciliationPass {
           !replica || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
       if (!is_missing || !load_.get_server(server_id).is_live) continue;
       pb::CreateReplica& command =
-          *add_command(server_id, {tablet.tablet_id()}, &range.initial_table())
-               .mutable_create_replica();
+          *add_command(server_id, {tablet.tablet_id()}, &initial_table).mutable_create_replica();
       command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
       *command.mutable_partition()->mutable_range() = range.bounds();
       *command.mutable_membership() = tablet.membership();
@@ -214,10 +216,10 @@ class ReconciliationPass {
   }
 
   void place_new_ranges(const pb::TableRecord& table) {
-    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table)) return;
+    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table_index)) return;
     if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
-      if (range.has_initial_table()) continue;
+      if (range.has_initial_table_index()) continue;
       const auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
                                              options_.copyset_width);
       if (!memberships) return;

@@ -1,10 +1,10 @@
 #include "master/table_change.h"
 
 #include <algorithm>
+#include <map>
 
-#include "common/check.h"
 #include "common/limits.h"
-#include "common/schema.h"
+#include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 #include "protocol/sql_rules_message.h"
 
@@ -62,7 +62,7 @@ Result<PartitionSchema> resolve_partition_schema(const pb::PartitionSchema& mess
 void allocate_tablet_ids(const pb::TableDefinition& table, pb::RangeRecord& range,
                          uint64_t& next_id) {
   range.set_first_tablet_id(next_id);
-  range.clear_initial_table();
+  range.clear_initial_table_index();
   next_id += table.partition_schema().bucket_count();
 }
 
@@ -231,17 +231,22 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   return table;
 }
 
-Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
-                                uint64_t timestamp, uint64_t& next_id) {
+Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
+                                const pb::TableChange& change, uint64_t timestamp,
+                                uint64_t& next_id) {
   pb::TableDefinition& definition = *table.mutable_definition();
-  ASSIGN_OR_RETURN(Schema schema, decode_schema(definition.schema()));
   definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
   const pb::SqlRules previous_rules = definition.sql_rules();
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
-  RETURN_IF_ERROR(validate_schema(schema));
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.
   ++schema.version;
-  definition.set_schema(encode_schema(schema));
+  if (changes_ranges(change)) {
+    // One request can have thousands of these, during which the master answers nobody.
+    write_schema_version(*definition.mutable_schema(), schema.version);
+  } else {
+    RETURN_IF_ERROR(validate_schema(schema));
+    definition.set_schema(encode_schema(schema));
+  }
   if (change.has_set_sql_rules() && !differ_only_in_details(previous_rules, definition.sql_rules()))
     definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {
@@ -252,6 +257,7 @@ Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& c
 
 pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_id) {
   pb::TableRecord staged = table;
+  staged.clear_before_range_drop();
   pb::TableDefinition& definition = *staged.mutable_definition();
   definition.set_table_id(next_id++);
   definition.set_is_staged(true);
@@ -275,14 +281,37 @@ Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord&
       table.definition().schema() != staged.definition().schema() ||
       partition_schema.SerializeAsString() !=
           staged.definition().partition_schema().SerializeAsString() ||
-      std::ranges::any_of(table.ranges(), &pb::RangeRecord::has_initial_table) ||
+      std::ranges::any_of(table.ranges(), &pb::RangeRecord::has_initial_table_index) ||
       !std::ranges::equal(table.ranges(), staged.ranges(), {}, get_bounds, get_bounds)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "table \"{}\" must be new or truncated, and match staged table {}",
                       table.definition().name(), staged.definition().table_id());
   }
   *table.mutable_ranges() = staged.ranges();
+  *table.mutable_initial_tables() = staged.initial_tables();
   return {};
+}
+
+void compact_initial_tables(pb::TableRecord& table) {
+  auto old_tables = std::exchange(*table.mutable_initial_tables(), {});
+  std::map<int, int> new_indexes;
+  std::map<std::string, int> legacy_indexes;
+  const auto add_table = [&](auto& indexes, auto key, pb::TableDefinition& definition) {
+    const auto [entry, is_new] = indexes.try_emplace(std::move(key), table.initial_tables_size());
+    if (is_new) *table.add_initial_tables() = std::move(definition);
+    return entry->second;
+  };
+  for (pb::RangeRecord& range : *table.mutable_ranges()) {
+    if (range.has_legacy_initial_table()) {
+      pb::TableDefinition& definition = *range.mutable_legacy_initial_table();
+      range.set_initial_table_index(
+          add_table(legacy_indexes, definition.SerializeAsString(), definition));
+      range.clear_legacy_initial_table();
+    } else if (range.has_initial_table_index()) {
+      const int old_index = range.initial_table_index();
+      range.set_initial_table_index(add_table(new_indexes, old_index, old_tables[old_index]));
+    }
+  }
 }
 
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
@@ -294,7 +323,7 @@ bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right) {
 }
 
 uint32_t get_schema_version(const pb::TableDefinition& table) {
-  return check_ok(decode_schema(table.schema())).version;
+  return read_schema_version(table.schema());
 }
 
 }  // namespace nyala

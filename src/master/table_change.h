@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/result.h"
+#include "common/schema.h"
 #include "master/catalog.pb.h"
 
 namespace nyala {
@@ -12,14 +13,18 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
 
 /// Applies any change but create_table and drop_table. Takes new tablet IDs from `next_id`. A
 /// change that removes rows raises earliest_snapshot above `timestamp`. After an error, `table` is
-/// unspecified.
-Result<void> alter_table_record(pb::TableRecord& table, const pb::TableChange& change,
-                                uint64_t timestamp, uint64_t& next_id);
+/// unspecified. `schema` is the table's decoded schema, before and after the call.
+Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
+                                const pb::TableChange& change, uint64_t timestamp,
+                                uint64_t& next_id);
 
 /// Returns a staged table with the schema and ranges of `table`, and IDs from `next_id`.
 pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_id);
 /// Replaces the tablets of `table`, none of which may have been placed, by those of `staged`.
 Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord& staged);
+
+/// Leaves in initial_tables exactly those that the ranges use, and converts legacy_initial_table.
+void compact_initial_tables(pb::TableRecord& table);
 
 /// Raises earliest_snapshot above `timestamp`.
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);

@@ -128,8 +128,8 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
 void TableService::reply_to_change(const pb::ChangeCatalogRequest& request,
                                    Reply<pb::ChangeCatalogResponse> reply) {
   const pb::DdlEntry& entry = *replica_.get_catalog().find_ddl_entry(request.request_id());
-  if (changes_definitions(entry)) gateways_.require_position(entry.position());
-  if (!request.has_transaction_id() && !entry.is_staging()) {
+  if (needs_gateways(entry)) gateways_.require_position(entry.position());
+  if (!request.has_transaction_id() && (!entry.is_staging() || needs_gateways(entry))) {
     return reply_when_visible(entry, request.reader_id(), std::move(reply));
   }
   // The participants change their schemas only after they have learned the decision.
@@ -277,7 +277,8 @@ void TableService::get_table(const pb::GetTableRequest& request,
 void TableService::list_tables(const pb::ListTablesRequest& request,
                                Reply<pb::ListTablesResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
-  pb::ListTablesResponse response = describe_tables(catalog, coordinator_.get_view());
+  pb::ListTablesResponse response =
+      describe_tables(catalog, coordinator_.get_view(), request.omits_definitions());
   if (request.includes_sql_objects()) *response.mutable_sql_objects() = catalog.get_sql_objects();
   reply(response);
 }
@@ -337,6 +338,7 @@ void TableService::read_sequences(const pb::ReadSequencesRequest& request,
                                   Reply<pb::ReadSequencesResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
   pb::ReadSequencesResponse response;
+  response.set_lock_position(catalog.find_sequence_lock(request.sequence_id()));
   for (const auto& [sequence_id, value] : catalog.get_sequence_values()) {
     if (request.sequence_id() == 0 || request.sequence_id() == sequence_id) {
       *response.add_sequences() = catalog.find_sequence(sequence_id);

@@ -22,6 +22,10 @@ inline bool removes_tablets(const pb::TableChange& change) {
   return change.has_truncate_table() || change.has_drop_range();
 }
 
+inline bool changes_ranges(const pb::TableChange& change) {
+  return change.has_add_range() || change.has_drop_range();
+}
+
 /// False if `entry` at most stages or truncates tables, or adds and drops ranges. Routine
 /// maintenance appends such entries for as long as a cluster runs, and neither a gateway nor a
 /// backup needs them.
@@ -32,6 +36,11 @@ inline bool changes_definitions(const pb::DdlEntry& entry) {
   };
   return !entry.sql_payload().empty() || !entry.restored_entries().empty() ||
          !std::ranges::all_of(entry.changes(), changes_only_tablets);
+}
+
+/// True if `entry` is in force only once the gateways have applied it.
+inline bool needs_gateways(const pb::DdlEntry& entry) {
+  return changes_definitions(entry) || entry.locked_sequence_id() != 0;
 }
 
 }  // namespace nyala

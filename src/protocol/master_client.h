@@ -66,6 +66,8 @@ inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::RemovedProduc
     kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
+/// pb::RaiseFenceRequest and pb::RaiseFenceResponse, served by tablet servers.
+inline constexpr RpcMethod kRaiseFenceMethod{260};
 
 /// Sends each call to the leading master, and retries across the masters until a timeout.
 /// Thread ownership: the event loop. Destroying it discards the pending callbacks.

@@ -27,6 +27,20 @@ CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heart
           execute_commands(*request);
         }
       });
+  core.get_rpc_server().register_handler(kRaiseFenceMethod, PeerRole::kServer,
+                                         std::bind_front(&CommandExecutor::raise_fence, this));
+}
+
+// The fence is saved in the background, so only the response to a later request reports it.
+void CommandExecutor::raise_fence(const SharedBytes& bytes, RpcResponder responder) {
+  const auto request = parse_message<pb::RaiseFenceRequest>(bytes.get_view());
+  if (!request || request->server_id() != core_.get_server_id().value) {
+    return responder.send_error({ErrorCode::kNotFound, "the request has another server_id"});
+  }
+  heartbeater_.get_fence_file().raise_fence(request->gateway_fence());
+  pb::RaiseFenceResponse response;
+  response.set_gateway_fence(heartbeater_.get_fence_file().get_durable_fence());
+  responder.send_response(response.SerializeAsString());
 }
 
 void CommandExecutor::execute_commands(const pb::ExecuteCommandsRequest& request) {

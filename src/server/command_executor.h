@@ -9,10 +9,11 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class CommandExecutor {
  public:
-  /// Registers the RPC handler. All references must outlive this object.
+  /// Registers the RPC handlers. All references must outlive this object.
   CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater);
 
  private:
+  void raise_fence(const SharedBytes& bytes, RpcResponder responder);
   void execute_commands(const pb::ExecuteCommandsRequest& request);
   Result<void> execute_command(const pb::ExecuteCommandsRequest& request,
                                const pb::TabletCommand& command);

@@ -2,7 +2,6 @@
 
 import shutil
 
-from cluster_control import wait_until
 from sql.statements import execute_statements, try_statement
 
 
@@ -35,15 +34,10 @@ def test_the_definitions_of_all_tables_are_limited(create_cluster):
         "CREATE TABLE forms_{} (id int PRIMARY KEY, body text DEFAULT repeat('x', 7000000))"
         " PARTITION BY RANGE (id)"
     )
-
-    # A busy machine's gateway can fall behind these entries, and then refuses until it catches up.
-    def get_outcome(text):
-        return wait_until(lambda: (outcome := try_statement(session, text)) != "40001" and outcome)
-
-    outcomes = [get_outcome(statement.format(index)) for index in range(18)]
+    outcomes = [try_statement(session, statement.format(index)) for index in range(18)]
     assert outcomes == ["CREATE TABLE"] * 17 + ["54000"]
-    assert get_outcome("DROP TABLE forms_0") == "DROP TABLE"
-    assert get_outcome(statement.format(17)) == "CREATE TABLE"
+    assert try_statement(session, "DROP TABLE forms_0") == "DROP TABLE"
+    assert try_statement(session, statement.format(17)) == "CREATE TABLE"
 
 
 def test_a_role_without_rights_cannot_fill_the_log(create_cluster):

@@ -280,7 +280,10 @@ def test_restarted_sequence_waits_for_the_previous_counter(
     first.execute("CREATE SEQUENCE numbers")
     second.execute("BEGIN; SELECT nextval('numbers')")
     with ThreadPoolExecutor() as executor:
-        restart = executor.submit(first.execute, restart_statement)
+        # Unlike that of setval, the replay of ALTER SEQUENCE waits for the open transaction.
+        restart = executor.submit(
+            first.execute, f"ALTER SEQUENCE numbers RESTART; {restart_statement}"
+        )
         query = "SELECT pg_sequence_last_value('numbers')"
         wait_until(lambda: try_statement(third, query) == [(reserved_value,)])
         assert try_statement(third, "SELECT nextval('numbers')") == [(reserved_value + 1,)]

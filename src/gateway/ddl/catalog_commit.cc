@@ -65,9 +65,26 @@ bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
          });
 }
 
+/// True if `change` takes from an existing table a name that the request gives to a new table. The
+/// new table must refuse every snapshot at which the old one had that name.
+bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::TableChange& change) {
+  if (change.table_id() == 0 || !(change.has_drop_table() || change.has_rename_table()))
+    return false;
+  return std::ranges::any_of(request.changes(), [&](const pb::TableChange& other) {
+    return other.table_id() == 0 &&
+           (other.has_create_table() ? other.table_name() : other.rename_table()) ==
+               change.table_name();
+  });
+}
+
 /// Returns the tables that the transaction has locked and used, and whose tablets it keeps.
-std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request) {
+/// `relation_ids` has the relation of each change.
+std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
+                                       std::span<const Oid> relation_ids) {
   std::set<Oid> used_ids(std::from_range, list_locked_reads());
+  for (const auto& [change, relation_id] : std::views::zip(request.changes(), relation_ids)) {
+    if (releases_reused_name(request, change)) used_ids.insert(relation_id);
+  }
   for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
     used_ids.insert(chunk.relation_id);
   }
@@ -119,7 +136,8 @@ CatalogCommit::~CatalogCommit() {
 }
 
 DdlCommit CatalogCommit::prepare_commit() {
-  const std::vector<Oid> locked_relation_ids = list_locked_relations(state_->request);
+  const std::vector<Oid> locked_relation_ids =
+      list_locked_relations(state_->request, relation_ids_);
   if (locked_relation_ids.empty() && !needs_votes()) {
     // These leave the local catalog as it is, so it need not be the latest.
     state_->request.set_ignores_unrelated_entries(changes_only_tablets(state_->request));
@@ -159,9 +177,13 @@ bool CatalogCommit::needs_votes() const {
   const int max_removal_count = changes_only_tablets(request) ? 1 : 0;
   return !get_transaction().get_writes().is_empty() ||
          std::ranges::count_if(request.changes(), removes_tablets) > max_removal_count ||
-         std::ranges::any_of(std::views::iota(0, request.changes_size()), [this](int index) {
-           return get_removal_read_time(index) != kMaxTimestamp;
-         });
+         std::ranges::any_of(std::views::iota(0, request.changes_size()),
+                             [this](int index) { return needs_table_vote(index); });
+}
+
+bool CatalogCommit::needs_table_vote(int change_index) const {
+  return get_removal_read_time(change_index) != kMaxTimestamp ||
+         releases_reused_name(state_->request, state_->request.changes(change_index));
 }
 
 Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
@@ -210,7 +232,7 @@ void CatalogCommit::add_removed_tablets(DdlCommit& commit) const {
     const pb::TableChange& change = changes[index];
     if (change.table_id() != 0 &&
         (removes_tablets(change) || (has_writes && change.has_drop_table()) ||
-         get_removal_read_time(index) != kMaxTimestamp)) {
+         (!change.has_rename_table() && needs_table_vote(index)))) {
       removal_indexes[{change.table_id()}].push_back(index);
     }
   }

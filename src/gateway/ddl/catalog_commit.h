@@ -28,6 +28,10 @@ class CatalogCommit {
   CatalogCommit(const CatalogCommit&) = delete;
   CatalogCommit& operator=(const CatalogCommit&) = delete;
 
+  /// Makes the commit fail if `lock` has been released.
+  void add_sequence_lock(const pb::SequenceLock& lock) {
+    *state_->request.add_sequence_locks() = lock;
+  }
   /// Implements PendingDdl::prepare_commit. If no tablet takes part, it commits the change itself,
   /// and returns no decider.
   DdlCommit prepare_commit();
@@ -47,6 +51,8 @@ class CatalogCommit {
   std::map<Oid, TableHandle> stage_tables();
   /// True if the masters alone cannot make the change atomic and isolated.
   bool needs_votes() const;
+  /// True if the tablets of the change's table must vote even in a transaction without writes.
+  bool needs_table_vote(int change_index) const;
   /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read
   /// them.
   Timestamp get_removal_read_time(int change_index) const;

@@ -46,6 +46,7 @@ constexpr std::chrono::milliseconds kPollInterval = 1s;
 constexpr auto kMasterTimeout = 3s;
 constexpr auto kRouteRefreshInterval = 5s;
 constexpr size_t kMaxRouteRefreshesPerPoll = 16;
+constexpr auto kMaxRouteRefreshTimePerPoll = 200ms;
 
 /// {0} is the library, {1} the database, {2} the superuser's password.
 constexpr char kBootstrapSql[] = R"(
@@ -91,11 +92,12 @@ void bootstrap_database() {
 /// Keeps the table cache current.
 class TableCacheRefresher {
  public:
+  explicit TableCacheRefresher(LogFollower& follower) : follower_(follower) {}
+
   void refresh_changed_tables(const std::set<TableId>& ids) {
     for (const TableId id : ids) {
-      const Result<TableHandle> table = fetch_table(id, kMasterTimeout);
+      const Result<TableHandle> table = refresh_table(id);
       if (table) {
-        tables_[id] = {encode_schema((*table)->schema), Clock::now()};
         if (!(*table)->tablets.empty()) get_probe_slot(id) = id.value;
       } else if (table.error().code == ErrorCode::kNotFound) {
         remove_table(id);
@@ -108,42 +110,63 @@ class TableCacheRefresher {
   /// Fetches every new or changed table, and the routes of a few others. This costs time for each
   /// table, so it does not follow every entry.
   Result<void> refresh_all_tables() {
-    if (Clock::now() < next_refresh_time_) return {};
+    // A new generation cannot use the probe servers of an earlier one.
+    const uint64_t generation = get_registration().generation;
+    if (Clock::now() < next_refresh_time_ && generation == generation_) return {};
+    pb::ListTablesRequest request;
+    request.set_omits_definitions(true);
     ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
-                     call_master(get_backend_client(), kListTablesMethod, pb::ListTablesRequest(),
-                                 kMasterTimeout));
+                     call_master(get_backend_client(), kListTablesMethod, request, kMasterTimeout));
     std::map<TableId, FetchedTable> old_tables = std::exchange(tables_, {});
-    size_t route_refresh_count = 0;
     for (const pb::ListTablesResponse::Entry& entry : response.tables()) {
       const TableId id{entry.table().table_id()};
       get_shared_state().get_table_slot(id).row_count = entry.statistics().row_count();
-      FetchedTable& table = tables_[id] = old_tables[id];
+      const FetchedTable& table = tables_[id] = old_tables[id];
       old_tables.erase(id);
-      const bool needs_fetch = table.encoded_schema != entry.table().schema() ||
-                               (Clock::now() > table.fetch_time + kRouteRefreshInterval &&
-                                route_refresh_count++ < kMaxRouteRefreshesPerPoll);
-      if (needs_fetch && fetch_table(id, kMasterTimeout)) {
-        table = {entry.table().schema(), Clock::now()};
-      }
+      if (table.schema_version != entry.schema_version()) std::ignore = refresh_table(id);
       if (entry.health().tablet_count() > 0 && entry.health().unavailable_count() == 0) {
         get_probe_slot(id) = id.value;
       }
     }
     for (const auto& [id, dropped_table] : old_tables) remove_table(id);
+    refresh_oldest_routes();
     if (std::ranges::all_of(get_registration().probe_table_ids, std::logical_not())) {
       RETURN_IF_ERROR(fetch_server_addresses(kMasterTimeout));
     } else {
       RETURN_IF_ERROR(release_server_addresses(kMasterTimeout));
     }
+    generation_ = generation;
     next_refresh_time_ = Clock::now() + kPollInterval / 2;
     return {};
   }
 
  private:
   struct FetchedTable {
-    std::string encoded_schema;
+    uint32_t schema_version = 0;
+    /// Of the last attempt.
     Clock::time_point fetch_time;
   };
+
+  Result<TableHandle> refresh_table(TableId id) {
+    follower_.report_progress();
+    Result<TableHandle> table = fetch_table(id, kMasterTimeout);
+    tables_[id].fetch_time = Clock::now();
+    if (table) tables_[id].schema_version = (*table)->schema.version;
+    return table;
+  }
+
+  void refresh_oldest_routes() {
+    const Clock::time_point start_time = Clock::now();
+    for (size_t count = 0; count < std::min(kMaxRouteRefreshesPerPoll, tables_.size()); ++count) {
+      const auto& [id, table] = *std::ranges::min_element(
+          tables_, {}, [](const auto& entry) { return entry.second.fetch_time; });
+      if (start_time < table.fetch_time + kRouteRefreshInterval ||
+          Clock::now() > start_time + kMaxRouteRefreshTimePerPoll) {
+        return;
+      }
+      std::ignore = refresh_table(id);
+    }
+  }
 
   static std::atomic<uint64_t>& get_probe_slot(TableId id) {
     auto& slots = get_registration().probe_table_ids;
@@ -155,8 +178,10 @@ class TableCacheRefresher {
     if (get_probe_slot(id) == id.value) get_probe_slot(id) = 0;
   }
 
+  LogFollower& follower_;
   std::map<TableId, FetchedTable> tables_;
   Clock::time_point next_refresh_time_;
+  uint64_t generation_ = 0;
 };
 
 void leave_cluster(int, Datum) {
@@ -171,7 +196,7 @@ void leave_cluster(int, Datum) {
   LogFollower follower;
   get_backend_client();
   pg_call([] { before_shmem_exit(leave_cluster, 0); });
-  TableCacheRefresher refresher;
+  TableCacheRefresher refresher(follower);
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
   for (bool has_logged_failure = false;;) {

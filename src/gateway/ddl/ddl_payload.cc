@@ -5,7 +5,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 
 }  // namespace
 
@@ -25,6 +25,7 @@ std::string encode_statements(std::span<const LoggedStatement> statements) {
     }
     writer.write_fixed(statement.transaction_start_time);
     writer.write_fixed(statement.statement_id);
+    writer.write_fixed<uint8_t>(statement.is_nonblocking_restart);
   }
   return payload;
 }
@@ -49,6 +50,7 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
     }
     if (version >= 2) statement.transaction_start_time = reader.read_fixed<int64_t>();
     if (version >= 3) statement.statement_id = reader.read_fixed<uint64_t>();
+    if (version >= 4) statement.is_nonblocking_restart = reader.read_fixed<uint8_t>() != 0;
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
   return statements;

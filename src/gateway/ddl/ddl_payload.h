@@ -22,6 +22,8 @@ struct LoggedStatement {
   int64_t transaction_start_time = 0;
   /// Random. The IDs of the sequences that the statement creates or restarts derive from it.
   uint64_t statement_id = 0;
+  /// It is the ALTER SEQUENCE ... RESTART of a setval, whose replay waits for no transaction.
+  bool is_nonblocking_restart = false;
 
   friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;
 };

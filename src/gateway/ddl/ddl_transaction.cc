@@ -2,12 +2,14 @@
 
 #include "gateway/ddl/ddl_transaction.h"
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/catalog_commit.h"
 #include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/transaction/table_reads.h"
@@ -47,6 +49,13 @@ struct TransactionalList {
   }
 };
 
+struct PendingSequenceLock {
+  Oid relation_id = InvalidOid;
+  SubTransactionId subtransaction_id = InvalidSubTransactionId;
+  pb::SequenceLock lock;
+};
+
+std::vector<PendingSequenceLock> sequence_locks;
 TransactionalList<LoggedStatement> pending_statements;
 TransactionalList<PendingChange> pending_changes;
 /// From PendingDdl::prepare_commit until the transaction ends.
@@ -64,10 +73,13 @@ uint64_t fetch_last_position() {
       .last_position();
 }
 
-void wait_for_replay(uint64_t position) {
+void wait_for_replay(uint64_t position, bool fails_if_blocking = false) {
   const auto deadline = std::chrono::steady_clock::now() + 2 * kMasterTimeout;
   while (get_shared_state().applied_position < position) {
-    if (std::chrono::steady_clock::now() > deadline) {
+    // The worker may have gone on to a later entry.
+    if (std::chrono::steady_clock::now() > deadline ||
+        (fails_if_blocking && pg_call(is_blocking_catalog_worker) &&
+         get_shared_state().applied_position < position)) {
       throw SqlError{
           .sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
           .message = fmt::format("this gateway has not applied DDL log position {}", position),
@@ -106,15 +118,25 @@ class RecordedDdl final : public PendingDdl {
     return ranges;
   }
   DdlCommit prepare_commit() override {
-    const std::vector<LoggedStatement>& statements = pending_statements.elements;
+    std::vector<LoggedStatement>& statements = pending_statements.elements;
+    // After TRUNCATE and setval, the sequence's lock fails an open INSERT that has an old value.
+    const bool changes_only_rules = std::ranges::all_of(
+        pending_changes.elements, &pb::TableChange::has_set_sql_rules, &PendingChange::change);
+    for (LoggedStatement& statement : statements) {
+      statement.is_nonblocking_restart &= changes_only_rules;
+    }
     running_commit.emplace(pending_changes.elements,
                            statements.empty() ? "" : encode_statements(statements),
                            read_applied_position());
+    for (const PendingSequenceLock& pending : sequence_locks) {
+      running_commit->add_sequence_lock(pending.lock);
+    }
     return running_commit->prepare_commit();
   }
   // If the local transaction fails now, the catalog worker replays the entry.
   void finish_commit() override {
     const pb::DdlEntry& entry = running_commit->get_entry();
+    sequence_locks.clear();
     if (changes_definitions(entry)) {
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry);
@@ -181,6 +203,18 @@ void record_statement(LoggedStatement statement) {
   pending_statements.append_element(std::move(statement));
 }
 
+void mark_setval_statement() {
+  // A replayed statement that calls setval records nothing.
+  if (!pending_statements.elements.empty())
+    pending_statements.elements.back().is_nonblocking_restart = true;
+}
+
+void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id) {
+  if (std::ranges::contains(sequence_locks, relation_id, &PendingSequenceLock::relation_id)) return;
+  sequence_locks.push_back(
+      {relation_id, GetCurrentSubTransactionId(), lock_sequence(cluster_sequence_id)});
+}
+
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
@@ -241,6 +275,11 @@ void mark_entry_applied(const pb::DdlEntry& entry) {
 void discard_ddl(SubTransactionId subtransaction_id) {
   pending_statements.discard_subtransaction(subtransaction_id);
   pending_changes.discard_subtransaction(subtransaction_id);
+  while (!sequence_locks.empty() && sequence_locks.back().subtransaction_id >= subtransaction_id) {
+    const pb::SequenceLock& lock = sequence_locks.back().lock;
+    release_sequence_lock(lock.sequence_id(), lock.position());
+    sequence_locks.pop_back();
+  }
 }
 
 uint64_t read_applied_position() {
@@ -251,6 +290,10 @@ uint64_t read_applied_position() {
   // The worker passes entries that change no definition without a transaction.
   return std::max<uint64_t>(label == nullptr ? 0 : std::strtoull(label, nullptr, 10),
                             get_shared_state().applied_position);
+}
+
+void wait_for_committed_ddl() {
+  wait_for_replay(fetch_last_position(), /*fails_if_blocking=*/true);
 }
 
 Result<void> wait_for_applied_ddl(std::span<const std::string> table_names) {

@@ -32,6 +32,10 @@ void release_idle_ddl_lock();
 /// Raises no error.
 bool has_pending_ddl();
 void record_statement(LoggedStatement statement);
+/// Declares that the last recorded statement is the restart of a setval. Raises no error.
+void mark_setval_statement();
+/// Takes the pb::SequenceLock of a sequence that this transaction restarts, unless it has done so.
+void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id);
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
 
@@ -48,6 +52,9 @@ void discard_ddl(SubTransactionId subtransaction_id);
 
 /// Returns the position of the last entry that the local catalog includes.
 uint64_t read_applied_position();
+/// Returns once the local catalog has the whole DDL log. Throws SQLSTATE 40001 if the replay needs
+/// a lock of this transaction.
+void wait_for_committed_ddl();
 /// Returns once the local catalog is in force on every gateway, and on the tablets of the tables
 /// that have or had one of `table_names`. The DDL may be unacknowledged, or its client gone.
 Result<void> wait_for_applied_ddl(std::span<const std::string> table_names = {});

@@ -2,6 +2,10 @@
 
 #include "gateway/ddl/log_follower.h"
 
+#include <filesystem>
+#include <fstream>
+
+#include "common/bytes.h"
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -23,6 +27,18 @@ constexpr auto kMasterTimeout = 3s;
 constexpr auto kReportTimeout = 300ms;
 constexpr auto kProgressInterval = 1s;
 
+/// Equal for two gateways only if the start of the later one has ended the earlier one's processes.
+uint64_t get_instance_id() {
+  static const uint64_t instance_id = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    std::error_code ignored_error;
+    const auto pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", ignored_error);
+    return hash_bytes(fmt::format("{} {} {}", boot_id, pid_namespace.string(), cluster_name)) | 1;
+  }();
+  return instance_id;
+}
+
 /// After a failure, the next DDL waits until the masters have evicted the reader.
 void remove_reader(uint64_t reader_id) {
   pb::ReadDdlLogRequest request;
@@ -39,6 +55,7 @@ void report_replay_progress() {
   if (!get_shared_state().is_serving) return;
   pb::ReadDdlLogRequest request;
   request.set_reader_id(get_shared_state().reader_id);
+  request.set_instance_id(get_instance_id());
   request.set_after_position(kEndOfDdlLog);
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
@@ -57,6 +74,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   pb::ReadDdlLogRequest request;
   // A gateway that cannot apply the log does not register, so that only one DDL waits for it.
   if (last_outcome_ != ReplayOutcome::kFailed) request.set_reader_id(shared_state.reader_id);
+  request.set_instance_id(get_instance_id());
   request.set_after_position(shared_state.applied_position);
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
@@ -69,15 +87,10 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   if (last_outcome_ == ReplayOutcome::kApplied) {
     report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
   }
-  const auto on_progress = [&] {
-    if (std::chrono::steady_clock::now() < report_time_) return;
-    report_replay_progress();
-    report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
-  };
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
     if (changes_definitions(entry)) {
-      last_outcome_ = replay_entry(entry, on_progress);
+      last_outcome_ = replay_entry(entry, [this] { report_progress(); });
       if (last_outcome_ != ReplayOutcome::kApplied) break;
       get_registration().record_definitions(entry.position());
       progress.has_restored_entries |= !entry.restored_entries().empty();
@@ -88,12 +101,21 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
             (applied.change().has_drop_table() || applied.change().has_drop_column());
       }
     }
+    if (entry.locked_sequence_id() != 0 && entry.locking_reader_id() != shared_state.reader_id) {
+      ++shared_state.get_sequence_lock_count(entry.locked_sequence_id());
+    }
     get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();
   }
   if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();
   return progress;
+}
+
+void LogFollower::report_progress() {
+  if (std::chrono::steady_clock::now() < report_time_) return;
+  report_replay_progress();
+  report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
 }
 
 void LogFollower::publish_generation(const pb::ReadDdlLogResponse& response) {

@@ -36,6 +36,8 @@ class LogFollower {
   /// Acknowledges the applied entries, and applies those that arrive within `wait_time`, up to one
   /// that is blocked.
   Result<LogProgress> follow_log(std::chrono::milliseconds wait_time);
+  /// Calls report_replay_progress if the masters have not heard from the worker for a second.
+  void report_progress();
   /// Stops serving, and tells the masters that DDL need not wait for this gateway.
   static void leave_cluster();
 

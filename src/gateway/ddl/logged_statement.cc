@@ -1,5 +1,7 @@
 #include "gateway/ddl/logged_statement.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -51,6 +53,7 @@ constexpr int kStringLiteralToken = 261;
 constexpr int kFirstKeywordToken = 275;
 
 uint64_t current_statement_id = 0;
+bool is_nonblocking_restart = false;
 
 struct TextRange {
   int begin = -1;
@@ -217,6 +220,8 @@ void replay_statement(const LoggedStatement& statement) {
     }
     pg_call([&] { assume_logged_roles(statement); });
     current_statement_id = statement.statement_id;
+    is_nonblocking_restart = statement.is_nonblocking_restart;
+    const absl::Cleanup reset_flag = [] { is_nonblocking_restart = false; };
     if (has_log_quota()) charge_log_quota(statement);
     execute_sql(statement.text);
   });
@@ -235,6 +240,8 @@ void allow_stored_roles(Node* statement) {
 }
 
 uint64_t get_statement_id() { return current_statement_id; }
+
+bool is_replaying_nonblocking_restart() { return is_nonblocking_restart; }
 
 void restore_worker_role() {
   pg_call([] {

@@ -1,5 +1,8 @@
 #include "gateway/ddl/machine_locales.h"
 
+#include <algorithm>
+
+#include "gateway/ddl/stored_expressions.h"
 #include "gateway/error_bridge.h"
 #include "gateway/sql_execution.h"
 
@@ -50,20 +53,11 @@ void check_collations(const Node* statement) {
 
 void check_money_constants(CommandId first_command_id) {
   if (get_setting("lc_monetary") == "C") return;
-  uint64_t definition_count = 0;
-  run_with_local_settings([&] {
-    set_setting("search_path", "pg_catalog, pg_temp");
-    definition_count = execute_sql(
-        fmt::format("SELECT FROM (SELECT xmin, cmin, ev_action::text FROM pg_rewrite "
-                    "UNION ALL SELECT xmin, cmin, adbin::text FROM pg_attrdef "
-                    "UNION ALL SELECT xmin, cmin, conbin::text FROM pg_constraint "
-                    "UNION ALL SELECT xmin, cmin, concat(polqual, polwithcheck) FROM pg_policy "
-                    "UNION ALL SELECT xmin, cmin, concat(proargdefaults, prosqlbody) FROM pg_proc) "
-                    "definitions (transaction_id, command_id, tree) WHERE age(transaction_id) <= 0 "
-                    "AND command_id::text::bigint >= {} AND tree ~ ':consttype ({}|{}) '",
-                    first_command_id, MONEYOID, MONEYARRAYOID));
-  });
-  if (definition_count == 0) return;
+  const auto has_money_type = [](const std::string& constant) {
+    return constant.contains(fmt::format(":consttype {} ", MONEYOID)) ||
+           constant.contains(fmt::format(":consttype {} ", MONEYARRAYOID));
+  };
+  if (std::ranges::none_of(list_stored_constants(first_command_id), has_money_type)) return;
   throw_unsupported("a permanent object can have a money constant only if lc_monetary is 'C'",
                     "Other gateways may lack the locale. Cast a number, as in 1.50::money.");
 }

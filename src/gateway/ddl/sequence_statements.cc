@@ -2,14 +2,21 @@
 
 #include <string_view>
 
+#include "gateway/ddl/catalog_worker.h"
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/sql_execution.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
+#include <commands/defrem.h>
+#include <tcop/pquery.h>
+#include <tcop/tcopprot.h>
 }
 
 namespace nyala {
@@ -20,6 +27,31 @@ bool has_option(const AlterSeqStmt* statement, std::string_view name) {
     if (option->defname == name) return true;
   }
   return false;
+}
+
+/// IsTransactionBlock is also true for a message or pipeline with several statements.
+bool is_explicit_transaction_block() {
+  if (!IsTransactionBlock()) return false;
+  EndImplicitTransactionBlock();
+  const bool is_explicit = IsTransactionBlock();
+  BeginImplicitTransactionBlock();
+  return is_explicit;
+}
+
+/// True if the transaction ends with the client's current request, which is therefore atomic.
+bool commits_with_request() {
+  // The portal of a simple query has the message's own text, and that of Execute a copy.
+  return get_transaction().is_retriable() ||
+         (!is_explicit_transaction_block() && ActivePortal != nullptr &&
+          ActivePortal->sourceText == debug_query_string);
+}
+
+/// Keeps other gateways from returning values of the old ID after the restart has returned.
+void lock_restarted_sequence(Oid sequence_id) {
+  if (is_catalog_worker() || commits_with_request()) return;
+  const OpenRelation sequence(sequence_id, NoLock);
+  if (sequence.get_relation()->rd_createSubid != InvalidSubTransactionId) return;
+  acquire_sequence_lock(sequence_id, get_cluster_sequence_id(sequence.get_relation()));
 }
 
 }  // namespace
@@ -47,7 +79,17 @@ void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_statement) 
     CommandCounterIncrement();
     return RangeVarGetRelid(statement->sequence, NoLock, true);
   });
-  if (is_restart && OidIsValid(sequence_id)) assign_sequence_id(sequence_id, get_statement_id());
+  if (!is_restart || !OidIsValid(sequence_id)) return;
+  lock_restarted_sequence(sequence_id);
+  assign_sequence_id(sequence_id, get_statement_id());
+}
+
+void replay_nonblocking_restart(const AlterSeqStmt* statement) {
+  const Oid sequence_id =
+      pg_call([&] { return RangeVarGetRelid(statement->sequence, RowExclusiveLock, false); });
+  assign_sequence_id(sequence_id, get_statement_id(), pg_call([&] {
+                       return defGetInt64(linitial_node(DefElem, statement->options));
+                     }));
 }
 
 void restart_owned_sequences(const TruncateStmt* statement) {

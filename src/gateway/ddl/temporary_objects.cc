@@ -110,10 +110,7 @@ std::set<int> find_dependent_sessions(const std::vector<TemporaryObject>& object
 
 bool has_new_temporary_dependency(CommandId first_command_id) {
   const auto is_new_and_temporary = [&](HeapTuple tuple) {
-    if (!TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(tuple->t_data)) ||
-        HeapTupleHeaderGetCmin(tuple->t_data) < first_command_id) {
-      return false;
-    }
+    if (!is_written_since(tuple, first_command_id)) return false;
     const auto* row = static_cast<const FormData_pg_depend*>(GETSTRUCT(tuple));
     if (row->refclassid == NamespaceRelationId) return isAnyTempNamespace(row->refobjid);
     const ObjectAddress address = {row->refclassid, row->refobjid, 0};

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <optional>
 #include <utility>
 
 #include "gateway/ddl/catalog_worker.h"
@@ -12,6 +13,7 @@
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
+#include "gateway/ddl/stored_expressions.h"
 #include "gateway/ddl/table_statements.h"
 #include "gateway/ddl/temporary_objects.h"
 #include "gateway/error_bridge.h"
@@ -147,27 +149,43 @@ bool can_change_other_tables(Node* statement) {
 /// Runs a statement in PostgreSQL, which may change its tree. Requires C++ mode.
 using RunPlannedStatement = std::function<void(PlannedStmt*)>;
 
+/// Omits single OIDs, which have dependencies, and differ between two runs that create an object.
+std::vector<std::string> list_compound_constants(CommandId first_command_id) {
+  std::vector<std::string> constants = list_stored_constants(first_command_id);
+  std::erase_if(constants,
+                [](const std::string& node) { return node.contains(":constbyval true"); });
+  return constants;
+}
+
+struct ProbeResult {
+  bool has_failed = true;
+  std::vector<std::string> compound_constants;
+};
+
 /// PostgreSQL records no dependency for some uses of a relation, such as an element of a regclass
-/// array. A probe without the session's temporary relations finds those. Changes nothing.
-bool fails_without_temporary_relations(const PlannedStmt* planned, const std::string& text,
-                                       const RunPlannedStatement& run_planned) {
-  if (IsA(planned->utilityStmt, TruncateStmt)) return false;
+/// array. A probe without the session's temporary relations finds those. Changes nothing. Returns
+/// nothing if the statement names no such relation.
+std::optional<ProbeResult> probe_without_temporary_relations(
+    const PlannedStmt* planned, const std::string& text, const RunPlannedStatement& run_planned) {
+  if (IsA(planned->utilityStmt, TruncateStmt)) return std::nullopt;
   const std::vector<Oid> relation_ids = find_named_temporary_relations(text);
-  if (relation_ids.empty()) return false;
-  bool has_failed = false;
+  if (relation_ids.empty()) return std::nullopt;
+  std::optional<ProbeResult> result;
   catch_permanent_error([&] {
     run_with_local_settings([&] {
       set_setting("client_min_messages", "error");
       set_setting("check_function_bodies", "off");
       hide_relations(relation_ids);
       auto* copy = static_cast<PlannedStmt*>(pg_call([&] { return copyObjectImpl(planned); }));
-      has_failed = true;
+      const CommandId first_command_id = advance_command_id();
+      result.emplace();
       run_cluster_statement(copy->utilityStmt, [&] { run_planned(copy); });
-      has_failed = false;
+      result = {.has_failed = false,
+                .compound_constants = list_compound_constants(first_command_id)};
     });
     throw SqlError{.message = "the probe is rolled back"};
   });
-  return has_failed;
+  return result;
 }
 
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
@@ -175,11 +193,15 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const RunStatement run_statement = [&] { run_planned(planned); };
   Node* statement = planned->utilityStmt;
   if (is_catalog_worker()) {
+    if (is_replaying_nonblocking_restart() && IsA(statement, AlterSeqStmt)) {
+      return replay_nonblocking_restart(castNode(AlterSeqStmt, statement));
+    }
     drop_dependent_objects(statement);
     replace_existing_object(statement);
     allow_stored_roles(statement);
     create_missing_collations(statement);
-    wait_for_table_users(statement);
+    // A nextval that waits for this replay releases the sequence, but does not end its transaction.
+    if (!IsA(statement, AlterSeqStmt)) wait_for_table_users(statement);
     return run_cluster_statement(statement, run_statement);
   }
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
@@ -194,8 +216,8 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
       IsA(statement, TruncateStmt) &&
       std::exchange(castNode(TruncateStmt, statement)->restart_seqs, false);
   const bool has_quota = has_log_quota();
-  const bool has_failed_probe =
-      fails_without_temporary_relations(planned, logged.text, run_planned);
+  const std::optional<ProbeResult> probe =
+      probe_without_temporary_relations(planned, logged.text, run_planned);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     run_without_temporary_objects(statement, logged.text,
@@ -206,7 +228,10 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   } else {
     run_checked_statement();
   }
-  if (has_failed_probe) throw_temporary_object_error();
+  if (probe && (probe->has_failed ||
+                probe->compound_constants != list_compound_constants(first_command_id))) {
+    throw_temporary_object_error();
+  }
   check_money_constants(first_command_id);
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
   // changes no definition either, so other gateways need no lock for it.

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_values.h"
@@ -60,6 +61,7 @@ void restart_sequence(Oid sequence_id, int64_t value) {
   // After an error, the abort restores the user.
   SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE);
   execute_sql(fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
+  mark_setval_statement();
   SetUserIdAndSecContext(user_id, security_context);
 }
 
@@ -103,8 +105,7 @@ void require_any_privilege(Oid sequence_id, AclMode privileges) {
 int64_t advance_sequence(Oid sequence_id) {
   PreventCommandIfReadOnly("nextval()");
   return cpp_call([&] {
-    const int64_t value =
-        take_next_value(OpenRelation(sequence_id, RowExclusiveLock).get_relation());
+    const int64_t value = take_next_value(sequence_id);
     last_sequence_id = sequence_id;
     return current_values[sequence_id] = value;
   });

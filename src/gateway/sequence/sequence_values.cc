@@ -2,13 +2,17 @@
 
 #include "gateway/sequence/sequence_values.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <sstream>
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/relation_table.h"
+#include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/transaction/commit.h"
@@ -19,6 +23,7 @@ extern "C" {
 #include <commands/sequence.h>
 #include <storage/bufmgr.h>
 #include <storage/lmgr.h>
+#include <utils/inval.h>
 }
 
 namespace nyala {
@@ -43,8 +48,24 @@ struct ValueBlock {
   int64_t value_count = 0;
 };
 
+/// The labels that nextval has read, until their relations are invalidated.
+absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
+uint64_t invalidation_count = 0;
+
+/// A block is valid only under the epoch in which its reservation began. It is not logged, so after
+/// a backend's crash it may be older than the values that were returned. The reader ID changes
+/// then.
+int64_t get_block_epoch(const SequenceLabel& label) {
+  SharedState& shared_state = get_shared_state();
+  const std::array<uint64_t, 2> fields = {
+      label.cluster_sequence_id, shared_state.get_sequence_lock_count(label.cluster_sequence_id)};
+  const uint64_t hash = hash_bytes({reinterpret_cast<const char*>(fields.data()), sizeof fields},
+                                   shared_state.reader_id);
+  return static_cast<int64_t>(hash | uint64_t{1} << 62);
+}
+
 /// Locks the one row of a sequence's local relation. Its last_value is the value that this gateway
-/// returned last, and its log_cnt holds the size of the rest of the block.
+/// returned last, and its log_cnt holds the size of the rest of the block, XOR the block's epoch.
 class LocalSequenceRow {
  public:
   explicit LocalSequenceRow(Relation sequence)
@@ -63,28 +84,25 @@ class LocalSequenceRow {
   LocalSequenceRow& operator=(const LocalSequenceRow&) = delete;
 
   int64_t get_last_value() const { return row_->last_value; }
-  /// False until the gateway's first block after CREATE SEQUENCE or ALTER SEQUENCE.
-  bool is_called() const { return row_->is_called; }
+  /// True also if the block is used up.
+  bool has_block(int64_t epoch) const {
+    const int64_t remaining_count = row_->log_cnt ^ epoch;
+    return remaining_count >= 0 && remaining_count <= kMaxBlockSize;
+  }
 
-  std::optional<int64_t> take_value(int64_t increment) {
-    const int64_t remaining_count = row_->log_cnt ^ get_epoch();
-    if (remaining_count <= 0 || remaining_count > kMaxBlockSize) return std::nullopt;
-    store_position(row_->last_value + increment, remaining_count - 1);
+  std::optional<int64_t> take_value(int64_t increment, int64_t epoch) {
+    const int64_t remaining_count = row_->log_cnt ^ epoch;
+    if (!has_block(epoch) || remaining_count == 0) return std::nullopt;
+    store_position(row_->last_value + increment, remaining_count - 1, epoch);
     return row_->last_value;
   }
 
-  void store_position(int64_t last_value, int64_t remaining_count) {
-    *row_ = {.last_value = last_value, .log_cnt = remaining_count ^ get_epoch(), .is_called = true};
+  void store_position(int64_t last_value, int64_t remaining_count, int64_t epoch) {
+    *row_ = {.last_value = last_value, .log_cnt = remaining_count ^ epoch, .is_called = true};
     MarkBufferDirty(buffer_);
   }
 
  private:
-  /// The row is not logged, so after a backend's crash it may be older than the values that were
-  /// returned. The reader ID changes then, which makes every stored count invalid.
-  static int64_t get_epoch() {
-    return static_cast<int64_t>(get_shared_state().reader_id | uint64_t{1} << 62);
-  }
-
   const Buffer buffer_;
   Form_pg_sequence_data row_ = nullptr;
 };
@@ -98,6 +116,31 @@ SequenceLabel read_label(Relation sequence) {
     throw SqlError{.message =
                        fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
   }
+  return label;
+}
+
+void invalidate_label(Datum, Oid relation_id) {
+  ++invalidation_count;
+  if (OidIsValid(relation_id)) {
+    cached_labels.erase(relation_id);
+  } else {
+    cached_labels.clear();
+  }
+}
+
+/// No lock keeps the replay of a setval from changing the label.
+SequenceLabel read_latest_label(Relation sequence) {
+  [[maybe_unused]] static const bool is_registered = pg_call([] {
+    CacheRegisterRelcacheCallback(invalidate_label, 0);
+    return true;
+  });
+  pg_call([] { AcceptInvalidationMessages(); });
+  if (const auto entry = cached_labels.find(sequence->rd_id); entry != cached_labels.end()) {
+    return entry->second;
+  }
+  const uint64_t initial_invalidation_count = invalidation_count;
+  const SequenceLabel label = read_label(sequence);
+  if (invalidation_count == initial_invalidation_count) cached_labels[sequence->rd_id] = label;
   return label;
 }
 
@@ -148,49 +191,79 @@ Response call_master_for_sequence(ProtobufMethod<Request, Response> method, cons
                   .error());
 }
 
-pb::SequenceValue fetch_reserved_value(Relation sequence, const SequenceLabel& label) {
+/// The response has exactly one sequence, which may have no value.
+pb::ReadSequencesResponse fetch_reservation(Relation sequence, const SequenceLabel& label) {
   pb::ReadSequencesRequest request;
   request.set_sequence_id(label.cluster_sequence_id);
-  const pb::ReadSequencesResponse response =
+  pb::ReadSequencesResponse response =
       call_master_for_sequence(kReadSequencesMethod, request, sequence);
-  pb::SequenceValue absent;
-  absent.set_sequence_id(label.cluster_sequence_id);
-  return response.sequences().empty() ? absent : response.sequences(0);
+  if (response.sequences().empty())
+    response.add_sequences()->set_sequence_id(label.cluster_sequence_id);
+  return response;
 }
 
-ValueBlock reserve_block(Relation sequence, const FormData_pg_sequence& parameters) {
-  const SequenceLabel label = read_label(sequence);
-  pb::UpdateSequenceRequest request;
-  pb::SequenceValue& reserved = *request.mutable_expected() = fetch_reserved_value(sequence, label);
-  // After a restart, other gateways use the previous counter until they have applied it.
-  if (label.is_restarted && !LocalSequenceRow(sequence).is_called()) {
-    get_or_throw(wait_for_applied_ddl());
-  }
+/// Returns nothing if the sequence has a pb::SequenceLock.
+std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& label,
+                                        const FormData_pg_sequence& parameters) {
   while (true) {
+    const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
+    if (reservation.lock_position() != 0) return std::nullopt;
+    pb::UpdateSequenceRequest request;
+    const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const std::optional<ValueBlock> block = choose_block(
         parameters, reserved.has_value() ? Int128{reserved.value()} + parameters.seqincrement
                                          : label.first_value);
     if (!block) throw_exhausted(sequence, parameters);
     request.set_new_value(block->first_value + (block->value_count - 1) * parameters.seqincrement);
-    const pb::UpdateSequenceResponse response =
-        call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
-    if (response.is_updated()) return *block;
-    reserved = response.current();
+    if (call_master_for_sequence(kUpdateSequenceMethod, request, sequence).is_updated())
+      return *block;
   }
+}
+
+/// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become outdated.
+std::optional<int64_t> try_next_value(Relation sequence, const SequenceLabel& label) {
+  const FormData_pg_sequence parameters = read_parameters(sequence);
+  const int64_t epoch = get_block_epoch(label);
+  const auto take_local_value = [&] {
+    return LocalSequenceRow(sequence).take_value(parameters.seqincrement, epoch);
+  };
+  if (const std::optional<int64_t> value = take_local_value()) return *value;
+  const auto take_reserved_value = [&]() -> std::optional<int64_t> {
+    if (get_block_epoch(read_latest_label(sequence)) != epoch) return std::nullopt;
+    if (const std::optional<int64_t> value = take_local_value()) return *value;
+    // After a restart, other gateways use the previous counter until they have applied it.
+    if (label.is_restarted && !LocalSequenceRow(sequence).has_block(epoch)) {
+      get_or_throw(wait_for_applied_ddl());
+    }
+    return reserve_block(sequence, label, parameters).transform([&](const ValueBlock& block) {
+      LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1, epoch);
+      return block.first_value;
+    });
+  };
+  // One session reserves the next block while the others wait. An error releases the lock.
+  pg_call([&] { LockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
+  const std::optional<int64_t> value = take_reserved_value();
+  pg_call([&] { UnlockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
+  return value;
 }
 
 }  // namespace
 
-void assign_sequence_id(Oid sequence_id, uint64_t statement_id) {
+void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
+                        std::optional<int64_t> first_value) {
   const OpenRelation sequence(sequence_id, NoLock);
   const ObjectAddress address{RelationRelationId, sequence_id, 0};
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   const std::string label = fmt::format(
       "{} {} {:d}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
-      LocalSequenceRow(sequence.get_relation()).get_last_value(), is_restarted);
+      first_value.value_or(LocalSequenceRow(sequence.get_relation()).get_last_value()),
+      is_restarted);
   pg_call([&] {
+    // No session reserves a block under the new ID before all have been sent the invalidation.
+    LockDatabaseObject(SequenceRelationId, sequence_id, 0, ExclusiveLock);
     SetSecurityLabel(&address, kAccessMethodName, label.c_str());
+    CacheInvalidateRelcacheByRelid(sequence_id);
     CommandCounterIncrement();
   });
 }
@@ -201,28 +274,24 @@ uint64_t get_cluster_sequence_id(Relation sequence) {
   return read_label(sequence).cluster_sequence_id;
 }
 
-int64_t take_next_value(Relation sequence) {
-  const FormData_pg_sequence parameters = read_parameters(sequence);
-  const auto take_local_value = [&] {
-    return LocalSequenceRow(sequence).take_value(parameters.seqincrement);
-  };
-  std::optional<int64_t> value = take_local_value();
-  if (value) return *value;
-  // One session reserves the next block while the others wait. An error releases the lock.
-  pg_call([&] { LockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
-  value = take_local_value();
-  if (!value) {
-    const ValueBlock block = reserve_block(sequence, parameters);
-    LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1);
-    value = block.first_value;
+int64_t take_next_value(Oid sequence_id) {
+  while (true) {
+    SequenceLabel label;
+    const std::optional<int64_t> value = [&] {
+      const OpenRelation sequence(sequence_id, RowExclusiveLock);
+      label = read_latest_label(sequence.get_relation());
+      return try_next_value(sequence.get_relation(), label);
+    }();
+    if (value) return *value;
+    // The replay of the restart may need the relation.
+    pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
+    wait_for_sequence_lock(label.cluster_sequence_id);
   }
-  pg_call([&] { UnlockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
-  return *value;
 }
 
 SequenceState fetch_sequence_state(Relation sequence) {
-  const SequenceLabel label = read_label(sequence);
-  const pb::SequenceValue reserved = fetch_reserved_value(sequence, label);
+  const SequenceLabel label = read_latest_label(sequence);
+  const pb::SequenceValue reserved = fetch_reservation(sequence, label).sequences(0);
   return {reserved.has_value() ? reserved.value() : label.first_value, reserved.has_value()};
 }
 

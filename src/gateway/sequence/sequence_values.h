@@ -7,20 +7,22 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "gateway/postgres.h"
 
 namespace nyala {
 
-/// Gives the sequence a new ID, whose first value is the one that PostgreSQL has just stored for
-/// CREATE or RESTART. `statement_id` is the same on every gateway.
-void assign_sequence_id(Oid sequence_id, uint64_t statement_id);
+/// Gives the sequence a new ID. `statement_id` is the same on every gateway. `first_value` defaults
+/// to the one that PostgreSQL has just stored for CREATE or RESTART.
+void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
+                        std::optional<int64_t> first_value = std::nullopt);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
 int64_t get_first_value(Relation sequence);
 
-/// Needs the masters only if the gateway's block is used up.
-int64_t take_next_value(Relation sequence);
+/// Needs the masters only if the gateway's block is used up. Locks the sequence's relation.
+int64_t take_next_value(Oid sequence_id);
 
 struct SequenceState {
   /// The last reserved value, or the first value if none is reserved.

@@ -1,0 +1,24 @@
+// Keeps other gateways from using a sequence between its restart and the commit. The masters store
+// the lock. Any gateway may release it, which makes that commit fail, so no timeout decides whether
+// a value is right. Requires C++ mode. See journal/bug-uncommitted-restart-repeats-values.md.
+#pragma once
+
+#include <cstdint>
+
+namespace nyala {
+
+namespace pb {
+class SequenceLock;
+}
+
+/// Returns once no other gateway has a block of the sequence, or can reserve one.
+pb::SequenceLock lock_sequence(uint64_t cluster_sequence_id);
+
+/// After a failure, wait_for_sequence_lock releases the lock. Raises no error.
+void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position);
+
+/// Returns once the sequence has no lock, or this gateway has applied the restart. Releases a lock
+/// that lasts too long. Throws SQLSTATE 40001 if the restart needs a lock of this transaction.
+void wait_for_sequence_lock(uint64_t cluster_sequence_id);
+
+}  // namespace nyala
