@@ -48,6 +48,22 @@ def connection(cluster):
 
 
 @pytest.fixture
+def runtime_directory(tmp_path, monkeypatch):
+    """Holds the servers' boot records. Removing it has the effect of a reboot."""
+    monkeypatch.setenv("NYALA_RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
+    return tmp_path / "runtime"
+
+
+@pytest.fixture
+def free_addresses(create_cluster):
+    """The RPC and HTTP addresses of a stopped node, which no other cluster takes."""
+    cluster = create_cluster(masters=1, tservers=1, gateways=0)
+    cluster.stop_cluster()
+    node = cluster.get_node("master-0")
+    return node["address"], node["http_address"]
+
+
+@pytest.fixture
 def network_namespace():
     """Gives the test a private loopback network. Request it before create_cluster."""
     with enter_network_namespace():

@@ -30,6 +30,17 @@ Result<void> create_all_credentials(const CredentialsArguments& arguments) {
   std::error_code error;
   fs::create_directories(directory, error);  // If this fails, so does the lock.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire_lock(arguments.directory));
+  // The manual has the authority kept elsewhere, so its absence does not show an unused directory.
+  std::vector<fs::path> secret_paths{directory / "authority/ca-key.pem",
+                                     directory / "http_password"};
+  for (const PeerRole role : kRoles)
+    secret_paths.push_back(directory / format_as(role) / "key.pem");
+  for (const fs::path& path : secret_paths) {
+    if (!fs::exists(path, error)) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} already holds credentials, such as {}: choose another directory",
+                      directory.string(), path.string());
+  }
   RETURN_IF_ERROR(create_certificate_authority(directory / "authority"));
   for (const PeerRole role : kRoles) {
     RETURN_IF_ERROR(

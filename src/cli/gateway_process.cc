@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fcntl.h>
-#include <pwd.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -26,6 +25,7 @@
 #include "common/bytes.h"
 #include "gateway/data_directory.h"
 #include "io/credentials.h"
+#include "io/local_users.h"
 
 namespace nyala {
 namespace {
@@ -82,14 +82,7 @@ struct GatewayAccounts {
 GatewayAccounts choose_accounts() {
   if (geteuid() != 0) return {};
   constexpr uid_t kNobodyUserId = 65534;
-  uid_t server_user_id = 61857;  // Distributions allocate no permanent account in this range.
-  passwd entry{};
-  std::array<char, 4096> buffer;
-  for (passwd* found = nullptr;
-       getpwuid_r(server_user_id, &entry, buffer.data(), buffer.size(), &found) == 0 && found;) {
-    ++server_user_id;
-  }
-  return {.initdb_user_id = kNobodyUserId, .server_user_id = server_user_id};
+  return {.initdb_user_id = kNobodyUserId, .server_user_id = choose_gateway_user_id()};
 }
 
 /// PostgreSQL puts this name in the command line of every process of the gateway, which identifies
@@ -326,6 +319,9 @@ Result<void> launch_postmaster(const GatewayOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "listen_host={} is not loopback; supply credentials, or pass --insecure",
                       options.listen_host);
+  }
+  if (has_tls(options) && !options.is_insecure) {
+    RETURN_IF_ERROR(check_authority_separates_roles(find_certificate_directory(options)));
   }
   if (fs::exists(options.directory / "identity")) {
     return make_error(ErrorCode::kInvalidArgument,

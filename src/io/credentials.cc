@@ -170,6 +170,15 @@ Result<void> write_revocation_file(const std::string& directory,
   return sync_directory(directory);
 }
 
+/// 0.3.0 added cRLSign to the authority when it removed serverAuth from client certificates.
+bool is_legacy_authority(const Certificate& certificate) {
+  char unit[32] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName,
+                            unit, sizeof unit);
+  return std::string_view(unit) == "authority" &&
+         (X509_get_key_usage(certificate.get()) & KU_CRL_SIGN) == 0;
+}
+
 /// The authorities of versions before 0.3.0 may not sign one, and get none.
 Result<void> write_revocation_list(const std::string& directory, const Identity& authority,
                                    const std::vector<Certificate>& revoked) {
@@ -247,6 +256,18 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
   RETURN_IF_ERROR(write_key(output_directory + "/key.pem", identity));
   RETURN_IF_ERROR(write_certificate(output_directory + "/certificate.pem", identity));
   return write_certificate(output_directory + "/ca.pem", authority);
+}
+
+Result<void> check_authority_separates_roles(const std::string& credentials_directory) {
+  const std::string path = credentials_directory + "/ca.pem";
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  ASSIGN_OR_RETURN(const std::vector<Certificate> authorities, read_certificates(path));
+  if (!std::ranges::all_of(authorities, is_legacy_authority)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "{} is an authority of Nyala 0.2.0 or earlier, whose read-only and read-write "
+                    "certificates can pass as a gateway's or console's: replace all credentials "
+                    "with those of `nyala credentials create`",
+                    path);
 }
 
 Result<void> revoke_certificate(const std::string& authority_directory,

@@ -37,6 +37,10 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
                                const std::string& output_directory,
                                const std::vector<std::string>& host_names = {});
 
+/// Fails if ca.pem has only authorities of 0.2.0 or earlier, whose client certificates browsers and
+/// SQL drivers accept from a server. Succeeds without that file.
+Result<void> check_authority_separates_roles(const std::string& credentials_directory);
+
 /// Adds a certificate of this authority to its revocation file.
 Result<void> revoke_certificate(const std::string& authority_directory,
                                 const std::string& certificate_path);

@@ -6,6 +6,7 @@
 #include <asio/write.hpp>
 
 #include "io/credentials.h"
+#include "io/local_users.h"
 
 namespace nyala {
 namespace {
@@ -14,13 +15,24 @@ constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
 constexpr uint16_t kProtocolVersion = 4;
 constexpr char kAcceptedByte = 'A';
 
+enum class Authentication : uint8_t { kNone, kCredentials, kUserRefused };
+
 struct Greeting {
   uint32_t magic = kMagic;
   uint16_t protocol_version = kProtocolVersion;
-  uint8_t has_credentials = 0;
+  Authentication authentication = Authentication::kNone;
   uint8_t requires_encryption = 0;
 };
 static_assert(sizeof(Greeting) == 8);
+
+Authentication choose_authentication(const SecureSocket& secure_socket, bool has_credentials) {
+  if (has_credentials) return Authentication::kCredentials;
+  if (!secure_socket.checks_peer_user) return Authentication::kNone;
+  const Result<bool> is_trusted = is_peer_user_trusted(secure_socket.socket.local_endpoint(),
+                                                       secure_socket.socket.remote_endpoint());
+  if (!is_trusted) throw asio::system_error(asio::error::not_connected);
+  return *is_trusted ? Authentication::kNone : Authentication::kUserRefused;
+}
 
 std::optional<PeerRole> find_peer_role(SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
@@ -97,8 +109,9 @@ Result<std::unique_ptr<asio::ssl::context>> load_tls_context(
 asio::awaitable<Result<void>> perform_handshake(SecureSocket& secure_socket,
                                                 asio::ssl::context* tls_context, bool is_client) {
   asio::ip::tcp::socket& socket = secure_socket.socket;
-  const Greeting local{.has_credentials = tls_context != nullptr,
-                       .requires_encryption = !socket.remote_endpoint().address().is_loopback()};
+  const Greeting local{
+      .authentication = choose_authentication(secure_socket, tls_context != nullptr),
+      .requires_encryption = !socket.remote_endpoint().address().is_loopback()};
   Greeting remote;
   co_await asio::async_write(socket, asio::buffer(&local, sizeof local), asio::use_awaitable);
   co_await asio::async_read(socket, asio::buffer(&remote, sizeof remote), asio::use_awaitable);
@@ -106,7 +119,11 @@ asio::awaitable<Result<void>> perform_handshake(SecureSocket& secure_socket,
     co_return make_error(ErrorCode::kUnsupported,
                          "the peer does not speak Nyala protocol version {}", kProtocolVersion);
   }
-  if (remote.has_credentials != local.has_credentials) {
+  if (std::max(local.authentication, remote.authentication) == Authentication::kUserRefused) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "without --credentials or --insecure, a server serves only its own user");
+  }
+  if (remote.authentication != local.authentication) {
     co_return make_error(ErrorCode::kPermissionDenied, "{}",
                          tls_context != nullptr ? "the peer runs without credentials"
                                                 : "the peer requires credentials (--credentials)");

@@ -1,9 +1,10 @@
 // Establishes a connection: the version exchange, then mutual TLS. Internal to src/io.
 //
 // Each end sends a greeting of 8 bytes: "NYAL", a 16-bit protocol version, whether it has
-// credentials, and whether it requires encryption. With credentials, a TLS 1.3 handshake follows,
-// and the server sends one plain byte to accept the client. The frames after it are encrypted if
-// either end requires that, which an end does unless its peer is on loopback.
+// credentials or refuses the peer's user, and whether it requires encryption. With credentials, a
+// TLS 1.3 handshake follows, and the server sends one plain byte to accept the client. The frames
+// after it are encrypted if either end requires that, which an end does unless its peer is on
+// loopback.
 #pragma once
 
 #include <asio/awaitable.hpp>
@@ -20,6 +21,8 @@ struct SecureSocket {
   /// Set if the frames are encrypted.
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream;
   PeerRole peer_role = PeerRole::kReadOnly;
+  /// Without credentials, the peer must pass is_peer_user_trusted.
+  bool checks_peer_user = false;
 };
 
 Result<std::unique_ptr<asio::ssl::context>> load_tls_context(

@@ -43,6 +43,7 @@ struct Acceptor {
   std::shared_ptr<SocketMemory> memory;
   tcp::acceptor socket;
   asio::ssl::context* tls_context;
+  bool is_insecure;
   Network::AcceptCallback on_accept;
   MonotonicTime next_warning_time{};
 };
@@ -61,6 +62,7 @@ void admit_connection(Acceptor& acceptor, tcp::socket socket) {
   if (descriptor >= budget.connection_end) return;
   const auto stream =
       std::make_shared<SocketStream>(acceptor.loop, acceptor.memory, std::move(socket), "a client");
+  if (!acceptor.is_insecure) stream->enable_peer_user_check();
   stream->start_stream(acceptor.tls_context, acceptor.on_accept(std::make_unique<SocketConnection>(
                                                  stream, exceeds_client_limit)));
 }
@@ -127,8 +129,9 @@ class SocketNetwork final : public Network {
       }
       tcp::acceptor socket(loop_.get_context(), endpoint);
       fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-      return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
-          loop_, memory_, std::move(socket), tls_context_.get(), std::move(on_accept)));
+      return std::make_unique<SocketListener>(
+          std::make_shared<Acceptor>(loop_, memory_, std::move(socket), tls_context_.get(),
+                                     is_insecure_, std::move(on_accept)));
     } catch (const asio::system_error& error) {
       return make_error(classify_error_number(error.code().value(), ErrorCode::kUnavailable),
                         "cannot listen on {}: {}", address, error.code().message());

@@ -35,6 +35,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void send_frame(std::string_view header, std::string_view body);
   size_t get_queued_bytes() const { return queued_bytes_; }
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
+  /// See SecureSocket. Call it before start_stream.
+  void enable_peer_user_check() { secure_socket_.checks_peer_user = true; }
   bool is_refused() const { return is_refused_; }
   void exempt_from_limits();
   void couple_input(const std::shared_ptr<SocketStream>& destination);

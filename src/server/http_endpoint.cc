@@ -12,6 +12,7 @@
 
 #include "common/machine_resources.h"
 #include "io/credentials.h"
+#include "io/local_users.h"
 #include "io/resource_errors.h"
 #include "io/thread_pool.h"
 
@@ -94,13 +95,24 @@ class ConnectionQueue final : public httplib::TaskQueue {
   ThreadPool pool_{"http", kMaxThreadCount, 0};
 };
 
+bool is_from_trusted_user(const httplib::Request& request) {
+  const auto make_endpoint = [](const std::string& host, int port) {
+    asio::error_code ignored_error;
+    return asio::ip::tcp::endpoint(asio::ip::make_address(host, ignored_error), port);
+  };
+  return is_peer_user_trusted(make_endpoint(request.local_addr, request.local_port),
+                              make_endpoint(request.remote_addr, request.remote_port))
+      .value_or(false);
+}
+
 class HttpEndpointImpl final : public HttpEndpoint {
  public:
   HttpEndpointImpl(std::unique_ptr<httplib::Server> http_server, std::string password,
-                   bool is_loopback, Environment& environment, Server& server)
+                   bool is_loopback, bool is_insecure, Environment& environment, Server& server)
       : http_server_(std::move(http_server)),
         password_(std::move(password)),
         is_loopback_(is_loopback),
+        is_insecure_(is_insecure),
         environment_(environment),
         server_(server) {
     http_server_->new_task_queue = [] { return new ConnectionQueue; };
@@ -143,6 +155,9 @@ class HttpEndpointImpl final : public HttpEndpoint {
       return {.content_type = "text/plain; version=0.0.4",
               .body = prometheus::TextSerializer().Serialize(environment_.get_metrics().Collect())};
     }
+    if (password_.empty() && !is_insecure_ && !is_from_trusted_user(request)) {
+      return {.status = 403, .body = "Other users need --http-password-file.\n"};
+    }
     return run_on_loop([&server = server_, path = request.path](HttpCallback on_response) {
       server.serve_page(path, std::move(on_response));
     });
@@ -161,6 +176,7 @@ class HttpEndpointImpl final : public HttpEndpoint {
   const std::unique_ptr<httplib::Server> http_server_;
   const std::string password_;
   const bool is_loopback_;
+  const bool is_insecure_;
   Environment& environment_;
   Server& server_;
   std::jthread thread_;
@@ -184,6 +200,9 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
                       "--http-password-file, or --insecure",
                       options.address);
   }
+  if (!is_loopback && !options.is_insecure) {
+    RETURN_IF_ERROR(check_authority_separates_roles(credentials));
+  }
   std::unique_ptr<httplib::Server> http_server =
       is_loopback || credentials.empty()
           ? std::make_unique<httplib::Server>()
@@ -200,7 +219,7 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
                       std::strerror(errno));
   }
   return std::make_unique<HttpEndpointImpl>(std::move(http_server), std::move(password),
-                                            is_loopback, environment, server);
+                                            is_loopback, options.is_insecure, environment, server);
 }
 
 HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout,

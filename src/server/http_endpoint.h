@@ -19,7 +19,7 @@ struct HttpEndpointOptions {
   std::string password_file;
   /// Supplies the certificate for HTTPS, which is used on any address but loopback.
   std::string credentials_directory;
-  /// Allows an address other than loopback without a password or credentials.
+  /// Allows other users, and an address other than loopback, without a password or credentials.
   bool is_insecure = false;
 };
 

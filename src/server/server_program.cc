@@ -59,7 +59,7 @@ void add_shared_flags(CLI::App& app, ProcessOptions& options) {
   app.add_option("--credentials", options.environment.credentials_directory,
                  "Directory with server credentials from 'nyala credentials'");
   app.add_flag("--insecure", options.environment.is_insecure,
-               "Allow addresses other than loopback without TLS and authentication");
+               "Serve other users and machines without TLS and authentication");
   app.add_option("--threads", options.environment.executor_thread_count,
                  "Worker threads (default: the number of CPUs)");
   app.add_option("--log-level", options.log_level)

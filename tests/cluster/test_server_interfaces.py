@@ -18,15 +18,6 @@ def run_server(program, *arguments):
             process.kill()
 
 
-@pytest.fixture
-def free_addresses(create_cluster):
-    """The RPC and HTTP addresses of a stopped node, which no other cluster takes."""
-    cluster = create_cluster(masters=1, tservers=1, gateways=0)
-    cluster.stop_cluster()
-    node = cluster.get_node("master-0")
-    return node["address"], node["http_address"]
-
-
 def test_every_server_has_health_and_metrics(cluster):
     password = cluster.get_status()["http_password"]
     for node in cluster.get_status()["nodes"]:

@@ -12,13 +12,6 @@ from cluster_control import wait_until
 TABLET_COUNT = 3
 
 
-@pytest.fixture
-def runtime_directory(tmp_path, monkeypatch):
-    """Holds the servers' boot records. Removing it has the effect of a reboot."""
-    monkeypatch.setenv("NYALA_RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
-    return tmp_path / "runtime"
-
-
 def create_events(cluster):
     with cluster.open_connection() as connection:
         connection.execute(
