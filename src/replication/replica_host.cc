@@ -148,7 +148,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   bool is_tablet_retired(TabletId tablet_id) const override {
-    return context_->retired_tablets.contains_id(tablet_id);
+    return context_->retired_tablets.has_received_id(tablet_id);
   }
 
   void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
@@ -346,7 +346,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     std::erase_if(dropped_replicas_, [&](const auto& dropped) {
       const auto [replica, drop_tick] = dropped;
       const TabletId tablet_id = replica->get_tablet_id();
-      if (!is_tablet_retired(tablet_id) || replica->is_referenced() ||
+      if (!context_->retired_tablets.contains_id(tablet_id) || replica->is_referenced() ||
           read_coordinator_.has_reads_through(drop_tick)) {
         return false;
       }

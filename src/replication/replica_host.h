@@ -289,7 +289,7 @@ class ReplicaHost {
   /// Declares that these groups are deleted or will never exist, so that the host need not keep a
   /// record per tombstone and dropped replica. A replica that has data stays until drop_replica.
   virtual void retire_tablets(std::span<const TabletIdRange> ranges) = 0;
-  /// True once a range from retire_tablets that has `tablet_id` is durable.
+  /// True if retire_tablets has named `tablet_id`. A restart on a full disk can forget that.
   virtual bool is_tablet_retired(TabletId tablet_id) const = 0;
   /// For the permanent loss of a majority: makes this replica the only member and the leader.
   /// Writes that it lacks are lost, and the other members must never run with their old data again.

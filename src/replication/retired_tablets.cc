@@ -22,6 +22,11 @@ std::vector<TabletIdRange> merge_ranges(std::vector<TabletIdRange> ranges) {
   return merged;
 }
 
+bool is_id_in_ranges(TabletId tablet_id, const std::vector<TabletIdRange>& ranges) {
+  const auto range = std::ranges::upper_bound(ranges, tablet_id, {}, &TabletIdRange::end);
+  return range != ranges.end() && range->first <= tablet_id;
+}
+
 }  // namespace
 
 RetiredTablets::RetiredTablets(Environment& environment, const std::string& directory)
@@ -77,8 +82,11 @@ void RetiredTablets::save_ranges(std::function<void()> on_change) {
 }
 
 bool RetiredTablets::contains_id(TabletId tablet_id) const {
-  const auto range = std::ranges::upper_bound(durable_ranges_, tablet_id, {}, &TabletIdRange::end);
-  return range != durable_ranges_.end() && range->first <= tablet_id;
+  return is_id_in_ranges(tablet_id, durable_ranges_);
+}
+
+bool RetiredTablets::has_received_id(TabletId tablet_id) const {
+  return is_id_in_ranges(tablet_id, ranges_);
 }
 
 }  // namespace nyala

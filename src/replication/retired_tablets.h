@@ -30,6 +30,8 @@ class RetiredTablets {
   void add_ranges(std::span<const TabletIdRange> ranges, std::function<void()> on_change);
   /// True once the ID is durably retired.
   bool contains_id(TabletId tablet_id) const;
+  /// True from add_ranges on, also if a full disk prevents the save.
+  bool has_received_id(TabletId tablet_id) const;
 
  private:
   void save_ranges(std::function<void()> on_change);

@@ -11,6 +11,8 @@ namespace {
 
 /// A batch of this size amortizes its sync without a commit delay.
 constexpr size_t kMaxDelayedBytes = 128 << 10;
+/// Each batch is padded to whole blocks, and on a full disk no segment is released.
+constexpr Duration kFullDiskCommitDelay = std::chrono::milliseconds(50);
 /// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
 /// than the factor, so that a steady load keeps one size and recycles its segments.
 constexpr uint64_t kSizeFactor = 4;
@@ -189,10 +191,18 @@ void WriteAheadLog::submit_records() {
   if (queued_batches_.empty() || submitted_position_ != durable_position_ || is_delaying_) {
     return;
   }
-  if (!std::exchange(is_idle_, false)) return write_batch();
+  const bool was_idle = std::exchange(is_idle_, false);
+  if (is_disk_full() && get_queued_bytes() < std::min(kMaxDelayedBytes, get_segment_free_bytes())) {
+    return delay_batch(kFullDiskCommitDelay);
+  }
+  if (!was_idle) return write_batch();
   first_append_count_ = append_count_;
   const Duration delay = commit_delay_.get_delay();
   if (delay == Duration() || get_queued_bytes() >= kMaxDelayedBytes) return write_batch();
+  delay_batch(delay);
+}
+
+void WriteAheadLog::delay_batch(Duration delay) {
   is_delaying_ = true;
   environment_.get_loop().start_timer(delay, [this] {
     is_delaying_ = false;

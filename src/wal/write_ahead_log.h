@@ -104,6 +104,7 @@ class WriteAheadLog {
   uint64_t get_segment_free_bytes() const;
   /// Returns false if a batch of `size_bytes` has to wait for a segment.
   bool reserve_segment_space(uint64_t size_bytes);
+  void delay_batch(Duration delay);
   void write_batch();
   void adapt_segment_size(const Segment& full_segment);
   void start_write();
