@@ -135,23 +135,50 @@ size_t sum_at_address(const pb::GetClusterStatusResponse& status, const std::str
 }
 
 Result<void> set_server_mode(MasterConnection& masters, const std::string& address,
-                             pb::ServerMode mode) {
+                             pb::ServerMode mode, bool is_declared_lost = false) {
   pb::SetServerModeRequest request;
   request.set_address(address);
   request.set_mode(mode);
-  request.set_is_unreachable(mode == pb::SERVER_MODE_DECOMMISSIONING &&
-                             !masters.is_tablet_server_reachable(address));
+  request.set_is_unreachable(is_declared_lost);
   RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
   return {};
 }
 
+/// True if the server has failed, and one of its tablets has lost its majority.
+bool has_immovable_replicas(MasterConnection& masters, const Address& address) {
+  const auto plan = masters.run_call(kRecoverTabletsMethod);
+  return plan && std::ranges::contains(plan->lost_servers(), address,
+                                       &pb::RecoverTabletsResponse::LostServer::address);
+}
+
 Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
-  RETURN_IF_ERROR(set_server_mode(masters, arguments.address, pb::SERVER_MODE_DECOMMISSIONING));
+  const Address& address = arguments.address;
+  const ProbeResult probe = masters.probe_tablet_server(address);
+  const bool is_declared_lost = probe == ProbeResult::kRefused ||
+                                (probe == ProbeResult::kSilent && arguments.accepts_data_loss);
+  RETURN_IF_ERROR(
+      set_server_mode(masters, address, pb::SERVER_MODE_DECOMMISSIONING, is_declared_lost));
   if (arguments.skips_wait) return {};
-  RETURN_IF_ERROR(wait_for_status(masters, "replicas to move", [&](const auto& status) {
-    return sum_at_address(status, arguments.address, &pb::ServerStatus::replica_count);
+  bool is_blocked = false;
+  RETURN_IF_ERROR(wait_for_status(masters, "replicas to move", [&](const auto& status) -> size_t {
+    const size_t count = sum_at_address(status, address, &pb::ServerStatus::replica_count);
+    is_blocked = count > 0 && status.health().unavailable_count() > 0 &&
+                 has_immovable_replicas(masters, address);
+    return is_blocked ? 0 : count;
   }));
-  fmt::println("{} holds no replicas and can be stopped.", arguments.address);
+  if (!is_blocked) {
+    fmt::println("{} holds no replicas and can be stopped.", address);
+    return {};
+  }
+  const std::string message = fmt::format(
+      "{} is down, and its replicas of tablets without a majority cannot move. {}", address,
+      is_declared_lost
+          ? "It now counts as lost: start it, or see `nyala recover`"
+          : "It may still run: if it can never return, repeat with --accept-data-loss");
+  if (!is_declared_lost || !arguments.accepts_data_loss) {
+    return make_error(ErrorCode::kUnavailable, "{}", message);
+  }
+  fmt::println("{}.", message);
   return {};
 }
 
@@ -209,7 +236,23 @@ Result<void> remove_master(MasterConnection& masters, const AdminArguments& argu
   return {};
 }
 
+/// Servers that only the masters cannot reach would keep serving beside the recovered tablets.
+Result<void> check_lost_servers_are_down(MasterConnection& masters) {
+  ASSIGN_OR_RETURN(const auto plan, masters.run_call(kRecoverTabletsMethod));
+  for (const auto& server : plan.lost_servers()) {
+    if (!server.has_successor() &&
+        masters.probe_tablet_server(server.address()) == ProbeResult::kAnswered) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "nothing was changed: {} runs, although the masters do not hear it. Repair "
+                        "its network, or stop it for good",
+                        server.address());
+    }
+  }
+  return {};
+}
+
 Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& arguments) {
+  if (arguments.accepts_data_loss) RETURN_IF_ERROR(check_lost_servers_are_down(masters));
   pb::RecoverTabletsRequest request;
   request.set_accepts_data_loss(arguments.accepts_data_loss);
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
@@ -261,8 +304,8 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
   }
   if (lost_count == 0) return {};
   return make_error(ErrorCode::kNotFound,
-                    "{} tablets have no replica: decommission the lost servers, drop these tables "
-                    "and restore them from a backup",
+                    "{} tablets have no replica: decommission the lost servers with "
+                    "--accept-data-loss, drop these tables and restore them from a backup",
                     lost_count);
 }
 
@@ -307,6 +350,8 @@ void add_admin_commands(CLI::App& app) {
     command->add_flag("--no-wait", arguments->skips_wait,
                       "Return before the server can be stopped");
   }
+  decommission->add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                         "State that a server which does not answer can never run again");
   add_command(app, "recover", "Restart the tablets that have lost their majority for good",
               recover_tablets)
       ->add_flag("--accept-data-loss", arguments->accepts_data_loss,

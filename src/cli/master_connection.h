@@ -9,6 +9,14 @@
 
 namespace nyala {
 
+enum class ProbeResult : uint8_t {
+  kAnswered,
+  /// Its machine runs, and no process listens at the address.
+  kRefused,
+  /// It may be paused or cut off.
+  kSilent,
+};
+
 class MasterConnection {
  public:
   /// Opens no connection before the first call.
@@ -29,17 +37,23 @@ class MasterConnection {
   }
 
   /// Asks the server itself, and not the masters.
-  bool is_tablet_server_reachable(const Address& address) {
+  ProbeResult probe_tablet_server(const Address& address) {
     constexpr Duration kTimeout = std::chrono::seconds(3);
-    std::optional<bool> is_reachable;
+    ProbeResult result = ProbeResult::kSilent;
     RpcClient rpc_client(*environment_);
-    rpc_client.send_call(
-        address, kLatestSnapshotMethod, encode_message(LatestSnapshotRequest{.timeout = kTimeout}),
-        kTimeout,
-        [&](const Result<SharedBytes>& response) { is_reachable = response.has_value(); });
-    environment_->get_loop().run_until([&] { return is_reachable.has_value(); }, kTimeout);
-    return is_reachable.value_or(false);
+    rpc_client.set_disconnect_callback([&](const Address&, bool is_refused) {
+      if (is_refused) result = ProbeResult::kRefused;
+    });
+    rpc_client.send_call(address, kLatestSnapshotMethod,
+                         encode_message(LatestSnapshotRequest{.timeout = kTimeout}), kTimeout,
+                         [&](const Result<SharedBytes>& response) {
+                           if (response) result = ProbeResult::kAnswered;
+                         });
+    environment_->get_loop().run_until([&] { return result != ProbeResult::kSilent; }, kTimeout);
+    return result;
   }
+
+  Environment& get_environment() { return *environment_; }
 
  private:
   std::unique_ptr<Environment> environment_;

@@ -5,19 +5,19 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/master_connection.h"
 #include "cli/polling.h"
-#include "server/disk_verifier.h"
+#include "server/server.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kCallTimeout = 3s;
 /// Covers the registration of the tablet servers with a master that has just been elected.
 constexpr Duration kReportTimeout = 5s;
 
@@ -28,13 +28,11 @@ struct TrustArguments {
 };
 
 /// Returns the number of replicas that were waiting on the server at `address`.
-Result<size_t> send_trust_request(ClusterEndpoint endpoint, const Address& address,
+Result<size_t> send_trust_request(MasterConnection& masters, const Address& address,
+                                  const std::vector<Address>& relay_addresses,
                                   bool accepts_data_loss) {
-  endpoint.master_addresses = {address};
-  ASSIGN_OR_RETURN(auto server, MasterConnection::create_connection(endpoint));
-  pb::TrustDiskRequest request;
-  request.set_accepts_data_loss(accepts_data_loss);
-  ASSIGN_OR_RETURN(const auto response, server.run_call(kTrustDiskMethod, request, kCallTimeout));
+  ASSIGN_OR_RETURN(const auto response, run_trust_request(masters.get_environment(), address,
+                                                          relay_addresses, accepts_data_loss));
   if (!response.tablet_ids().empty()) {
     fmt::println("{} {} {}", address, accepts_data_loss ? "now votes for" : "is waiting for",
                  response.tablet_ids(0) == kCatalogTabletId.value
@@ -44,39 +42,59 @@ Result<size_t> send_trust_request(ClusterEndpoint endpoint, const Address& addre
   return response.tablet_ids().size();
 }
 
-Result<std::set<Address>> list_waiting_servers(const ClusterEndpoint& endpoint, Duration timeout) {
-  ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(endpoint));
+/// Maps each server to those that can relay to it.
+using RelayMap = std::map<Address, std::vector<Address>>;
+
+std::vector<Address> list_replica_addresses(MasterConnection& masters,
+                                            const pb::WaitingReplica& replica) {
+  pb::GetTableRequest request;
+  request.set_name(replica.table_name());
+  const auto table = masters.run_call(kGetTableMethod, request).value_or(pb::GetTableResponse());
+  std::vector<Address> addresses;
+  for (const pb::TabletLocation& tablet : table.tablets()) {
+    if (tablet.tablet_id() != replica.tablet_id()) continue;
+    for (const pb::Member& member : tablet.replicas()) addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
+Result<RelayMap> list_waiting_servers(MasterConnection& masters, Duration timeout) {
   Result<pb::GetClusterStatusResponse> status;
   poll_until(timeout, [&] {
     status = masters.run_call(kGetClusterStatusMethod);
     return !status || std::ranges::all_of(status->servers(), &pb::ServerStatus::is_live);
   });
   RETURN_IF_ERROR(status);
-  std::set<Address> addresses;
-  for (const auto& replica : status->waiting_replicas()) addresses.insert(replica.address());
-  return addresses;
+  RelayMap servers;
+  for (const auto& replica : status->waiting_replicas()) {
+    if (servers.contains(replica.address())) continue;
+    servers[replica.address()] = list_replica_addresses(masters, replica);
+  }
+  return servers;
 }
 
 Result<void> trust_disks(const TrustArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(arguments.connection));
-  std::set<Address> addresses(arguments.addresses.begin(), arguments.addresses.end());
+  ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(endpoint));
+  RelayMap servers;
+  for (const Address& address : arguments.addresses) servers[address] = arguments.addresses;
   size_t waiting_count = 0;
-  if (addresses.empty()) {
+  if (servers.empty()) {
     for (const Address& address : endpoint.master_addresses) {
-      const Result<size_t> count =
-          send_trust_request(endpoint, address, arguments.accepts_data_loss);
+      const Result<size_t> count = send_trust_request(masters, address, endpoint.master_addresses,
+                                                      arguments.accepts_data_loss);
       if (!count && count.error().code == ErrorCode::kPermissionDenied) RETURN_IF_ERROR(count);
       waiting_count += count.value_or(0);
     }
     // Masters that wait have no leader, and so no list of the tablet servers.
     if (waiting_count == 0 || arguments.accepts_data_loss) {
-      ASSIGN_OR_RETURN(addresses,
-                       list_waiting_servers(endpoint, waiting_count > 0 ? kReportTimeout : 0s));
+      ASSIGN_OR_RETURN(servers,
+                       list_waiting_servers(masters, waiting_count > 0 ? kReportTimeout : 0s));
     }
   }
-  for (const Address& address : addresses) {
-    ASSIGN_OR_RETURN(const size_t count,
-                     send_trust_request(endpoint, address, arguments.accepts_data_loss));
+  for (const auto& [address, relay_addresses] : servers) {
+    ASSIGN_OR_RETURN(const size_t count, send_trust_request(masters, address, relay_addresses,
+                                                            arguments.accepts_data_loss));
     waiting_count += count;
   }
   if (waiting_count == 0) fmt::println("No replica is waiting.");

@@ -14,6 +14,8 @@
 #include <fstream>
 #include <vector>
 
+#include "common/bytes.h"
+
 namespace nyala {
 namespace {
 
@@ -80,30 +82,59 @@ bool is_record_unused(const std::string& path) {
   return is_unused;
 }
 
+/// Returns 0 for an absent record.
+uint64_t read_field(const std::string& contents, size_t offset) {
+  uint64_t value = 0;
+  if (contents.size() >= sizeof(BootRecord)) std::memcpy(&value, &contents[offset], sizeof value);
+  return value;
+}
+
 uint64_t read_wal_position(const std::string& contents) {
-  uint64_t position = 0;
-  std::memcpy(&position, &contents[offsetof(BootRecord, wal_position)], sizeof position);
-  return position;
+  return read_field(contents, offsetof(BootRecord, wal_position));
+}
+
+std::string get_archive_path(const std::string& path, const std::string& data_directory) {
+  return fmt::format("{}-{:016x}", path, hash_bytes(data_directory));
+}
+
+/// Keeps the record at `path` as evidence against further images of its data directory.
+void archive_record(const std::string& path, const std::string& contents) {
+  const std::string archive_path = get_archive_path(path, contents.substr(sizeof(BootRecord)));
+  if (read_wal_position(read_file(archive_path)) > read_wal_position(contents)) return;
+  unlink(archive_path.c_str());
+  if (link(path.c_str(), archive_path.c_str()) != 0) {
+    spdlog::warn("{}", make_system_error("archive the boot record", archive_path).error());
+  }
 }
 
 /// Replaces the file, so that a running copy of the same server cannot write to this record.
 Result<std::shared_ptr<BootRecord>> map_record_copy(const std::string& path,
                                                     const std::string& data_directory,
-                                                    uint64_t wal_position,
-                                                    const std::string& last_path) {
+                                                    const DiskState& disk) {
   const bool is_unused = is_record_unused(path);
   std::string contents = read_file(path);
   std::error_code ignored_error;
   const std::string record_path = contents.substr(std::min(contents.size(), sizeof(BootRecord)));
+  const std::string last_path = fs::absolute(disk.last_path, ignored_error);
+  const bool is_own_record = fs::equivalent(record_path, data_directory, ignored_error);
+  const bool is_reached = read_wal_position(contents) <= disk.wal_position;
+  if (!record_path.empty() && !(is_own_record && is_reached)) archive_record(path, contents);
   // The record of another directory can prove that this one has all that the ended process wrote.
   // It refutes only images of that directory: a copy that has run does not refute its original.
   const bool is_applicable =
       !record_path.empty() &&
-      (fs::equivalent(record_path, data_directory, ignored_error) ||
-       (is_unused && (read_wal_position(contents) <= wal_position ||
-                      record_path == fs::absolute(last_path, ignored_error))));
+      (is_own_record || (is_unused && (is_reached || record_path == last_path)));
   if (!is_applicable) contents.clear();
   contents.resize(sizeof(BootRecord));
+  const bool has_run_last =
+      disk.token != 0 && (disk.token == read_field(contents, offsetof(BootRecord, token)) ||
+                          disk.token == read_field(contents, offsetof(BootRecord, previous_token)));
+  if (const std::string archive_path = get_archive_path(path, last_path);
+      !has_run_last && is_record_unused(archive_path)) {
+    const uint64_t position =
+        std::max(read_wal_position(contents), read_wal_position(read_file(archive_path)));
+    std::memcpy(&contents[offsetof(BootRecord, wal_position)], &position, sizeof position);
+  }
   contents += fs::absolute(data_directory, ignored_error).string();
   std::string temporary_path = path + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
@@ -130,8 +161,7 @@ std::string get_default_runtime_directory() { return fmt::format("/dev/shm/nyala
 
 Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_directory,
                                                     const std::string& data_directory,
-                                                    ServerId server_id, uint64_t wal_position,
-                                                    const std::string& last_path) {
+                                                    ServerId server_id, const DiskState& disk) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   const std::string path =
@@ -141,7 +171,7 @@ Result<std::shared_ptr<BootRecord>> map_boot_record(const std::string& runtime_d
                                    : create_private_directory(runtime_directory);
   Result<std::shared_ptr<BootRecord>> record = created.and_then([&] {
     remove_obsolete_records(runtime_directory, boot_id);
-    return map_record_copy(path, data_directory, wal_position, last_path);
+    return map_record_copy(path, data_directory, disk);
   });
   if (record) return record;
   // A record that missed this process's writes would later prove an old image to be current.

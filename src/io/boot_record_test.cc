@@ -22,7 +22,14 @@ class BootRecordTest : public testing::Test {
                                          uint64_t wal_position = 0) {
     fs::create_directory(root_ + directory_name);
     return check_ok(map_boot_record(root_ + "/runtime", root_ + directory_name, server_id,
-                                    wal_position, root_ + directory_name));
+                                    {wal_position, root_ + directory_name}));
+  }
+
+  std::shared_ptr<BootRecord> map_image_record(const std::string& directory_name,
+                                               uint64_t wal_position, uint64_t token = 1) {
+    fs::create_directory(root_ + directory_name);
+    return check_ok(map_boot_record(root_ + "/runtime", root_ + directory_name, {1},
+                                    {wal_position, root_ + "/original", token}));
   }
 
   std::string root_ = fs::temp_directory_path() / "nyala-boot-record-XXXXXX";
@@ -49,6 +56,30 @@ TEST_F(BootRecordTest, does_not_apply_to_a_complete_copy_while_the_original_runs
   const std::shared_ptr<BootRecord> original = map_record("/original", {1});
   original->wal_position = 7;
   EXPECT_EQ(map_record("/copy", {1}, 7)->wal_position, 0);
+}
+
+TEST_F(BootRecordTest, refutes_every_image_under_a_new_path) {
+  map_record("/original", {1})->wal_position = 7;
+  for (const char* name : {"/first", "/second", "/original"}) {
+    EXPECT_EQ(map_image_record(name, 3)->wal_position.exchange(4), 7) << name;
+  }
+}
+
+TEST_F(BootRecordTest, refutes_a_later_image_but_not_the_restart_of_a_trusted_one) {
+  map_record("/original", {1})->wal_position = 7;
+  {
+    const std::shared_ptr<BootRecord> record = map_image_record("/original", 3);
+    record->wal_position = 4;
+    record->token = 9;
+  }
+  EXPECT_EQ(map_image_record("/original", 4, 9)->wal_position, 4);
+  EXPECT_EQ(map_image_record("/original", 5)->wal_position, 7);
+}
+
+TEST_F(BootRecordTest, a_copy_that_has_run_does_not_refute_its_original) {
+  map_record("/original", {1})->wal_position = 7;
+  map_image_record("/copy", 7)->wal_position = 9;
+  EXPECT_LE(map_record("/original", {1}, 7)->wal_position, 7);
 }
 
 TEST_F(BootRecordTest, removes_the_records_of_earlier_boots) {

@@ -8,7 +8,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kCatalogFormatVersion = 4;
+constexpr uint32_t kCatalogFormatVersion = 5;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
 
@@ -67,7 +67,7 @@ class CatalogReplica::Machine final : public StateMachine {
       if (auto proposal = proposals_.extract(entry.index)) proposal.mapped()->result = result;
     }
     replica_->report_applied(applied_index_);
-    owner_.callbacks_.on_apply(catalog_.get_version());
+    owner_.callbacks_.on_apply(catalog_);
     if (applied_index_ - flushed_index_ > kMaxUnflushedEntryCount) request_flush();
   }
 

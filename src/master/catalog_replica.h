@@ -16,7 +16,7 @@ class CatalogReplica final : public StateMachineFactory {
     /// See StateMachine::handle_leadership_change.
     std::function<void(bool is_leader)> on_leadership_change;
     /// Runs on every replica after entries were applied.
-    std::function<void(uint64_t catalog_version)> on_apply;
+    std::function<void(const Catalog&)> on_apply;
   };
 
   CatalogReplica(Environment& environment, Callbacks callbacks)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "master/catalog_replica.h"
+#include "master/position_recorder.h"
 #include "protocol/master_client.h"
 #include "server/server_core.h"
 
@@ -29,7 +30,8 @@ enum class Admission : uint8_t {
 class LeaderGate {
  public:
   /// The references must outlive this object.
-  LeaderGate(ServerCore& core, CatalogReplica& replica) : core_(core), replica_(replica) {}
+  LeaderGate(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
+      : core_(core), replica_(replica), position_recorder_(core, replica, coordinator) {}
 
   /// Registers `(service.*handler)(request, reply)` for `method`.
   template <class Request, class Response, class Service>
@@ -39,13 +41,17 @@ class LeaderGate {
     core_.get_rpc_server().register_handler(
         method.id, method.required_role,
         [=, this, &service](SharedBytes bytes, RpcResponder responder) {
-          admit_request(admission, [=, &service](const Result<void>& admitted) {
+          admit_request(admission, [=, this, &service](const Result<void>& admitted) {
             const auto request =
                 admitted.and_then([&] { return parse_message<Request>(bytes.get_view()); });
             if (!request) return responder.send_error(request.error());
-            (service.*handler)(*request, [responder](const Result<Response>& response) {
+            (service.*handler)(*request, [=, this](const Result<Response>& response) {
               if (!response) return responder.send_error(response.error());
-              responder.send_response(response->SerializeAsString());
+              Task send_response = [responder, encoded = response->SerializeAsString()] {
+                responder.send_response(encoded);
+              };
+              if (!needs_recorded_positions(method.id)) return send_response();
+              position_recorder_.record_positions(std::move(send_response));
             });
           });
         });
@@ -63,6 +69,7 @@ class LeaderGate {
 
   ServerCore& core_;
   CatalogReplica& replica_;
+  PositionRecorder position_recorder_;
   bool is_catalog_verified_ = false;
   /// After this time, requests no longer wait for a tablet server.
   std::optional<MonotonicTime> verification_deadline_;

@@ -3,10 +3,13 @@
 // A majority of the masters is not enough as witnesses: the one master that saw this one's last
 // acknowledgement may be the one that is down. So the tablet servers remember the masters' WAL
 // positions too, and present them in the requests with which they search for a leader. Nor are all
-// masters enough if none of them has a proof of its disk: they may all have been restored.
+// masters enough if a majority has no proof of its disks: it may have been restored. Any one tablet
+// server may then be the only witness, so all of them must be heard.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 
 #include "protocol/master_client.h"
 #include "server/server_core.h"
@@ -33,29 +36,40 @@ class MasterDiskCheck {
 
   Verdict get_verdict() const;
   /// Names the witnesses that a pending check needs, or is empty while it has only just begun.
-  std::string_view describe_missing_witnesses() const;
+  std::string describe_wait() const;
   /// The cluster of the other masters, or 0 if none of those that answered has joined one.
-  ClusterId get_cluster_id() const { return poll_.get_cluster_id(); }
-  bool has_master_with_data() const { return poll_.has_witness_with_data(); }
-  /// True if a pending check must be repeated, because another master may have started since it
-  /// answered, and the tablet servers then go there.
-  bool has_expired() const;
+  ClusterId get_cluster_id() const { return poll_->get_cluster_id(); }
+  bool has_master_with_data() const { return poll_->has_witness_with_data(); }
+  bool have_all_masters_accepted() const;
+  /// True if the check is pending, and needs a tablet server that it has not heard.
+  bool awaits_tablet_servers() const;
+  /// Stops waiting for them, for `nyala trust-disk`.
+  void excuse_tablet_servers();
 
  private:
   template <class Request, class Response>
   void listen_to_tablet_servers(ProtobufMethod<Request, Response> method);
-  void observe_positions(const ClaimList& positions);
+  void observe_positions(ServerId server_id, const ClaimList& positions);
+  /// Repeats itself, because another master may start after it has answered, and the tablet servers
+  /// then go there.
+  void poll_masters();
   /// on_progress runs when it fires.
   void start_evidence_timer(Duration delay);
+  std::string describe_missing_witnesses() const;
   size_t count_masters() const;
-  bool have_all_masters_accepted() const;
+  bool may_majority_be_old() const;
+  bool has_heard_all_tablet_servers() const;
   bool has_master_quorum() const;
   bool has_tablet_server_evidence() const;
 
   ServerCore& core_;
   const std::function<void()> on_progress_;
   const pb::IncarnationClaim claim_;
-  WitnessPoll poll_;
+  const std::vector<Address> other_master_addresses_;
+  /// Always present.
+  std::optional<WitnessPoll> poll_;
+  TimerId poll_timer_;
+  std::map<ServerId, Address> unheard_tablet_servers_;
   /// Lets the RPC handlers outlive this object.
   const std::shared_ptr<MasterDiskCheck*> self_;
   TimerId evidence_timer_;

@@ -11,6 +11,7 @@
 #include "master/producer_service.h"
 #include "master/server_service.h"
 #include "master/table_service.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kJoinStepDelay = 5ms;
 constexpr Duration kMaxJoinStepDelay = 500ms;
 constexpr Duration kResignTimeout = 3s;
+/// The masters that run have connected this long after a start, so only the others are excused.
+constexpr Duration kPeerContactTime = 3s;
 constexpr uint64_t kMaxSegmentBytes = 4 << 20;
 constexpr uint64_t kWalTargetBytes = 32 << 20;
 
@@ -36,10 +39,7 @@ class MasterServer final : public Server {
         console_(environment, server_options, master_client_),
         replica_(environment, {.on_leadership_change =
                                    std::bind_front(&Coordinator::set_leadership, &coordinator_),
-                               .on_apply =
-                                   [this](uint64_t version) {
-                                     core_->get_witness().observe_catalog_version(version);
-                                   }}),
+                               .on_apply = std::bind_front(&MasterServer::update_witness, this)}),
         coordinator_(environment, options_, replica_) {}
 
   Result<void> open_server(ServerOptions server_options) {
@@ -62,6 +62,8 @@ class MasterServer final : public Server {
     }
     master_client_.add_addresses(core_->list_peer_addresses());
     core_->set_relay_addresses(master_client_.get_addresses());
+    register_trust_handler(core_->get_rpc_server(),
+                           std::bind_front(&MasterServer::handle_trust_request, this));
     start_disk_check();
     return {};
   }
@@ -81,7 +83,7 @@ class MasterServer final : public Server {
  private:
   struct Services {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
-        : gate(core, replica),
+        : gate(core, replica, coordinator),
           master_group(core, gate, replica),
           producer_service(gate, replica, coordinator),
           table_service(core.get_environment(), gate, replica, coordinator),
@@ -95,6 +97,29 @@ class MasterServer final : public Server {
   };
 
   const Address& get_address() const { return core_->get_options().get_advertised_address(); }
+
+  void update_witness(const Catalog& catalog) {
+    std::map<ServerId, Address> tablet_servers;
+    for (const auto& [server_id, server] : catalog.get_servers()) {
+      if (is_master_witness(server)) tablet_servers[server_id] = server.address();
+    }
+    core_->get_witness().observe_catalog_version(catalog.get_version());
+    core_->get_witness().set_tablet_servers(std::move(tablet_servers));
+  }
+
+  /// Serves until the replica starts.
+  pb::TrustDiskResponse handle_trust_request(bool accepts_data_loss) {
+    pb::TrustDiskResponse response;
+    if (!disk_check_ || !disk_check_->awaits_tablet_servers()) return response;
+    response.add_tablet_ids(kCatalogTabletId.value);
+    response.set_awaits_only_down_servers(true);
+    if (accepts_data_loss) {
+      spdlog::warn("the operator trusts the disk without the tablet servers that are down");
+      is_trusted_ = true;
+      disk_check_->excuse_tablet_servers();
+    }
+    return response;
+  }
 
   void start_disk_check() {
     disk_check_.emplace(*core_, master_client_.get_addresses(), [this] { evaluate_disk_check(); });
@@ -113,11 +138,8 @@ class MasterServer final : public Server {
       start_replica(disk_check_->get_cluster_id());
     } else if (verdict == kOutdated) {
       if (!std::exchange(is_disk_outdated_, true)) replace_outdated_disk();
-    } else if (const auto missing = disk_check_->describe_missing_witnesses(); !missing.empty()) {
-      if (std::exchange(missing_witnesses_, missing) != missing) {
-        spdlog::warn("waiting for {} to start", missing);
-      }
-      if (disk_check_->has_expired()) start_disk_check();
+    } else if (const std::string wait = disk_check_->describe_wait(); !wait.empty()) {
+      if (std::exchange(logged_wait_, wait) != wait) spdlog::warn("{}", wait);
     }
   }
 
@@ -149,6 +171,10 @@ class MasterServer final : public Server {
            fmt::format("the identity file was lost, and {} has no single catalog: keep only the "
                        "newest replicas-* directory that has one, and remove the file `identity`",
                        core_->get_directory().get_path())});
+    }
+    if (is_trusted_ && !disk_check_->have_all_masters_accepted()) {
+      environment_.get_loop().start_timer(
+          kPeerContactTime, [this] { core_->get_verifier().handle_trust_request(true); });
     }
     disk_check_.reset();
     if (!check_start_step(core_->accept_incarnation(cluster_id))) return;
@@ -243,8 +269,8 @@ class MasterServer final : public Server {
   std::unique_ptr<ServerCore> core_;
   /// Present until the claim is accepted.
   std::optional<MasterDiskCheck> disk_check_;
-  /// As last logged.
-  std::string_view missing_witnesses_;
+  std::string logged_wait_;
+  bool is_trusted_ = false;
   bool is_disk_outdated_ = false;
   std::optional<Services> services_;
   Duration join_step_delay_ = kJoinStepDelay;

@@ -6,8 +6,9 @@
 namespace nyala {
 namespace {
 
-/// Returns the assignable servers. If they are too few, it adds servers in maintenance and then
-/// servers that are down, so that a small cluster can create tables during an outage.
+/// Returns the assignable servers. If they are too few, it adds servers in maintenance, then
+/// servers that are down, and last those that have failed, so that a small cluster can create
+/// tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
   // After a server's disk has been exchanged twice, one of its former identities is not replaced.
@@ -16,10 +17,12 @@ std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication
       return candidate->record->address() == server.record->address();
     });
   };
-  for (const bool is_live : {true, false}) {
+  for (const auto& state :
+       {std::pair(true, false), std::pair(false, false), std::pair(false, true)}) {
     for (ServerLoad& server : load.get_servers()) {
-      if (candidates.size() < replication_factor && server.is_live == is_live &&
-          !server.is_assignable() && !server.has_successor() && !shares_address(server) &&
+      if (candidates.size() < replication_factor &&
+          std::pair(server.is_live, server.has_failed) == state && !server.is_assignable() &&
+          !server.has_successor() && !shares_address(server) &&
           server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
         candidates.push_back(&server);
       }

@@ -14,16 +14,52 @@
 namespace nyala {
 namespace {
 
+pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::TabletRecord& tablet,
+                                        const Address& address) {
+  pb::WaitingReplica replica;
+  replica.set_tablet_id(tablet.tablet_id());
+  replica.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+  replica.set_address(address);
+  return replica;
+}
+
+/// Returns the replicas of `server_id`, now at `address`, whose tablets could still commit at
+/// former addresses. In the other tablets, voters that have not moved refuse its former process.
+std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, ServerId server_id,
+                                                       const Address& address) {
+  std::vector<pb::WaitingReplica> replicas;
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    if (tablet.is_dropped() || !find_member(tablet.membership(), server_id)) continue;
+    uint32_t voter_count = 0;
+    uint32_t moved_count = 0;
+    for (const pb::Member& member : tablet.membership().members()) {
+      const auto record = catalog.get_servers().find({member.server_id()});
+      voter_count += !member.is_learner();
+      moved_count +=
+          member.server_id() == server_id.value ||
+          (record != catalog.get_servers().end() && record->second.address() != member.address());
+    }
+    // The group may have removed a surplus voter already.
+    const pb::TableDefinition& table = catalog.get_tables().at({tablet.table_id()}).definition();
+    if (2 * moved_count > std::min(voter_count, table.replication_factor())) {
+      replicas.push_back(make_waiting_replica(catalog, tablet, address));
+    }
+  }
+  return replicas;
+}
+
+bool is_abandoned(const pb::ServerRecord& server) {
+  return server.claim().incarnation() == UINT64_MAX;
+}
+
 void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
                                pb::GetClusterStatusResponse& response) {
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     if (tablet.is_dropped()) continue;
     for (const ReplicaView& replica : view.get_tablet(tablet_id).replicas) {
       if (!replica.is_waiting || !view.is_server_live(replica.server_id)) continue;
-      pb::WaitingReplica& entry = *response.add_waiting_replicas();
-      entry.set_tablet_id(tablet_id.value);
-      entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
-      entry.set_address(catalog.get_servers().at(replica.server_id).address());
+      *response.add_waiting_replicas() = make_waiting_replica(
+          catalog, tablet, catalog.get_servers().at(replica.server_id).address());
     }
   }
 }
@@ -116,6 +152,11 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
       response.set_live_address(record->second.address());
       return reply(response);
     }
+    if (hold_possible_copy(request, record->second)) {
+      response.set_live_address(record->second.address());
+      response.set_awaits_operator(true);
+      return reply(response);
+    }
     response.set_witnessed_wal_position(
         std::max(record->second.witnessed_wal_position(),
                  coordinator_.get_view().get_server(server_id).witnessed_wal_position));
@@ -133,10 +174,26 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
       for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
         if (other.is_replaced()) coordinator_.get_view().mark_server_silent(other_id);
       }
+      const std::vector<pb::IdRange> ranges = replica_.get_catalog().list_retired_ids();
+      response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
     }
     response.set_is_disk_outdated(!applied);
     reply(response);
   });
+}
+
+bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
+                                       const pb::ServerRecord& record) {
+  const ServerId server_id{request.claim().server_id()};
+  held_copies_.erase(server_id);
+  if (!request.may_be_copy() || record.address() == request.address() ||
+      is_claim_outdated(record.claim(), request.claim())) {
+    return false;
+  }
+  auto replicas = list_unfenced_replicas(replica_.get_catalog(), server_id, request.address());
+  if (replicas.empty()) return false;
+  held_copies_[server_id] = {coordinator_.get_view().get_time(), std::move(replicas)};
+  return true;
 }
 
 void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
@@ -182,6 +239,10 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
       if (!server.is_replaced()) response.add_server_addresses(server.address());
     }
   }
+  for (const auto& [other_id, other] : catalog.get_servers()) {
+    if (other.is_declared_lost() || is_abandoned(other))
+      response.add_lost_server_ids(other_id.value);
+  }
   describe_masters(response);
   reply(response);
 }
@@ -192,16 +253,9 @@ uint64_t ServerService::get_gateway_fence() {
 }
 
 void ServerService::describe_masters(pb::HeartbeatResponse& response) {
-  std::vector<PeerStatus> known = core_.get_host().get_peers();
-  known.push_back(
-      {.server_id = core_.get_server_id(), .wal_position = core_.get_host().get_wal_position()});
-  for (const Member& master : replica_.get_replica().get_status().configuration.members) {
-    response.add_master_addresses(master.address);
-    pb::IncarnationClaim& position = *response.add_master_positions();
-    position.set_server_id(master.server_id.value);
-    const auto status = std::ranges::find(known, master.server_id, &PeerStatus::server_id);
-    if (status != known.end()) position.set_wal_position(status->wal_position.value);
-  }
+  const std::vector<Member> masters = replica_.get_replica().get_status().configuration.members;
+  for (const Member& master : masters) response.add_master_addresses(master.address);
+  *response.mutable_master_positions() = list_master_positions(core_, masters);
 }
 
 void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& request,
@@ -225,6 +279,10 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
   }
   describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
   describe_waiting_replicas(catalog, view, response);
+  for (const HeldCopy& copy : held_copies_ | std::views::values) {
+    if (view.get_time() - copy.request_time > coordinator_.get_options().liveness_timeout) continue;
+    response.mutable_waiting_replicas()->Add(copy.replicas.begin(), copy.replicas.end());
+  }
   *response.mutable_health() = assess_cluster_health(catalog, view);
   describe_links(catalog, view, core_.get_options().get_advertised_address(),
                  core_.get_host().get_peers(), response);

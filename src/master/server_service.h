@@ -15,6 +15,11 @@ class ServerService {
                 Coordinator& coordinator);
 
  private:
+  struct HeldCopy {
+    MonotonicTime request_time;
+    std::vector<pb::WaitingReplica> replicas;
+  };
+
   void register_server(const pb::RegisterServerRequest& request,
                        Reply<pb::RegisterServerResponse> reply);
   void process_heartbeat(const pb::HeartbeatRequest& request, Reply<pb::HeartbeatResponse> reply);
@@ -30,6 +35,9 @@ class ServerService {
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
 
+  /// Returns true if the registration must wait for `nyala trust-disk` or for the original's
+  /// answer.
+  bool hold_possible_copy(const pb::RegisterServerRequest& request, const pb::ServerRecord& record);
   uint64_t get_gateway_fence();
   void describe_masters(pb::HeartbeatResponse& response);
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
@@ -41,6 +49,7 @@ class ServerService {
   LeaderGate& gate_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
+  std::map<ServerId, HeldCopy> held_copies_;
 };
 
 }  // namespace nyala

@@ -35,6 +35,7 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
   ClusterLoad load(catalog, view, options);
   RecoveryPlan plan;
   std::set<uint64_t> lost_ids;
+  std::set<ServerId> described_ids;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     const ServerList voters = load.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
@@ -44,6 +45,12 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
       continue;
     }
     if (tablet.is_dropped() && std::ranges::none_of(voters, blocks_deletion)) continue;
+    for (const ServerLoad* voter : voters) {
+      if (!voter->has_failed || !described_ids.insert(voter->server_id).second) continue;
+      pb::RecoverTabletsResponse::LostServer& server = *plan.description.add_lost_servers();
+      server.set_address(voter->record->address());
+      server.set_has_successor(voter->has_successor());
+    }
     pb::RecoverTabletsResponse::Tablet& entry = *plan.description.add_tablets();
     entry.set_tablet_id(tablet_id.value);
     if (tablet.is_dropped()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/command_executor.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {
@@ -15,6 +16,39 @@ using namespace std::chrono_literals;
 constexpr Duration kRegistrationTimeout = 1500ms;
 constexpr Duration kRegistrationRetryDelay = 200ms;
 constexpr Duration kResignTimeout = 3s;
+
+std::string_view get_host_name(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+/// True if the directory may be a copy whose original still runs in this cluster, at another
+/// address. Requires that the host is passive.
+bool may_be_copy(ServerCore& core) {
+  const pb::ServerIdentity& identity = core.get_directory().get_identity();
+  const Address& address = core.get_options().get_advertised_address();
+  if (core.get_verifier().is_disk_current() || identity.last_address() == address) return false;
+  // The directory's lock then excludes another process.
+  if (identity.last_path() == core.get_directory().get_path() &&
+      get_host_name(identity.last_address()) == get_host_name(address)) {
+    return false;
+  }
+  // With other masters, the original belongs to another copy of the cluster.
+  const std::vector<Address>& last_masters = core.get_witness().get_master_addresses();
+  return last_masters.empty() ||
+         std::ranges::find_first_of(last_masters, core.get_options().master_addresses) !=
+             last_masters.end();
+}
+
+/// True if a process at a former address of this server may commit without any peer.
+bool may_have_sole_voter_elsewhere(ServerCore& core) {
+  return std::ranges::any_of(core.get_host().get_replica_statuses(), [&](const auto& status) {
+    const Member* member = status.configuration.find_member(core.get_server_id());
+    // A passive host reports the first configuration of each log.
+    return !status.configuration.members.empty() &&
+           (status.configuration.count_voters() <= 2 || status.has_pending_configuration) &&
+           (member == nullptr || member->address != core.get_options().get_advertised_address());
+  });
+}
 
 /// Starts in three steps: it presents its claim to its Raft peers and the masters, starts the
 /// service once they accept it, and sends heartbeats once the masters have accepted it.
@@ -35,6 +69,9 @@ class ClusterMemberImpl final : public ClusterMember {
       claim_ = core_->make_claim();
       send_registration();
     });
+    may_be_copy_ = may_be_copy(*core_);
+    register_trust_handler(core_->get_rpc_server(),
+                           std::bind_front(&ClusterMemberImpl::handle_trust_request, this));
     present_claim();
     return {};
   }
@@ -56,6 +93,20 @@ class ClusterMemberImpl final : public ClusterMember {
  private:
   enum class Registration : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
 
+  pb::TrustDiskResponse handle_trust_request(bool accepts_data_loss) {
+    pb::TrustDiskResponse response;
+    if (!awaits_operator_) return response;
+    response.set_awaits_only_down_servers(true);
+    for (const ReplicaStatus& status : core_->get_host().get_replica_statuses()) {
+      response.add_tablet_ids(status.tablet_id.value);
+    }
+    if (accepts_data_loss) {
+      spdlog::warn("the operator states that this server no longer runs at its former address");
+      may_be_copy_ = awaits_operator_ = false;
+    }
+    return response;
+  }
+
   /// `live_address` is that of pb::RegisterServerResponse.
   void present_claim(const Address& live_address = {}) {
     claim_ = core_->make_claim();
@@ -75,6 +126,7 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_address(options.get_advertised_address());
     request.set_http_address(options.http_address);
     request.set_rack(options.rack);
+    request.set_may_be_copy(may_be_copy_);
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
     request.set_catalog_version(core_->get_witness().get_catalog_version());
     *request.mutable_master_positions() = core_->get_witness().get_master_positions();
@@ -88,6 +140,12 @@ class ClusterMemberImpl final : public ClusterMember {
   void handle_registration(Result<pb::RegisterServerResponse> response) {
     if (!response) return handle_registration_error(response.error());
     if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
+    if (response->awaits_operator() && may_be_copy_ && !std::exchange(awaits_operator_, true)) {
+      spdlog::warn(
+          "this directory may be a copy of the server at {}, which does not answer. If that can "
+          "never run again, see `nyala trust-disk`",
+          response->live_address());
+    }
     if (!response->live_address().empty()) return repeat_claim(response->live_address());
     // Once the host runs, its peers see positions beyond the claim.
     if (poll_ && claim_.claim().wal_position() < response->witnessed_wal_position()) {
@@ -97,6 +155,7 @@ class ClusterMemberImpl final : public ClusterMember {
     heartbeater_->get_fence_file().raise_fence(response->gateway_fence());
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
+    retired_ids_ = response->retired_ids();
     if (poll_) return evaluate_claim();
     if (command_executor_) start_heartbeats();
   }
@@ -134,7 +193,10 @@ class ClusterMemberImpl final : public ClusterMember {
       return send_registration();
     }
     if (registration_ == Registration::kAccepted) return start_service();
-    if (heartbeater_->get_fence_file().get_durable_fence() == 0) return;
+    if (heartbeater_->get_fence_file().get_durable_fence() == 0 || poll_->is_claimant_lost() ||
+        awaits_operator_ || (may_be_copy_ && may_have_sole_voter_elsewhere(*core_))) {
+      return;
+    }
     // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
     const size_t required_count =
         core_->get_verifier().is_disk_contradicted() ? core_->list_peer_addresses().size() : 0;
@@ -154,11 +216,13 @@ class ClusterMemberImpl final : public ClusterMember {
     if (const Result<void> replaced = core_->replace_identity(reason); !replaced) {
       return environment_.abort_process(replaced.error());
     }
+    may_be_copy_ = awaits_operator_ = false;
     present_claim();
   }
 
   void start_service() {
     poll_.reset();
+    may_be_copy_ = false;
     if (const auto saved = core_->accept_incarnation(cluster_id_); !saved) {
       return environment_.abort_process(saved.error());
     }
@@ -174,7 +238,20 @@ class ClusterMemberImpl final : public ClusterMember {
     heartbeater_->start_heartbeats();
   }
 
+  /// The drop of a table does not wait for a server that was declared lost, and clients may still
+  /// have its routes.
+  void drop_retired_replicas() {
+    for (const ReplicaStatus& status : core_->get_host().get_replica_statuses()) {
+      const uint64_t tablet_id = status.tablet_id.value;
+      const auto range = std::ranges::upper_bound(retired_ids_, tablet_id, {}, &pb::IdRange::end);
+      if (range != retired_ids_.end() && range->first() <= tablet_id) {
+        core_->get_host().drop_replica(status.tablet_id, [](const Result<void>&) {});
+      }
+    }
+  }
+
   void finish_start() {
+    drop_retired_replicas();
     command_executor_.emplace(*core_, service_, *heartbeater_);
     if (registration_ == Registration::kAccepted) start_heartbeats();
     spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
@@ -193,6 +270,10 @@ class ClusterMemberImpl final : public ClusterMember {
   Duration registration_timeout_ = kRegistrationTimeout;
   ClusterId cluster_id_;
   TabletId next_tablet_id_;
+  google::protobuf::RepeatedPtrField<pb::IdRange> retired_ids_;
+  /// See pb::RegisterServerRequest and pb::RegisterServerResponse.
+  bool may_be_copy_ = false;
+  bool awaits_operator_ = false;
   std::optional<Heartbeater> heartbeater_;
   std::optional<CommandExecutor> command_executor_;
 };

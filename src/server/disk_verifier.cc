@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "server/lineage.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {
@@ -43,7 +44,7 @@ bool DiskVerifier::is_disk_current() const {
          host_.get_wal_position().value >= boot_record_->wal_position;
 }
 
-Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
+Result<void> DiskVerifier::start_verification(RpcServer& rpc_server, const Address& address) {
   const pb::ServerIdentity& identity = directory_.get_identity();
   const bool is_current = is_disk_current();
   // Each process has its own token, because an image with an unacknowledged tail can reach the
@@ -55,6 +56,7 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
   RETURN_IF_ERROR(directory_.update_identity([&](pb::ServerIdentity& stored) {
     stored.set_boot_token(token);
     stored.set_last_path(directory_.get_path());
+    stored.set_last_address(address);
     if (is_current) return;
     stored.set_lineage(make_next_lineage(stored.lineage(), token));
     stored.set_verification_horizon(kUnknownHorizon.value);
@@ -70,8 +72,7 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server) {
     host_.begin_verification(identity.is_refuted(),
                              [this, token] { handle_durable_verification_start(token); });
   }
-  rpc_server.register_handler(kTrustDiskMethod.id, kTrustDiskMethod.required_role,
-                              std::bind_front(&DiskVerifier::handle_trust_request, this));
+  register_trust_handler(rpc_server, std::bind_front(&DiskVerifier::handle_trust_request, this));
   schedule_warning(kFirstWarningDelay);
   return {};
 }
@@ -114,21 +115,19 @@ std::vector<uint64_t> DiskVerifier::list_waiting_tablets() const {
   return tablet_ids;
 }
 
-void DiskVerifier::handle_trust_request(const SharedBytes& request_bytes, RpcResponder responder) {
-  const auto request = parse_message<pb::TrustDiskRequest>(request_bytes.get_view());
-  if (!request) return responder.send_error(request.error());
+pb::TrustDiskResponse DiskVerifier::handle_trust_request(bool accepts_data_loss) {
   const std::vector<uint64_t> tablet_ids = list_waiting_tablets();
   pb::TrustDiskResponse response;
   response.set_awaits_only_down_servers(std::ranges::all_of(
       host_.get_replica_statuses(),
       [](const ReplicaStatus& status) { return !status.is_waiting || status.awaits_down_member; }));
-  if (request->accepts_data_loss() && !tablet_ids.empty()) {
+  if (accepts_data_loss && !tablet_ids.empty()) {
     spdlog::warn("the operator trusts the disk: waiting_replica_count={}", tablet_ids.size());
     lower_horizon({});
     host_.trust_replicas();
   }
   response.mutable_tablet_ids()->Add(tablet_ids.begin(), tablet_ids.end());
-  responder.send_response(response.SerializeAsString());
+  return response;
 }
 
 void DiskVerifier::schedule_warning(Duration delay) {

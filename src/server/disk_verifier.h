@@ -8,15 +8,10 @@
 
 #include <memory>
 
-#include "protocol/master_client.h"
 #include "server/data_directory.h"
 #include "server/server.h"
 
 namespace nyala {
-
-/// Served by masters and tablet servers that have started their replicas.
-inline constexpr ProtobufMethod<pb::TrustDiskRequest, pb::TrustDiskResponse> kTrustDiskMethod{
-    {252}, PeerRole::kAdmin};
 
 /// Thread ownership: the event loop. The references must outlive this object.
 class DiskVerifier {
@@ -33,8 +28,10 @@ class DiskVerifier {
   /// True if the server has run in this boot with a later or another state of the disk. Requires
   /// that the host is passive.
   bool is_disk_contradicted() const { return boot_record_->token != 0 && !is_disk_current(); }
-  /// Requires that the host is passive, and is started next. Blocks.
-  Result<void> start_verification(RpcServer& rpc_server);
+  /// Requires that the host is passive, and is started next at `address`. Blocks.
+  Result<void> start_verification(RpcServer& rpc_server, const Address& address);
+  /// Implements `nyala trust-disk` after start_verification.
+  pb::TrustDiskResponse handle_trust_request(bool accepts_data_loss);
   /// True from the first call after start_verification at which no replica is waiting.
   bool has_finished();
   /// Implements ReplicaHostOptions::on_wal_write.
@@ -48,7 +45,6 @@ class DiskVerifier {
   void apply_horizons();
   void handle_durable_verification_start(uint64_t token);
   std::vector<uint64_t> list_waiting_tablets() const;
-  void handle_trust_request(const SharedBytes& request_bytes, RpcResponder responder);
   void schedule_warning(Duration delay);
 
   Environment& environment_;

@@ -198,6 +198,8 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   Witness& witness = core_.get_witness();
   witness.observe_catalog_version(response->catalog_version());
   witness.observe_master_positions(response->master_positions());
+  witness.set_lost_server_ids(
+      {response->lost_server_ids().begin(), response->lost_server_ids().end()});
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
   core_.set_relay_addresses(

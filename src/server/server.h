@@ -24,10 +24,8 @@ struct ServerOptions {
   /// The server sets server_id, address, directory and the callbacks.
   ReplicaHostOptions replication;
   /// Returns the same contents for an ID until the machine reboots. See map_boot_record.
-  std::function<Result<std::shared_ptr<BootRecord>>(ServerId, uint64_t wal_position,
-                                                    const std::string& last_path)>
-      open_boot_record =
-          [](ServerId, uint64_t, const std::string&) { return std::make_shared<BootRecord>(); };
+  std::function<Result<std::shared_ptr<BootRecord>>(ServerId, const DiskState&)> open_boot_record =
+      [](ServerId, const DiskState&) { return std::make_shared<BootRecord>(); };
 
   const Address& get_advertised_address() const {
     return advertised_address.empty() ? listen_address : advertised_address;

@@ -74,9 +74,9 @@ Result<void> ServerCore::open_host() {
   host_options.admit_lineage = std::bind_front(&Witness::admit_lineage, &witness_);
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
-  ASSIGN_OR_RETURN(auto boot_record,
-                   options_.open_boot_record(get_server_id(), host->get_wal_position().value,
-                                             directory_.get_identity().last_path()));
+  const pb::ServerIdentity& identity = directory_.get_identity();
+  const DiskState disk{host->get_wal_position().value, identity.last_path(), identity.boot_token()};
+  ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id(), disk));
   // Without its peers' lineages, this server could form a majority with the old copy of one.
   if (!witness_.has_loaded_state()) boot_record->token = boot_record->previous_token = 0;
   host_ = std::move(host);
@@ -93,7 +93,7 @@ Result<void> ServerCore::accept_incarnation(ClusterId cluster_id) {
 
 Result<void> ServerCore::start_replication(Task on_joined, std::function<void()> on_superseded) {
   on_superseded_ = std::move(on_superseded);
-  RETURN_IF_ERROR(verifier_->start_verification(rpc_server_));
+  RETURN_IF_ERROR(verifier_->start_verification(rpc_server_, options_.get_advertised_address()));
   host_->start_replication(std::move(on_joined));
   return {};
 }

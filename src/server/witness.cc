@@ -50,6 +50,10 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     catalog_version_ = state->catalog_version();
     master_positions_ = state->master_positions();
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
+    for (const pb::Member& server : state->tablet_servers()) {
+      tablet_servers_[{server.server_id()}] = server.address();
+    }
+    lost_server_ids_.assign_range(state->lost_server_ids());
   } else if (is_resource_error(state.error())) {
     // The state may be intact, and an empty one would accept an old disk.
     environment.abort_process(add_context(state.error(), "read the witness state").error());
@@ -62,6 +66,8 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
                               std::bind_front(&Witness::handle_lineage_refusal, this));
   rpc_server.register_handler(kShareLineagesMethod, PeerRole::kServer,
                               std::bind_front(&Witness::handle_shared_lineages, this));
+  rpc_server.register_handler(kRecordMasterPositionsMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_master_positions, this));
   // The first save creates the reserve file, without which a full disk could store no lineage.
   is_dirty_ = !state;
   environment_.get_loop().start_timer(state ? kSaveInterval : Duration(),
@@ -158,6 +164,33 @@ void Witness::observe_master_positions(ClaimList positions) {
   master_positions_ = std::move(positions);
 }
 
+void Witness::set_tablet_servers(std::map<ServerId, Address> tablet_servers) {
+  if (tablet_servers == tablet_servers_) return;
+  tablet_servers_ = std::move(tablet_servers);
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
+}
+
+void Witness::set_lost_server_ids(std::vector<uint64_t> server_ids) {
+  if (server_ids == lost_server_ids_) return;
+  lost_server_ids_ = std::move(server_ids);
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
+}
+
+void Witness::handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder) {
+  const auto request = parse_message<pb::RecordMasterPositionsRequest>(request_bytes.get_view());
+  if (!request) return responder.send_error(request.error());
+  if (request->cluster_id() != callbacks_.get_identity().cluster_id()) {
+    return responder.send_error({ErrorCode::kUnavailable, "this server has another cluster_id"});
+  }
+  observe_catalog_version(request->catalog_version());
+  observe_master_positions(request->master_positions());
+  is_dirty_ = true;
+  pending_responses_.emplace_back(std::move(responder), "");
+  start_save();
+}
+
 void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
   const auto request = parse_message<pb::CheckClaimRequest>(request_bytes.get_view());
   if (!request) return responder.send_error(request.error());
@@ -185,6 +218,8 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
         {ErrorCode::kUnavailable, "a peer with the claimed server_id is still up"});
   }
   response.set_master_count(callbacks_.count_led_masters());
+  response.set_is_claimant_lost(
+      std::ranges::contains(lost_server_ids_, request->claim().server_id()));
   known = request->claim();
   is_dirty_ = true;
   pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
@@ -216,12 +251,20 @@ void Witness::run_periodic_save() {
 void Witness::start_save() {
   if (is_saving_ || !is_dirty_) return;
   is_saving_ = true;
-  is_dirty_ = false;
+  is_dirty_ = is_save_urgent_ = false;
+  const TaskPriority priority =
+      pending_responses_.empty() ? TaskPriority::kLongScan : TaskPriority::kWrite;
   pb::WitnessState state;
   for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
   state.set_catalog_version(catalog_version_);
   *state.mutable_master_positions() = master_positions_;
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
+  for (const auto& [server_id, address] : tablet_servers_) {
+    pb::Member& server = *state.add_tablet_servers();
+    server.set_server_id(server_id.value);
+    server.set_address(address);
+  }
+  state.mutable_lost_server_ids()->Add(lost_server_ids_.begin(), lost_server_ids_.end());
   auto finish_save =
       [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
         if (saved) record_durable_lineages(state);
@@ -233,13 +276,13 @@ void Witness::start_save() {
         const auto has_unsaved_lineage = [&](const auto& entry) {
           return entry.second.lineage() != durable_lineages_[entry.first];
         };
-        if (!pending_responses_.empty() ||
+        if (!pending_responses_.empty() || is_save_urgent_ ||
             (saved && std::ranges::any_of(claims_, has_unsaved_lineage))) {
           start_save();
         }
       };
   environment_.get_executor().submit_task(
-      TaskPriority::kLongScan,
+      priority,
       [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
         Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
                                                           kWitnessFormatVersion, contents);
@@ -297,7 +340,8 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
     is_disk_outdated_ = true;
   } else {
     ++acceptance_count_;
-    has_started_witness_ |= response->has_started();
+    started_count_ += response->has_started();
+    is_claimant_lost_ |= response->is_claimant_lost();
     has_witness_with_data_ |= response->has_data();
     master_count_ = std::max<size_t>(master_count_, response->master_count());
     if (cluster_id) cluster_id_ = cluster_id;

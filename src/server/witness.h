@@ -20,6 +20,9 @@ namespace nyala {
 
 using ClaimList = google::protobuf::RepeatedPtrField<pb::IncarnationClaim>;
 
+/// Takes a pb::RecordMasterPositionsRequest.
+inline constexpr RpcMethod kRecordMasterPositionsMethod{249};
+
 /// Returns true if `claim` comes from an older disk than the one that reported `known`.
 bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim);
 
@@ -62,8 +65,13 @@ class Witness {
   /// The highest WAL position seen of each current master.
   const ClaimList& get_master_positions() const { return master_positions_; }
   void observe_master_positions(ClaimList positions);
+  /// See pb::WitnessState for these two.
+  const std::map<ServerId, Address>& get_tablet_servers() const { return tablet_servers_; }
+  void set_tablet_servers(std::map<ServerId, Address> tablet_servers);
+  void set_lost_server_ids(std::vector<uint64_t> server_ids);
 
  private:
+  void handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const;
   void handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&);
@@ -81,10 +89,14 @@ class Witness {
   uint64_t catalog_version_ = 0;
   std::vector<Address> master_addresses_;
   ClaimList master_positions_;
+  std::map<ServerId, Address> tablet_servers_;
+  std::vector<uint64_t> lost_server_ids_;
   bool has_loaded_state_ = false;
   bool is_dirty_ = false;
   bool is_saving_ = false;
-  /// Accepted claims, which are answered after the next save.
+  /// The next save must not wait for its interval.
+  bool is_save_urgent_ = false;
+  /// The requests that are answered after the next save.
   std::vector<std::pair<RpcResponder, std::string>> pending_responses_;
 };
 
@@ -105,8 +117,9 @@ class WitnessPoll {
   size_t get_master_count() const { return master_count_; }
   /// The cluster of an accepting witness, or 0 if none of them has joined one.
   ClusterId get_cluster_id() const { return cluster_id_; }
-  /// These two are true if an accepting witness has set the field of pb::CheckClaimResponse.
-  bool has_started_witness() const { return has_started_witness_; }
+  /// These three summarize the fields of the accepting witnesses' pb::CheckClaimResponse.
+  size_t get_started_count() const { return started_count_; }
+  bool is_claimant_lost() const { return is_claimant_lost_; }
   bool has_witness_with_data() const { return has_witness_with_data_; }
   /// True once every witness has answered or the grace period has ended. A single witness may be
   /// the only one that saw a lost acknowledgement, so a quorum is not a reason to stop earlier.
@@ -127,8 +140,9 @@ class WitnessPoll {
   TimerId grace_timer_;
   TimerId progress_timer_;
   bool is_disk_outdated_ = false;
-  bool has_started_witness_ = false;
+  bool is_claimant_lost_ = false;
   bool has_witness_with_data_ = false;
+  size_t started_count_ = 0;
   size_t acceptance_count_ = 0;
   size_t foreign_count_ = 0;
   size_t master_count_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "server/disk_verifier.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {
@@ -57,8 +57,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 }
 
 ServerOptions SimulatedCluster::make_server_options(const std::string& host_name) {
-  const auto open_boot_record = [this, host_name](ServerId server_id, uint64_t,
-                                                  const std::string&) {
+  const auto open_boot_record = [this, host_name](ServerId server_id, const DiskState&) {
     auto& record = boot_records_[{server_id, host_name,
                                   simulation_->get_machine(host_name).get_reboot_count()}];
     if (!record) record = std::make_shared<BootRecord>();
@@ -85,18 +84,23 @@ Environment& SimulatedCluster::create_client_environment(const std::string& host
   return simulation_->get_machine(host_name).start_process([] {});
 }
 
-size_t SimulatedCluster::trust_disk(Environment& environment, const SimulatedNode& node) {
-  pb::TrustDiskRequest request;
-  request.set_accepts_data_loss(true);
-  const auto response = MasterClient(environment, {node.get_address()})
-                            .run_call(kTrustDiskMethod, request, std::chrono::seconds(1));
+std::vector<Address> SimulatedCluster::list_relay_addresses(const SimulatedNode& node) const {
+  if (std::ranges::contains(master_addresses_, node.get_address())) return master_addresses_;
+  std::vector<Address> addresses;
+  for (const SimulatedNode& tserver : tservers_) addresses.push_back(tserver.get_address());
+  return addresses;
+}
+
+size_t SimulatedCluster::trust_disk(Environment& environment, const SimulatedNode& node) const {
+  const auto response =
+      run_trust_request(environment, node.get_address(), list_relay_addresses(node), true);
   return response ? response->tablet_ids_size() : 0;
 }
 
 bool SimulatedCluster::awaits_only_down_servers(Environment& environment,
-                                                const SimulatedNode& node) {
-  const auto response = MasterClient(environment, {node.get_address()})
-                            .run_call(kTrustDiskMethod, {}, std::chrono::seconds(1));
+                                                const SimulatedNode& node) const {
+  const auto response =
+      run_trust_request(environment, node.get_address(), list_relay_addresses(node), false);
   return response && response->awaits_only_down_servers();
 }
 

@@ -69,13 +69,14 @@ class SimulatedCluster {
   Environment& create_client_environment(const std::string& host_name);
   /// Does what `nyala trust-disk` does for one server, from the machine of `environment`. Returns
   /// the number of replicas that were waiting, or 0 if the server does not respond.
-  static size_t trust_disk(Environment& environment, const SimulatedNode& node);
+  size_t trust_disk(Environment& environment, const SimulatedNode& node) const;
   /// See pb::TrustDiskResponse. False if the server does not respond.
-  static bool awaits_only_down_servers(Environment& environment, const SimulatedNode& node);
+  bool awaits_only_down_servers(Environment& environment, const SimulatedNode& node) const;
   /// Runs the simulation until every running server is ready, and returns false on a timeout.
   bool wait_until_ready();
 
  private:
+  std::vector<Address> list_relay_addresses(const SimulatedNode& node) const;
   ServerOptions make_server_options(const std::string& host_name);
 
   SimulatedClusterOptions options_;

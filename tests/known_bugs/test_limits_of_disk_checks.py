@@ -8,19 +8,10 @@ import shutil
 from contextlib import suppress
 
 import nyala
-import psycopg
-import pytest
 from cluster.checked_load import get_cluster_status, wait_until_healthy
 from cluster_control import poll_until, wait_until
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
-
-
-@pytest.fixture
-def runtime_directory(tmp_path, monkeypatch):
-    """Holds the servers' boot records. Removing it has the effect of a reboot."""
-    monkeypatch.setenv("NYALA_RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
-    return tmp_path / "runtime"
 
 
 @timing_dependent_bug
@@ -89,54 +80,3 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
     cluster.start_nodes("tserver-0", "tserver-1", wait=False)
     with suppress(nyala.Error):
         assert_equal(2, orders.scan().read_all().num_rows)
-
-
-@timing_dependent_bug
-def test_a_restored_master_does_not_serve_after_hearing_only_a_stale_tablet_server(
-    create_cluster, runtime_directory
-):
-    cluster = create_cluster(masters=1)
-    session = cluster.open_connection(options="-c statement_timeout=20s")
-    session.execute("CREATE SEQUENCE numbers")
-
-    def draw_numbers():
-        return set(session.execute("SELECT nextval('numbers') FROM generate_series(1, 5000)"))
-
-    cluster.kill_nodes("tserver-2", "master-0")
-    save_images(cluster, "master-0")
-    cluster.start_nodes("master-0")
-    used_numbers = draw_numbers()
-    cluster.pause_nodes("tserver-0", "tserver-1")
-    try:
-        restore_images(cluster, "master-0")
-        shutil.rmtree(runtime_directory)
-        cluster.start_nodes("master-0", "tserver-2", wait=False)
-        with suppress(psycopg.OperationalError):
-            assert_equal(0, len(used_numbers & draw_numbers()))
-    finally:
-        cluster.kill_nodes("tserver-0", "tserver-1")
-
-
-@timing_dependent_bug
-def test_the_copy_of_a_silent_sole_voter_loses_none_of_its_writes(create_cluster):
-    cluster = create_cluster(
-        "--master-flag=--balance-delay-seconds=3600",
-        "--master-flag=--replication-factor=1",
-        masters=1,
-        tservers=1,
-    )
-    orders = create_orders(cluster)
-    cluster.start_cluster(tservers=2)
-    cluster.wipe_node("tserver-1")
-    cluster.pause_nodes("tserver-0")
-    try:
-        cluster.save_disk("tserver-0", cluster.directory / "tserver-1")
-        cluster.start_nodes("tserver-1")
-        cluster.kill_nodes("master-0")
-    finally:
-        cluster.resume_nodes("tserver-0")
-    with suppress(nyala.Error):
-        orders.insert({"id": [2]})
-        cluster.start_nodes("master-0")
-        rows = nyala.connect(cluster.directory).open_table("orders").scan().read_all()
-        assert_equal(2, rows.num_rows)

@@ -225,11 +225,13 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_without_peers_joins_as_a_n
     EXPECT_EQ(get_server_status(copy).replica_count(), 0);
   }
 
-  // A directory that moves at once keeps its identity.
+  // A directory that moves keeps its identity, once the operator confirms the move.
   original.get_machine().kill_process();
   SimulatedNode& moved = cluster_->add_tserver();
   restart_with_disk(moved, original.get_machine().save_disk());
   run_for(10s);
+  ASSERT_EQ(trust_disk(moved), 1);
+  run_for(5s);
   EXPECT_EQ(get_server_status(moved).server_id(), server_id);
   EXPECT_EQ(count_rows(table_), row_count_);
 }

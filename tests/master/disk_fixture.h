@@ -70,7 +70,7 @@ class DiskTest : public MasterTest {
   size_t trust_disk(const SimulatedNode& node) {
     if (!operator_environment_)
       operator_environment_ = &cluster_->create_client_environment("admin");
-    return SimulatedCluster::trust_disk(*operator_environment_, node);
+    return cluster_->trust_disk(*operator_environment_, node);
   }
 
   Environment* operator_environment_ = nullptr;

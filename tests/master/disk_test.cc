@@ -538,11 +538,13 @@ TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
   EXPECT_FALSE(change_table(make_create_table("conflicting", 2), 20s));
   EXPECT_FALSE(run_call(kListTablesMethod, {}, 20s));
 
-  // It passes its disk check only after a reboot, if it first hears a server that knows nothing.
+  // It passes its disk check only after a reboot, if the operator excuses the tablet servers.
   get_master(0).get_machine().cut_power();
   set_disconnected(get_master(0), cluster_->get_tservers(), true);
   restart_with_disk(get_master(0), image);
   cluster_->add_tserver();
+  EXPECT_FALSE(run_call(kListTablesMethod, {}, 20s));
+  ASSERT_EQ(trust_disk(get_master(0)), 1);
   ASSERT_TRUE(run_call(kListTablesMethod));
   cluster_->get_simulation().unblock_links();
   run_for(10s);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "master_fixture.h"
-#include "server/disk_verifier.h"
+#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {

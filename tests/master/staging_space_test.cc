@@ -29,7 +29,9 @@ TEST_F(StagingSpaceTest, a_replica_is_reopened_and_not_copied_after_a_failed_syn
   options_.tserver.maintenance.max_unflushed_age = 1s;
   start_with_rows(1);
   const std::unique_ptr<Transaction> transaction = client_->create_transaction();
-  for (int round = 0; round < 10; ++round) {
+  // A sync fails only in a round in which the file operations before it have all succeeded.
+  for (int round = 0; round < 10 || sum_metric("nyala_replica_failures_total") == 0; ++round) {
+    ASSERT_LT(round, 200);
     ASSERT_TRUE(stage_rows(*transaction, 1000));
     run_for(300ms);
     get_tserver(0).get_machine().set_file_errors(ErrorCode::kDiskFull, 0.5);
@@ -42,7 +44,6 @@ TEST_F(StagingSpaceTest, a_replica_is_reopened_and_not_copied_after_a_failed_syn
   ASSERT_TRUE(wait_until([&] { return is_committed.has_value(); }));
   EXPECT_EQ(count_rows(table_), row_count_);
   ASSERT_TRUE(wait_until_healthy());
-  EXPECT_GT(sum_metric("nyala_replica_failures_total"), 0);
   EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
 }
 

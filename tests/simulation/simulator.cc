@@ -255,11 +255,10 @@ class Simulator {
   void trust_waiting_replicas() {
     for (const auto* nodes : {&cluster_.get_masters(), &cluster_.get_tservers()}) {
       for (const SimulatedNode& node : *nodes) {
-        if (!SimulatedCluster::awaits_only_down_servers(environment_, node)) {
+        if (!cluster_.awaits_only_down_servers(environment_, node)) {
           continue;
         }
-        workload_.statistics["trusted_replicas"] +=
-            SimulatedCluster::trust_disk(environment_, node);
+        workload_.statistics["trusted_replicas"] += cluster_.trust_disk(environment_, node);
       }
     }
   }

@@ -37,6 +37,8 @@ INSTANTIATE_TEST_SUITE_P(broken_link, SimulatorRegressionTest,
                                          425625, 460553, 464756, 465805, 476353, 476410, 481180,
                                          492415, 496954, 497596, 9002640, 9005643, 9007550),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(disk_check, SimulatorRegressionTest, testing::Values(82011460),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
                          testing::Values(477521, 73037897, 82013819, kFirstSoleVoterSeed + 620),
                          testing::PrintToStringParamName());

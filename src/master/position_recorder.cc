@@ -1,0 +1,66 @@
+#include "master/position_recorder.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+/// The first response suffices. The others hide a slow or dead server.
+constexpr size_t kMaxRecipientCount = 3;
+
+}  // namespace
+
+void PositionRecorder::record_positions(Task on_done) {
+  if (!replica_.is_leader()) return on_done();
+  const ClusterView& view = coordinator_.get_view();
+  std::vector<std::pair<MonotonicTime, const Address*>> recipients;
+  for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
+    if (is_master_witness(server) && view.is_server_live(server_id)) {
+      recipients.emplace_back(*view.get_server(server_id).heartbeat_time, &server.address());
+    }
+  }
+  if (recipients.empty()) return on_done();
+  std::ranges::stable_sort(recipients, std::greater(), [](const auto& pair) { return pair.first; });
+  recipients.resize(std::min(recipients.size(), kMaxRecipientCount));
+
+  pb::RecordMasterPositionsRequest request;
+  request.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
+  request.set_catalog_version(replica_.get_catalog().get_version());
+  *request.mutable_master_positions() =
+      list_master_positions(core_, replica_.get_replica().get_status().configuration.members);
+  struct Recording {
+    Task on_done;
+    size_t pending_count = 0;
+  };
+  const auto recording = std::make_shared<Recording>(std::move(on_done), recipients.size());
+  for (const auto& [heartbeat_time, address] : recipients) {
+    rpc_client_.send_call(*address, kRecordMasterPositionsMethod, request.SerializeAsString(),
+                          coordinator_.get_options().liveness_timeout,
+                          [recording](const Result<SharedBytes>& response) {
+                            const bool is_last = --recording->pending_count == 0;
+                            if ((response || is_last) && recording->on_done) {
+                              std::exchange(recording->on_done, nullptr)();
+                            }
+                          });
+  }
+}
+
+bool is_master_witness(const pb::ServerRecord& server) {
+  return !server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
+}
+
+ClaimList list_master_positions(ServerCore& core, const std::vector<Member>& masters) {
+  std::vector<PeerStatus> known = core.get_host().get_peers();
+  known.push_back(
+      {.server_id = core.get_server_id(), .wal_position = core.get_host().get_wal_position()});
+  ClaimList positions;
+  for (const Member& master : masters) {
+    pb::IncarnationClaim& position = *positions.Add();
+    position.set_server_id(master.server_id.value);
+    const auto status = std::ranges::find(known, master.server_id, &PeerStatus::server_id);
+    if (status != known.end()) position.set_wal_position(status->wal_position.value);
+  }
+  return positions;
+}
+
+}  // namespace nyala

@@ -1,0 +1,42 @@
+// Has a tablet server store the masters' WAL positions before a catalog change is acknowledged.
+// MasterDiskCheck then detects images of the masters from before that change, however recent.
+#pragma once
+
+#include "master/coordinator.h"
+#include "protocol/master_client.h"
+#include "server/server_core.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop. The references must outlive this object.
+class PositionRecorder {
+ public:
+  PositionRecorder(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
+      : core_(core),
+        replica_(replica),
+        coordinator_(coordinator),
+        rpc_client_(core.get_environment()) {}
+
+  /// Runs `on_done`, possibly inside this call, once a tablet server has stored the positions, or
+  /// none has answered: the catalog stays available without tablet servers.
+  void record_positions(Task on_done);
+
+ private:
+  ServerCore& core_;
+  CatalogReplica& replica_;
+  Coordinator& coordinator_;
+  RpcClient rpc_client_;
+};
+
+/// True for the methods whose success acknowledges a change to a user.
+constexpr bool needs_recorded_positions(RpcMethod method) {
+  return method == kChangeCatalogMethod.id || method == kUpdateSequenceMethod.id;
+}
+
+/// True if masters without a proof of their disks wait for this tablet server.
+bool is_master_witness(const pb::ServerRecord& server);
+
+/// Returns the durable WAL position of each of `masters`, as far as `core` knows it.
+ClaimList list_master_positions(ServerCore& core, const std::vector<Member>& masters);
+
+}  // namespace nyala
