@@ -24,7 +24,7 @@ def run_master(directory, addresses, *flags):
 def list_tables_as_other_user(address):
     # The user may be unable to read the build, so the package is loaded first.
     script = f"import nyala, os; os.setuid({OTHER_USER_ID}); "
-    command = [sys.executable, "-c", script + f"nyala.connect('{address}').list_tables()"]
+    command = [sys.executable, "-c", script + f"nyala.connect(masters='{address}').list_tables()"]
     environment = {**os.environ, "PYTHONPATH": str(PYTHON_DIRECTORY)}
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
 
