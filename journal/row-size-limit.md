@@ -27,5 +27,5 @@ rows.
 
 A flag in the run enables the check, and version 0.2.0 never set it, so its logs replay to the same
 rows. A row that is already too large accepts any update that does not make it larger. A restore
-clears the flag to rebuild such a row. `ADD COLUMN` with a default above 16 KiB can also take a full
-row past the limit, because it rewrites nothing; the same two rules apply to that row.
+clears the flag to rebuild such a row. The same two rules apply to a row that
+[an added default](bug-added-default-exceeds-row-limit.md) has taken past the limit.

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "gateway/ddl/added_defaults.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/sql_rules.h"
@@ -99,6 +100,7 @@ void record_differences(const TableDescription& before) {
     change.set_rename_table(after.name);
     record_change(std::move(change));
   }
+  if (!is_catalog_worker()) check_added_defaults(before.relation_id, before.schema, after.schema);
 }
 
 bool is_mutable_function(Oid function_id, void*) {

@@ -56,6 +56,12 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
   }
 }
 
+void run_without_recording_reads(const std::function<void()>& function) {
+  std::map<Oid, TableRead> reads = get_table_reads();
+  function();
+  get_table_reads() = std::move(reads);
+}
+
 void record_table_lock(Oid relation_id, bool removes_rows) {
   const auto entry = get_table_reads().find(relation_id);
   if (entry == get_table_reads().end()) return;

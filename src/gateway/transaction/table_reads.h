@@ -2,6 +2,7 @@
 // gateway, so the commit compares these timestamps with what others have done. Requires C++ mode.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct TableReadTimes {
 };
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
+/// Runs `function`, whose scans then take no part in the checks at the commit.
+void run_without_recording_reads(const std::function<void()>& function);
 /// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
 void record_table_lock(Oid relation_id, bool removes_rows);
 /// Call it before the transaction's only statement is repeated. Raises no error.

@@ -1,0 +1,64 @@
+#include "gateway/ddl/added_defaults.h"
+
+#include "common/row_size_limit.h"
+#include "gateway/sql_execution.h"
+#include "gateway/transaction/table_reads.h"
+
+extern "C" {
+#include <catalog/pg_authid.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Sees every row, whatever the owner's privileges and policies are.
+bool has_matching_row(Oid relation_id, const std::string& condition) {
+  Oid user_id = InvalidOid;
+  int security_context = 0;
+  GetUserIdAndSecContext(&user_id, &security_context);
+  // After an error, the abort restores the user.
+  SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security_context | SECURITY_LOCAL_USERID_CHANGE |
+                                                    SECURITY_RESTRICTED_OPERATION);
+  uint64_t row_count = 0;
+  run_with_local_settings([&] {
+    set_setting("search_path", "pg_catalog, pg_temp");
+    row_count = execute_sql(fmt::format("SELECT FROM ONLY {} WHERE {} LIMIT 1",
+                                        get_relation_sql(relation_id), condition));
+  });
+  SetUserIdAndSecContext(user_id, security_context);
+  return row_count != 0;
+}
+
+}  // namespace
+
+void check_added_defaults(Oid relation_id, const Schema& before, const Schema& after) {
+  size_t added_bytes = 0;
+  size_t max_stored_bytes = 0;
+  std::string stored_bytes_sql = "0::int8";
+  for (const ColumnSchema& column : after.columns) {
+    const size_t max_bytes = get_max_counted_bytes(column.type);
+    if (before.find_column(column.id) == nullptr) {
+      added_bytes += get_counted_bytes(view_value(column.default_value));
+    } else if (max_bytes != 0 && !after.is_key_column(column.id)) {
+      max_stored_bytes += max_bytes;
+      stored_bytes_sql += fmt::format(
+          " + CASE WHEN octet_length({0}{1}) > {2} THEN octet_length({0}{1}) ELSE 0 END",
+          quote_sql_identifier(column.name), column.type.kind == TypeKind::kBinary ? "" : "::text",
+          kMaxUncountedCellBytes);
+    }
+  }
+  if (added_bytes == 0 || max_stored_bytes + added_bytes <= kMaxRowBytes) return;
+  // A recorded read would make the DDL fail under a stream of writes.
+  run_without_recording_reads([&] {
+    if (!has_matching_row(relation_id, fmt::format("{} + {} > {}", stored_bytes_sql, added_bytes,
+                                                   kMaxRowBytes))) {
+      return;
+    }
+    throw_error(
+        {ErrorCode::kLimitExceeded,
+         fmt::format("new defaults of {} bytes would take a stored row past the limit of {} MiB",
+                     added_bytes, kMaxRowBytes >> 20)});
+  });
+}
+
+}  // namespace nyala

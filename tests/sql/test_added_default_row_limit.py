@@ -1,0 +1,56 @@
+"""ADD COLUMN with a long default keeps stored rows within the limit of 32 MiB."""
+
+import psycopg
+import pytest
+
+VALUE_BYTES = 16_700_000
+SPARE_BYTES = (32 << 20) - 2 * VALUE_BYTES
+
+
+def test_added_default_keeps_rows_within_limit(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="2GiB")
+    session = cluster.open_connection()
+    session.execute(
+        'CREATE TABLE documents (id int PRIMARY KEY, "A" text, b bytea, note jsonb, tag varchar) '
+        "WITH (tablets = 1)"
+    )
+    session.execute(
+        f"INSERT INTO documents VALUES (1, repeat('a', {VALUE_BYTES}), "
+        f"repeat('b', {VALUE_BYTES})::bytea, '[1]', repeat('t', 16384)), (2, NULL, '', NULL, '')"
+    )
+    session.execute("CREATE ROLE editor")
+    session.execute("ALTER TABLE documents OWNER TO editor")
+    session.execute("ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+    session.execute("SET ROLE editor")
+    for sizes in [[SPARE_BYTES + 1], [SPARE_BYTES - 20_000, 20_001]]:
+        additions = [f"ADD c{size} text DEFAULT repeat('c', {size})" for size in sizes]
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="past the limit of 32 MiB"):
+            session.execute(f"ALTER TABLE documents {', '.join(additions)}")
+    session.execute(f"ALTER TABLE documents ADD c text DEFAULT repeat('c', {SPARE_BYTES})")
+    session.execute("ALTER TABLE documents ADD d text DEFAULT repeat('d', 16384)")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        session.execute("ALTER TABLE documents ADD e text DEFAULT repeat('e', 16385)")
+    assert session.execute("SELECT current_user").fetchone() == ("editor",)
+    session.execute("RESET ROLE")
+    session.execute("ALTER TABLE documents DISABLE ROW LEVEL SECURITY")
+
+    path = cluster.scratch_directory / "documents.parquet"
+    cluster.run_command("export", "documents", path)
+    session.execute("TRUNCATE documents")
+    cluster.run_command("import", "documents", path)
+    backup_directory = cluster.scratch_directory / "backup"
+    cluster.run_command("backup", backup_directory)
+    session.execute("DROP TABLE documents")
+    cluster.run_command("restore", backup_directory, "documents")
+    query = 'SELECT length("A") + length(b) + length(c) FROM documents ORDER BY id'
+    assert session.execute(query).fetchall() == [(32 << 20,), (None,)]
+
+
+def test_check_of_added_default_ignores_concurrent_writes(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="1GiB")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE notes (id int PRIMARY KEY, a text, b text)")
+    with session.transaction():
+        session.execute("ALTER TABLE notes ADD c text DEFAULT repeat('c', 20000)")
+        cluster.open_connection("gateway-1").execute("INSERT INTO notes VALUES (1)")
+    assert session.execute("SELECT length(c) FROM notes").fetchall() == [(20_000,)]
