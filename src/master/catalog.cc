@@ -257,6 +257,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     : cluster_id_{state.cluster_id()},
       next_id_(state.next_id()),
       is_bootstrapped_(state.is_bootstrapped()),
+      recovery_position_(state.recovery_position()),
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
@@ -305,6 +306,7 @@ pb::CatalogState Catalog::make_state() const {
   pb::CatalogState state = make_initial_state(cluster_id_);
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
+  state.set_recovery_position(recovery_position_);
   *state.mutable_gateways() = gateways_;
   state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
                                             undrained_tablet_ids_.end());
@@ -358,6 +360,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
         add_removed_producers(*table->second.mutable_removed_producers(),
                               entry.save_removed_producers());
       }
+      return {};
+    case pb::CatalogEntry::kRecordRecovery:
+      recovery_position_ = get_version();
       return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
@@ -750,6 +755,7 @@ Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) 
   server.set_http_address(request.http_address());
   server.set_rack(request.rack());
   server.set_is_replaced(false);
+  server.set_is_declared_lost(false);
   // Known servers that exchange addresses replace nobody.
   if (!is_new) return {};
   for (auto& [other_id, other] : servers_) {
@@ -816,6 +822,10 @@ void Catalog::skip_to_version(uint64_t version) {
     next_id_ += kMaxTabletsPerCluster;
     append_ddl_entry({});
   }
+}
+
+bool is_server_abandoned(const pb::ServerRecord& server) {
+  return server.claim().incarnation() == UINT64_MAX;
 }
 
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id) {

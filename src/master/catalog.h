@@ -56,6 +56,8 @@ class Catalog {
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
+  /// See pb::ReadSequencesResponse.
+  uint64_t get_recovery_position() const { return recovery_position_; }
   /// See pb::CatalogEntry::UpdateCluster::undrained_tablet_ids.
   bool is_tablet_undrained(TabletId id) const { return undrained_tablet_ids_.contains(id.value); }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
@@ -111,6 +113,7 @@ class Catalog {
   ClusterId cluster_id_;
   uint64_t next_id_;
   bool is_bootstrapped_;
+  uint64_t recovery_position_;
   std::map<TableId, pb::TableRecord> tables_;
   std::map<TabletId, pb::TabletRecord> tablets_;
   std::map<ServerId, pb::ServerRecord> servers_;
@@ -147,5 +150,8 @@ inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord&
 
 /// Returns null if `server_id` is not a member.
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
+
+/// True after pb::CatalogEntry::AbandonServers.
+bool is_server_abandoned(const pb::ServerRecord& server);
 
 }  // namespace nyala

@@ -75,7 +75,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .has_lost_address = has_lost_address,
          .has_failed = !is_live && (is_superseded || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
-         .is_disk_full = view.get_server(server_id).is_disk_full});
+         .is_disk_full = view.get_server(server_id).is_disk_full,
+         .refuses_replicas = is_live && view.get_server(server_id).refuses_replicas});
   }
   for (ServerLoad& server : servers_) {
     for (const ServerId peer_id :

@@ -37,6 +37,8 @@ struct ServerLoad {
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
   bool is_disk_full = false;
+  /// It is live, and its disk is too full to create a replica.
+  bool refuses_replicas = false;
   ReplicaCounts total;
   absl::btree_map<TableId, ReplicaCounts> tables;
   uint32_t incoming_copy_count = 0;

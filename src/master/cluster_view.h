@@ -79,6 +79,7 @@ struct ServerView {
   /// The views of its replicas are complete.
   bool has_full_report = false;
   bool is_disk_full = false;
+  bool refuses_replicas = false;
   bool is_slow = false;
   std::set<TabletId> tablet_ids;
   uint64_t gateway_fence = 0;

@@ -58,11 +58,12 @@ Result<void> DdlRequirements::check_tablets(const Catalog& catalog, const Cluste
   std::set<TableId> ready_ids;
   for (const auto& [table_id, requirement] : tables_) {
     if (catalog.has_unfenced_tablets(table_id)) {
-      return make_error(ErrorCode::kOutcomeUnknown,
-                        "the change to table \"{}\" is committed, and takes effect once a majority "
-                        "of each old tablet's replicas is reachable; if they are lost for good, "
-                        "decommission their servers and run `nyala recover`",
-                        requirement.name);
+      return make_error(
+          ErrorCode::kOutcomeUnknown,
+          "the change to table \"{}\" is committed, and takes effect once a majority "
+          "of each old tablet's replicas is reachable; if they are lost for good, "
+          "decommission those of their servers that are down, and run `nyala recover`",
+          requirement.name);
     }
     if (!requirement.needs_schema_version || !ready_ids.insert(table_id).second) continue;
     const Result<const pb::TableRecord*> table = catalog.find_table(table_id, {});

@@ -61,6 +61,8 @@ class LeaderGate {
   void confirm_leadership(CompletionCallback on_done);
   /// Records that a tablet server has seen no later catalog version than this master.
   void mark_catalog_verified() { is_catalog_verified_ = true; }
+  /// While set, requests above kUnverified are refused.
+  void set_recovery_pending(bool is_pending) { is_recovery_pending_ = is_pending; }
 
  private:
   /// Runs `on_done`, possibly inside this call. Errors: kNotLeader, kUnavailable.
@@ -71,6 +73,7 @@ class LeaderGate {
   CatalogReplica& replica_;
   PositionRecorder position_recorder_;
   bool is_catalog_verified_ = false;
+  bool is_recovery_pending_ = false;
   /// After this time, requests no longer wait for a tablet server.
   std::optional<MonotonicTime> verification_deadline_;
 };

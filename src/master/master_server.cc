@@ -223,7 +223,21 @@ class MasterServer final : public Server {
 
   void start_services() {
     services_.emplace(*core_, replica_, coordinator_);
+    if (options_.recovery_incarnation) record_recovery();
     send_join_request();
+  }
+
+  void record_recovery() {
+    services_->gate.set_recovery_pending(true);
+    const auto schedule_retry = [this] {
+      environment_.get_loop().start_timer(kJoinStepDelay, [this] { record_recovery(); });
+    };
+    if (!replica_.is_leader()) return schedule_retry();
+    pb::CatalogEntry entry;
+    entry.set_record_recovery(true);
+    replica_.propose_entry(entry, [=, this](const Result<void>& applied) {
+      applied ? services_->gate.set_recovery_pending(false) : schedule_retry();
+    });
   }
 
   void send_join_request() {

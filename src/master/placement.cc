@@ -6,9 +6,9 @@
 namespace nyala {
 namespace {
 
-/// Returns the assignable servers. If they are too few, it adds servers in maintenance, then
-/// servers that are down, and last those that have failed, so that a small cluster can create
-/// tables during an outage.
+/// Returns the assignable servers. If they are too few, it adds servers in maintenance, full ones,
+/// those that are down and those that have failed, in that order, so that a small cluster can
+/// create tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
   // After a server's disk has been exchanged twice, one of its former identities is not replaced.
@@ -17,15 +17,19 @@ std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication
       return candidate->record->address() == server.record->address();
     });
   };
-  for (const auto& state :
-       {std::pair(true, false), std::pair(false, false), std::pair(false, true)}) {
-    for (ServerLoad& server : load.get_servers()) {
-      if (candidates.size() < replication_factor &&
-          std::pair(server.is_live, server.has_failed) == state && !server.is_assignable() &&
-          !server.has_successor() && !shares_address(server) &&
-          server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
-        candidates.push_back(&server);
-      }
+  std::vector<ServerLoad*> others;
+  for (ServerLoad& server : load.get_servers()) {
+    if (!server.is_assignable() && !server.has_successor() &&
+        server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
+      others.push_back(&server);
+    }
+  }
+  std::ranges::stable_sort(others, {}, [](const ServerLoad* server) {
+    return std::tuple(server->has_failed, !server->is_live, server->refuses_replicas);
+  });
+  for (ServerLoad* server : others) {
+    if (candidates.size() < replication_factor && !shares_address(*server)) {
+      candidates.push_back(server);
     }
   }
   return candidates;
@@ -123,6 +127,17 @@ Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_fa
   return make_error(ErrorCode::kUnavailable,
                     "too few tablet servers: replication_factor={} server_count={} live_count={}",
                     replication_factor, candidates.size(), live_count);
+}
+
+Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor) {
+  const std::vector<ServerLoad*> candidates = list_candidates(load, replication_factor);
+  const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);
+  const size_t full_count = std::ranges::count_if(candidates, &ServerLoad::refuses_replicas);
+  if (full_count == 0 || 2 * (live_count - full_count) > replication_factor) return {};
+  return make_error(ErrorCode::kDiskFull,
+                    "too few tablet servers have disk space for a new tablet: "
+                    "replication_factor={} live_count={} full_count={}",
+                    replication_factor, live_count, full_count);
 }
 
 Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,

@@ -264,12 +264,14 @@ class ReconciliationPass {
     }
   }
 
-  /// A silent server may still serve clients. A declared loss can be wrong too, so it counts only
-  /// for a dropped table: writes to the old tablets of another table would be lost.
+  /// A silent server may still serve clients. A declared loss can be wrong too, and a replaced disk
+  /// can be mounted again, so these count only for a dropped table: writes to the old tablets of
+  /// another table would be lost.
   bool is_lost(const ServerLoad& server, const pb::TabletRecord& tablet) const {
-    return server.has_failed &&
-           (server.record->is_replaced() || (server.record->is_declared_lost() &&
-                                             !catalog_.get_tables().contains({tablet.table_id()})));
+    if (!server.has_failed) return false;
+    return is_server_abandoned(*server.record) ||
+           ((server.record->is_replaced() || server.record->is_declared_lost()) &&
+            !catalog_.get_tables().contains({tablet.table_id()}));
   }
 
   /// True if the group has yet to resolve its transactions and can still get a majority to do so.

@@ -48,10 +48,6 @@ std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, S
   return replicas;
 }
 
-bool is_abandoned(const pb::ServerRecord& server) {
-  return server.claim().incarnation() == UINT64_MAX;
-}
-
 void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
                                pb::GetClusterStatusResponse& response) {
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
@@ -240,7 +236,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
     }
   }
   for (const auto& [other_id, other] : catalog.get_servers()) {
-    if (other.is_declared_lost() || is_abandoned(other))
+    if (other.is_declared_lost() || other.is_replaced())
       response.add_lost_server_ids(other_id.value);
   }
   describe_masters(response);

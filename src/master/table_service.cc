@@ -41,6 +41,16 @@ Result<void> check_total_definition_size(const Catalog& catalog,
                     total_bytes, kMaxTotalDefinitionBytes);
 }
 
+Result<void> check_range_space(const Catalog& catalog, Coordinator& coordinator,
+                               const pb::TableChange& change) {
+  if (!change.has_add_range()) return {};
+  const auto table = catalog.find_table({change.table_id()}, change.table_name());
+  if (!table) return {};
+  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
+                   ClusterLoad::Scope::kServers);
+  return check_placement_space(load, (*table)->definition().replication_factor());
+}
+
 Duration get_wait_duration(uint32_t wait_ms) {
   return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
 }
@@ -104,6 +114,10 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
   change_tables.set_starts_tables_at_commit(true);
   *change_tables.mutable_request() = request;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
+    if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
+        !checked) {
+      return reply(std::unexpected(checked.error()));
+    }
     if (!change.has_create_table()) continue;
     if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
       return reply(std::unexpected(filled.error()));
@@ -171,6 +185,7 @@ Result<void> TableService::fill_defaults(pb::CreateTable& request) {
         choose_bucket_count(std::ranges::count_if(load.get_servers(), &ServerLoad::is_active),
                             partition_schema.has_range_key_index()));
   }
+  RETURN_IF_ERROR(check_placement_space(load, request.replication_factor()));
   return check_placement_capacity(load, request.replication_factor());
 }
 
@@ -338,6 +353,7 @@ void TableService::read_sequences(const pb::ReadSequencesRequest& request,
                                   Reply<pb::ReadSequencesResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
   pb::ReadSequencesResponse response;
+  response.set_recovery_position(catalog.get_recovery_position());
   response.set_lock_position(catalog.find_sequence_lock(request.sequence_id()));
   for (const auto& [sequence_id, value] : catalog.get_sequence_values()) {
     if (request.sequence_id() == 0 || request.sequence_id() == sequence_id) {

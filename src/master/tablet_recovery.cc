@@ -22,10 +22,10 @@ const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tabl
   return survivor;
 }
 
-/// A dropped tablet justifies giving up only the disks of decommissioned servers.
+/// A dropped tablet justifies giving up only the disks of replaced or decommissioned servers.
 bool blocks_deletion(const ServerLoad* voter) {
-  return voter->has_failed && !voter->record->is_replaced() &&
-         voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
+  return voter->has_failed && !is_server_abandoned(*voter->record) &&
+         (voter->record->is_replaced() || voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
 }
 
 }  // namespace

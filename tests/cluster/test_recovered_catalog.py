@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
@@ -11,6 +12,35 @@ from sql.statements import try_statement
 LOST_MASTERS = ["master-0", "master-2"]
 
 
+def read_survivor_command(cluster):
+    path = Path(f"/proc/{cluster.get_node('master-1')['pid']}/cmdline")
+    return path.read_text().split("\0")[:-1]
+
+
+def connect_to_new_gateway(cluster):
+    cluster.stop_nodes("gateway-0")
+    cluster.start_nodes("gateway-0", wait=False)
+    dsn = cluster.get_dsn()
+    wait_until(lambda: psycopg.pq.PGconn.connect(dsn.encode()).status == psycopg.pq.ConnStatus.OK)
+    return cluster.open_connection()
+
+
+@contextmanager
+def recover_masters(cluster, survivor_command):
+    """Yields a session of the recovered cluster."""
+    cluster.stop_nodes("gateway-0")
+    for name in LOST_MASTERS:
+        cluster.wipe_node(name)
+    command = [*survivor_command, "--recover-incarnation"]
+    refusal = subprocess.run([*command, "0"], capture_output=True, text=True).stderr
+    with subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]]) as survivor:
+        try:
+            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+            yield connect_to_new_gateway(cluster)
+        finally:
+            survivor.kill()
+
+
 def test_table_that_a_missed_transaction_wrote_stays_usable(create_cluster):
     cluster = create_cluster(tservers=1)
     session = cluster.open_connection()
@@ -18,29 +48,35 @@ def test_table_that_a_missed_transaction_wrote_stays_usable(create_cluster):
     cluster.stop_nodes("master-0")
     session.execute("CREATE TABLE migrations (id int PRIMARY KEY) WITH (tablets = 1)")
     cluster.start_nodes("master-0")
-    command = (
-        Path(f"/proc/{cluster.get_node('master-1')['pid']}/cmdline").read_text().split("\0")[:-1]
-    )
+    command = read_survivor_command(cluster)
     cluster.stop_nodes("master-1")
     session.execute("CREATE VIEW report AS SELECT 1; INSERT INTO migrations VALUES (1)")
     # This tells the tablet server the catalog version.
     session.execute("CREATE TABLE lost (id int PRIMARY KEY)")
-    cluster.stop_nodes("gateway-0")
-    for name in LOST_MASTERS:
-        cluster.wipe_node(name)
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, "INSERT INTO migrations VALUES (2)") == "INSERT 0 1"
+        assert try_statement(session, "TABLE migrations ORDER BY id") == [(1,), (2,)]
 
-    command.append("--recover-incarnation")
-    refusal = subprocess.run([*command, "0"], capture_output=True, text=True).stderr
-    with subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]]) as survivor:
-        try:
-            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
-            cluster.start_nodes("gateway-0", wait=False)
-            dsn = cluster.get_dsn()
-            wait_until(
-                lambda: psycopg.pq.PGconn.connect(dsn.encode()).status == psycopg.pq.ConnStatus.OK
-            )
-            session = cluster.open_connection()
-            assert try_statement(session, "INSERT INTO migrations VALUES (2)") == "INSERT 0 1"
-            assert try_statement(session, "TABLE migrations ORDER BY id") == [(1,), (2,)]
-        finally:
-            survivor.kill()
+
+def test_older_sequences_return_no_value_until_setval(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE orders (id serial PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("INSERT INTO orders DEFAULT VALUES")
+    session.execute("CREATE SEQUENCE unused")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("INSERT INTO orders SELECT FROM generate_series(2, 3000)")
+    session.execute("SELECT nextval('unused')")
+    insert = "INSERT INTO orders DEFAULT VALUES RETURNING id"
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, insert) == "55000"
+        session.execute("SELECT setval('orders_id_seq', 3000)")
+        assert try_statement(session, insert) == [(3001,)]
+        session.execute("CREATE SEQUENCE later")
+        session = connect_to_new_gateway(cluster)
+        assert session.execute(insert).fetchone()[0] > 3001
+        assert try_statement(session, "SELECT nextval('later')") == [(1,)]
+        assert try_statement(session, "SELECT nextval('unused')") == "55000"

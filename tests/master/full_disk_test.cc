@@ -84,6 +84,20 @@ TEST_F(FullDiskTest, a_table_stays_readable_after_a_schema_change) {
   expect_scan_and_drop();
 }
 
+TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_refused) {
+  start_with_one_tablet();
+  pb::TableChange change = make_create_table("ranges", 1);
+  change.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+  check_ok(change_table(change));
+  fill_disks();
+  write_until_refused();
+  run_for(2s);
+  change.mutable_add_range();
+  EXPECT_EQ(change_table(change).error_or(Error{}).code, ErrorCode::kDiskFull);
+  EXPECT_EQ(change_table(make_create_table("new", 1)).error_or(Error{}).code, ErrorCode::kDiskFull);
+  EXPECT_EQ(count_rows(open_table("ranges")), 0);
+}
+
 TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   options_.replication.wal_reserve_bytes = 8 << 20;
   start_with_rows(1);

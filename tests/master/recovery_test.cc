@@ -147,8 +147,23 @@ TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {
   pb::TableChange truncation;
   truncation.set_table_name("events");
   truncation.mutable_truncate_table();
-  ASSERT_TRUE(change_table(truncation));
+  EXPECT_FALSE(change_table(truncation));
+  EXPECT_TRUE(recover_tablets(true).tablets(0).is_dropped());
+  EXPECT_EQ(count_rows(open_table("events")), 0);
   EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(RecoveryTest, a_truncation_waits_for_replaced_disks_until_they_are_abandoned) {
+  start_cluster(1, 3);
+  create_table("events", 2);
+  for (const size_t index : {0, 1}) restart_with_disk(get_tserver(index), nullptr);
+  run_for(5s);
+  pb::TableChange truncation;
+  truncation.set_table_name("events");
+  truncation.mutable_truncate_table();
+  EXPECT_FALSE(change_table(truncation));
+  ASSERT_EQ(recover_tablets(true).tablets_size(), 2);
+  EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
 }
 
 TEST_F(RecoveryTest, one_master_continues_alone_and_gives_up_the_changes_that_it_missed) {

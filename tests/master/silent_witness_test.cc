@@ -169,6 +169,19 @@ TEST_F(SilentWitnessTest, a_server_that_was_declared_lost_does_not_serve_its_dro
   EXPECT_FALSE(insert_rows(table_, row_count_, 1));
 }
 
+TEST_F(SilentWitnessTest, a_disk_that_was_not_mounted_does_not_serve_its_dropped_table) {
+  start_with_sole_replica(3);
+  get_tserver(0).get_machine().kill_process();
+  const auto disk = get_tserver(0).get_machine().save_disk();
+  restart_with_disk(get_tserver(0), nullptr);
+  pb::TableChange drop = make_create_table("events", 1);
+  drop.mutable_drop_table();
+  check_ok(change_table(drop));
+  kill_masters();
+  restart_with_disk(get_tserver(0), disk);
+  EXPECT_FALSE(insert_rows(table_, row_count_, 1));
+}
+
 TEST_F(SilentWitnessTest, the_operator_reaches_a_waiting_server_across_a_broken_link) {
   start_with_rows(1);
   get_tserver(0).get_machine().cut_power();

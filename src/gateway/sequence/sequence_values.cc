@@ -41,6 +41,8 @@ struct SequenceLabel {
   int64_t first_value = 0;
   /// The sequence had another ID before.
   bool is_restarted = false;
+  /// The position of the DDL log before the entry that assigned the ID.
+  uint64_t preceding_position = 0;
 };
 
 struct ValueBlock {
@@ -112,7 +114,7 @@ SequenceLabel read_label(Relation sequence) {
   const char* text = pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); });
   SequenceLabel label;
   if (text == nullptr || !(std::istringstream(text) >> label.cluster_sequence_id >>
-                           label.first_value >> label.is_restarted)) {
+                           label.first_value >> label.is_restarted >> label.preceding_position)) {
     throw SqlError{.message =
                        fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
   }
@@ -180,6 +182,14 @@ std::optional<ValueBlock> choose_block(const FormData_pg_sequence& parameters, I
                                         is_ascending ? parameters.seqmax : parameters.seqmin)};
 }
 
+[[noreturn]] void throw_unconfirmed(Relation sequence) {
+  throw SqlError{
+      .sqlstate = ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+      .message = fmt::format("nextval: the recovery of the masters may have lost values of "
+                             "sequence \"{}\": call setval with the last value in use",
+                             RelationGetRelationName(sequence))};
+}
+
 template <class Request, class Response>
 Response call_master_for_sequence(ProtobufMethod<Request, Response> method, const Request& request,
                                   Relation sequence) {
@@ -208,6 +218,7 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
   while (true) {
     const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
     if (reservation.lock_position() != 0) return std::nullopt;
+    if (label.preceding_position < reservation.recovery_position()) throw_unconfirmed(sequence);
     pb::UpdateSequenceRequest request;
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const std::optional<ValueBlock> block = choose_block(
@@ -256,9 +267,9 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   const std::string label = fmt::format(
-      "{} {} {:d}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
+      "{} {} {:d} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
       first_value.value_or(LocalSequenceRow(sequence.get_relation()).get_last_value()),
-      is_restarted);
+      is_restarted, read_applied_position());
   pg_call([&] {
     // No session reserves a block under the new ID before all have been sent the invalidation.
     LockDatabaseObject(SequenceRelationId, sequence_id, 0, ExclusiveLock);
