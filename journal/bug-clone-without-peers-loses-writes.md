@@ -13,9 +13,7 @@ they name that address, and the server presents its claim there. A copied cluste
 name it. Refusing the claim at the original's next heartbeat would have been simpler, but a delayed heartbeat would then end the
 identity of a directory that had only moved.
 
-A copy still takes over if the original is cut off from the masters for 3 s, since that looks like a move. The writes that the
-original's sole replicas acknowledge meanwhile are lost. Only a lease from the masters would prevent that, and a sole replica has to
-serve without them. `tests/known_bugs/test_limits_of_disk_checks.py` shows it.
+That left the [copy of a silent server](bug-copy-of-silent-server-takes-identity.md).
 
 **Cost.** A server whose address has changed starts up to 3 s later.
 

@@ -1,15 +1,24 @@
-# `DROP TABLE` trusts a declared loss (open)
+# `DROP TABLE` trusted a loss that nobody had declared
 
-**Found by:** the work on [truncations that skipped servers](bug-truncate-skips-decommissioning-servers.md).
+**Found by.** The work on [truncations that skipped servers](bug-truncate-skips-decommissioning-servers.md).
 
-**Symptom:** The only server of a tablet was paused, the operator decommissioned it, and `DROP TABLE` succeeded. The server
+**Symptom.** The only server of a tablet was paused, the operator decommissioned it, and `DROP TABLE` succeeded. The server
 resumed while the master was down, and acknowledged a native client's insert into the dropped table.
 
-**Cause:** Decommissioning a server that the command cannot reach declares it lost, and a drop skips such servers
-(`Reconciler::is_lost`).
+**Cause.** Decommissioning a server that did not answer the command declared it lost, and a drop skips such servers.
 
-**Not fixed:** Nothing distinguishes that server from a destroyed one, and tablets must accept writes without the masters.
-So either the table of a destroyed server can never be dropped, or some declaration of the operator is trusted. Requiring
-`nyala recover --accept-data-loss` would only move that trust to a second command, and break the documented procedure.
+**Fix.** A first analysis saw no fix, because some declaration has to be trusted. But this one was implied by a routine command.
+Silence now declares nothing without `--accept-data-loss`, and the drop reports 40003 until the server returns. A refused
+connection still does, which keeps the documented procedure for a dead process. That process must then not serve when it starts again:
 
-**Test:** `tests/known_bugs/test_drop_table_trusts_declared_loss.py`.
+- The masters send it the retired tablet IDs with its registration, and it drops those replicas before they can elect a leader.
+- Its peers learn that it is lost, and then do not let it start without the masters. Without peers it never can.
+
+What is left needs a false declaration, or a start while the masters are down and no reachable peer has heard them since the
+declaration. That is the case of [abandoned servers](bug-unreachable-witnesses.md). A firewall that rejects the command's connection
+looks like a dead process.
+
+**Cost.** Dropping the table of a machine that is switched off needs the flag.
+
+**Test.** `test_a_drop_waits_for_a_paused_server_until_its_loss_is_accepted` in `tests/cluster/test_silent_servers.py`, and
+`a_server_that_was_declared_lost_does_not_serve_its_dropped_table` in `tests/master/silent_witness_test.cc`.

@@ -1,20 +1,47 @@
-# Old disks serve if every witness against them is down
+# Old disks served if every witness against them was down
 
 **Found by.** The author of the fixes for [abandoned servers](bug-abandoned-servers-serve-after-recovery.md) and
-[restored masters](bug-restored-masters-are-not-detected.md), as
-their limits. Each was then reproduced on real processes. Both are open.
+[restored masters](bug-restored-masters-are-not-detected.md), as their limits. Each was then reproduced on real processes.
 
-**Abandoned servers.** After `nyala recover`, the two lost servers start without a reboot while the masters and the survivor are
-down. They elect a leader, and a scan misses a later row. No fix is possible: nothing has told them of the recovery, so their disks,
-boot records and messages are those of a majority that restarts while the masters and one voter are down, which has to serve. A
-lease from the masters would stop them, and with them every tablet in each outage of the masters. The operator should wipe a lost
-server before it starts again.
+## Restored masters (fixed)
 
-**Restored masters.** All masters are restored and rebooted, and the only tablet server that reaches them is new, or has been down
-since before the image. They pass their check, and `nextval` repeats values. They stop later only if the image also lacks DDL. No
-process that runs has any evidence, so the only fix is to wait for more tablet servers. Ignoring new servers would leave the stale
-one, and would block a new cluster whose masters reboot before the first registration. Waiting for a majority of the registered
-servers needs the catalog, which is not open during the check. It would also block `nyala recover`, which needs the masters, after a
-power loss that destroys two of three tablet servers, so it needs a new override for the operator. Neither was built.
+**Symptom.** All masters were restored and rebooted, and the only tablet server that reached them was new, or had been down since
+before the image. They served, and `nextval` repeated values.
 
-**Test.** One expected failure for each in `tests/known_bugs/test_limits_of_disk_checks.py`.
+**Cause.** The first tablet server ended the wait. Reading the check showed two more gaps. One master that had started ended it too,
+although it may lag behind a restored majority. And the tablet servers' knowledge lagged by up to 2.5 s, so a recent image passed.
+
+**Fix.** Each master keeps the registered tablet servers in its `witness` file, since the catalog is not open during the check.
+Without a proof of its disk, it waits for all of them, unless half of the masters have started. A majority of the tablet servers,
+as first proposed, can be outdated together. `nyala trust-disk` excuses the missing ones, but never one that has objected.
+DDL and sequence reservations are acknowledged only after one of three live tablet servers has stored the masters' positions.
+
+A change is still acknowledged if no tablet server answers within 3 s. Like a change that only servers newer than the image saw,
+it then falls under the [limit for images](bug-limits-of-disk-checks.md).
+
+**Cost.** After a reboot of a sole master or of most masters, one missing tablet server makes them wait for the operator, unless it
+was decommissioned. Each DDL statement and block of sequence values takes one more round trip and file replacement.
+
+**Test.** The first four in `tests/master/silent_witness_test.cc`, and `tests/cluster/test_silent_servers.py`.
+
+## Abandoned servers (narrowed; no complete fix is possible)
+
+**Symptom.** After `nyala recover --accept-data-loss`, the two lost servers start without a reboot while the masters and the survivor
+are down. They elect a leader, and a scan misses a later row.
+
+**What was fixed.** `nyala recover` now fails if it reaches a server that it would abandon. Every tablet server, not only the
+survivor, learns and stores which servers are lost, and one such peer keeps them from starting without the masters.
+
+**Why the rest cannot be fixed.** A tablet is on A, B and C, and a client has its routes. From time t, A, B and the client
+exchange no message with anyone else.
+
+1. The masters and C crashed at t. A and B must serve, and even restart, for as long as that lasts: a majority suffices, running
+   clients keep working while every master is down, and a restart needs only one Raft peer.
+2. The masters and C run behind a partition, and the operator recovers the tablet on C. A and B must not serve once that has finished.
+
+A, B and the client have the same state, clocks and messages in both, so they act alike. For the masters and C, the second history is
+the same as one in which A and B were destroyed at t, where the recovery has to finish. A lease of length L, from the masters or from
+all voters, would let the recovery wait for L, but would stop the first history at t + L. So one of the three promises has to give way.
+The only remaining source of knowledge is the operator, who states with the flag that the disks will never return.
+
+**Test.** `test_recover_refuses_to_abandon_running_servers`, and an expected failure in `tests/known_bugs/test_limits_of_disk_checks.py`.

@@ -1,0 +1,17 @@
+# New tablets on full disks blocked reads
+
+**Found by.** A tester of the core.
+
+**Symptom.** On full disks, `add_range_partition` made its table unreadable. After it or `CREATE TABLE`, `REPEATABLE READ` and backups of all tables timed out.
+
+**Cause.** The change committed, no server could create its tablets, and reads must ask every tablet.
+
+**Fix.** The masters refuse a new table or range with `DISK_FULL` if too few servers have space for a majority of a tablet. Skipping
+such a tablet in reads would be wrong, because it may start and take writes at any moment.
+
+A disk that fills within the 2.5 s before the change is not yet reported, and `TRUNCATE` is never refused, since it frees space. Reads then
+wait until space returns, or the new table or range is dropped.
+
+**Cost.** None.
+
+**Test.** `a_table_or_range_whose_tablets_cannot_be_created_is_refused` in `tests/master/full_disk_test.cc`.
