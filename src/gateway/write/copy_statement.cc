@@ -85,8 +85,10 @@ class CopyReader {
                            statement->is_program, nullptr, statement->attlist, statement->options);
     foreach_int(attribute, state_->attnumlist)
         accelerate_input_function(state_->in_functions[attribute - 1]);
-    for (ExprState*& column_default :
-         std::span(state_->defexprs, RelationGetNumberOfAttributes(relation))) {
+    for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+      // The element of a dropped column is uninitialized.
+      if (TupleDescAttr(RelationGetDescr(relation), index)->attisdropped) continue;
+      ExprState*& column_default = state_->defexprs[index];
       if (column_default == nullptr || !IsA(column_default->expr, NextValueExpr)) continue;
       column_default = ExecInitExpr(reinterpret_cast<Expr*>(replace_identity_defaults(
                                         reinterpret_cast<Node*>(column_default->expr))),
