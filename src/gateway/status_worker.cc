@@ -9,6 +9,7 @@
 #include "gateway/background_worker.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/ddl_replay.h"
+#include "gateway/shared_state.h"
 
 extern "C" {
 #include <catalog/pg_database_d.h>
@@ -114,7 +115,7 @@ void refresh_master_addresses() {
   });
   for (;; wait_for_interval()) {
     refresh_master_addresses();
-    if (!probe_postmaster()) continue;
+    if (!probe_postmaster() || !get_shared_state().is_serving) continue;
     request.clear_open_scans();
     run_transaction([&] { add_open_scans(request); });
     // The masters show a gateway whose reports fail as down.

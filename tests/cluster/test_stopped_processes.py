@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from cluster.checked_load import get_cluster_status, wait_until_healthy
 from cluster_control import run_nyala, wait_until
+from faults.disks import fill_disk, mount_tmpfs
 
 
 def test_maintenance_waits_for_a_server_that_has_just_stopped(create_cluster):
@@ -20,16 +21,30 @@ def test_maintenance_waits_for_a_server_that_has_just_stopped(create_cluster):
     assert "can be stopped" in cluster.run_command("server", "maintenance", addresses[1]).stdout
 
 
+def list_gateway_states(cluster):
+    return [gateway["is_live"] for gateway in get_cluster_status(cluster)["gateways"]]
+
+
+def test_a_gateway_that_cannot_apply_ddl_is_down(mount_namespace, create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    directory = cluster.directory / "gateway-0"
+    (tmp_path / "orders.csv").write_text("id\n1\n")
+    cluster.stop_nodes("gateway-0")
+    with mount_tmpfs(directory, "300m"):
+        cluster.start_nodes("gateway-0")
+        wait_until(lambda: list_gateway_states(cluster) == [True])
+        fill_disk(directory)
+        cluster.run_command("import", "--create", "--key", "id", "orders", tmp_path / "orders.csv")
+        wait_until(lambda: list_gateway_states(cluster) == [False], timeout=60)
+
+
 def test_a_gateway_with_a_paused_postmaster_is_down(create_cluster):
     cluster = create_cluster(masters=1, tservers=1)
 
-    def list_gateway_states():
-        return [gateway["is_live"] for gateway in get_cluster_status(cluster)["gateways"]]
-
-    wait_until(lambda: list_gateway_states() == [True])
+    wait_until(lambda: list_gateway_states(cluster) == [True])
     cluster.pause_nodes("gateway-0")
     try:
-        wait_until(lambda: list_gateway_states() == [False], timeout=60)
+        wait_until(lambda: list_gateway_states(cluster) == [False], timeout=60)
     finally:
         cluster.resume_nodes("gateway-0")
-    wait_until(lambda: list_gateway_states() == [True])
+    wait_until(lambda: list_gateway_states(cluster) == [True])
