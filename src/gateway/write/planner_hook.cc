@@ -128,18 +128,6 @@ void classify_function_calls(WritePlan& plan, Query* source, Relation relation) 
   }
 }
 
-bool has_other_table(Node* node, RangeTblEntry* target) {
-  if (node == nullptr) return false;
-  if (IsA(node, RangeTblEntry)) {
-    const RangeTblEntry* entry = castNode(RangeTblEntry, node);
-    // The entry of EXCLUDED has another relkind.
-    return entry != target && entry->rtekind == RTE_RELATION &&
-           entry->relkind == RELKIND_RELATION && is_nyala_relation(entry->relid);
-  }
-  if (!IsA(node, Query)) return expression_tree_walker(node, has_other_table, target);
-  return query_tree_walker(castNode(Query, node), has_other_table, target, QTW_EXAMINE_RTES_BEFORE);
-}
-
 PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
   check_write_statement(query);
   convert_values_to_arrays(query, parameters);
@@ -149,9 +137,6 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   List* const evaluated_parts = lappend(list_checks(relation), query);
   const bool has_side_effects = calls_function_with_side_effects(evaluated_parts);
   const bool has_nested_statements = may_run_queries(evaluated_parts);
-  const bool has_unchecked_reads = calls_query_function(query) ||
-                                   has_other_table(reinterpret_cast<Node*>(query),
-                                                   rt_fetch(query->resultRelation, query->rtable));
   if (has_identity_column(relation)) {
     query_tree_mutator(query, replace_identity_defaults, nullptr,
                        QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
@@ -159,7 +144,6 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   List* key_attributes = list_key_attributes(relation);
 
   WritePlan plan = split_statement(query, relation, key_attributes);
-  plan.has_unchecked_reads = has_unchecked_reads;
   classify_function_calls(plan, query, relation);
   const List* deferred_columns = list_stateful_returning_columns(plan, query);
   if (deferred_columns != NIL) plan.can_queue_rows = false;

@@ -119,7 +119,9 @@ bool has_other_nyala_table(Node* node, void* target_entry) {
   if (node == nullptr || node == target_entry) return false;
   if (IsA(node, RangeTblEntry)) {
     const RangeTblEntry* entry = castNode(RangeTblEntry, node);
-    return entry->rtekind == RTE_RELATION && is_nyala_relation(entry->relid);
+    // The entry of EXCLUDED has another relkind.
+    return entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
+           is_nyala_relation(entry->relid);
   }
   if (!IsA(node, Query)) return expression_tree_walker(node, has_other_nyala_table, target_entry);
   return query_tree_walker(castNode(Query, node), has_other_nyala_table, target_entry,
@@ -168,6 +170,9 @@ class StatementSplitter {
 
   WritePlan split_statement() {
     plan_.relation_id = RelationGetRelid(relation_);
+    plan_.has_unchecked_reads = calls_query_function(query_) ||
+                                has_other_nyala_table(reinterpret_cast<Node*>(query_),
+                                                      rt_fetch(target_index_, query_->rtable));
     if (query_->commandType == CMD_INSERT) {
       split_insert();
     } else {
@@ -302,11 +307,7 @@ class StatementSplitter {
   /// True if the source query gives the same rows and errors without its join to the target.
   bool is_independent_of_target(const KeyConditions& keys) const {
     // Whatever is read under the statement's snapshot applies only to the rows of that snapshot.
-    if (calls_query_function(query_) ||
-        has_other_nyala_table(reinterpret_cast<Node*>(query_),
-                              rt_fetch(target_index_, query_->rtable))) {
-      return false;
-    }
+    if (plan_.has_unchecked_reads) return false;
     int input_count = list_length(keys.new_entries) + (keys.has_set_values ? 1 : 0);
     foreach_ptr(Node, item, query_->jointree->fromlist) {
       if (!IsA(item, RangeTblRef)) return false;
