@@ -180,6 +180,7 @@ class Restoration {
       *creation.mutable_ranges() = table.source.ranges();
       creation.set_history_window_ms(definition.history_window_ms());
       creation.set_replication_factor(options_.replication_factor);
+      creation.set_is_staging(true);
     }
     ASSIGN_OR_RETURN(const auto response, change_catalog(std::move(request)));
     for (auto&& [table, applied] : std::views::zip(tables_, response.entry().changes()))

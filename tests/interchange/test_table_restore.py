@@ -1,9 +1,10 @@
 """Tables that are restored without the DDL log keep their definitions."""
 
+import subprocess
 import uuid
 
 import pytest
-from cluster_control import wait_until
+from cluster_control import BUILD_DIRECTORY, wait_until
 from interchange.table_helpers import assert_refused, make_table_name
 from sql.statements import execute_statements, try_statement
 
@@ -40,6 +41,44 @@ def backups(cluster, connection, tmp_path):
 
 def insert_row(connection, table_name):
     return connection.execute(f"INSERT INTO {table_name} DEFAULT VALUES RETURNING id").fetchone()[0]
+
+
+def test_only_superusers_can_use_a_staging_table(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute("""
+        CREATE ROLE application; CREATE ROLE auditor IN ROLE pg_read_all_data;
+        CREATE TABLE salaries (id int PRIMARY KEY);
+        ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO application""")
+    cluster.run_command("backup", tmp_path / "backup", "salaries")
+    session.execute("DROP TABLE salaries")
+    cluster.pause_nodes("tserver-0")
+    arguments = ["restore", "--dir", cluster.directory, tmp_path / "backup"]
+    query = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
+    with subprocess.Popen([BUILD_DIRECTORY / "bin" / "nyala", *arguments]) as process:
+        (name,) = wait_until(lambda: session.execute(query).fetchone())
+        process.kill()
+    cluster.resume_nodes("tserver-0")
+    session.execute(f"INSERT INTO {name} VALUES (1)")
+
+    session.execute("SET ROLE application")
+    for statement in (f"TABLE {name}", f"TRUNCATE {name}"):
+        assert try_statement(session, statement) == "42501"
+    assert try_statement(session, f"DELETE FROM {name}") == "0A000"
+    session.execute("SET ROLE auditor")
+    assert try_statement(session, f"TABLE {name}") == []
+
+
+def test_a_restored_column_keeps_its_collation(backups, connection):
+    execute_statements(
+        connection,
+        'CREATE TABLE depots (city text COLLATE "C" PRIMARY KEY CHECK (city = upper(city)))',
+        'ALTER TABLE depots ADD code char(2) COLLATE "C", ADD name text',
+        "INSERT INTO depots VALUES ('Mü', 'mü', 'mü')",
+    )
+    backups.replace_tables("depots")
+    statement = "UPDATE depots SET city = city RETURNING upper(code), upper(name)"
+    assert try_statement(connection, statement) == [("Mü", "MÜ")]
 
 
 def test_default_privileges_do_not_apply(backups, connection):

@@ -111,6 +111,8 @@ std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules) 
 std::string make_column_definition(const ColumnSchema& column, const pb::SqlRules& rules = {}) {
   std::string sql = fmt::format("{} {}{}", quote_name(column.name), get_type_sql(column, rules),
                                 column.is_nullable ? "" : " NOT NULL");
+  if (std::ranges::contains(rules.details().c_collation_column_ids(), column.id.value))
+    sql += " COLLATE \"C\"";
   if (is_null(column.default_value)) return sql;
   const ValueView value = view_value(column.default_value);
   return sql + " DEFAULT " +
@@ -217,8 +219,11 @@ void apply_table_changes(const pb::DdlEntry& entry) {
   for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
     const pb::TableDefinition& table = applied.table();
     if (applied.change().has_create_table()) {
-      try_replay_step(describe_omission(table),
-                      [&] { restored_rules.add_table(create_relation(table), table); });
+      try_replay_step(describe_omission(table), [&] {
+        const Oid relation_id = create_relation(table);
+        if (applied.change().create_table().is_staging()) protect_staging_table(relation_id);
+        restored_rules.add_table(relation_id, table);
+      });
       // Before version 0.4.0, each table had its own sequences.
       if (!table.sql_rules().is_restored()) restored_rules.create_rules();
       continue;

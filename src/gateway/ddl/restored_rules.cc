@@ -71,6 +71,12 @@ void block_writes(Oid relation_id, const pb::SqlRules& rules, const std::string&
 
 }  // namespace
 
+void protect_staging_table(Oid relation_id) {
+  execute_sql(fmt::format(kRevokeDefaultPrivileges, relation_id));
+  // Without a policy, this also hides the rows from pg_read_all_data and from later grantees.
+  run_table_action(relation_id, "ENABLE ROW LEVEL SECURITY");
+}
+
 void RestoredRules::add_table(Oid relation_id, const pb::TableDefinition& definition) {
   tables_.push_back(
       {relation_id, get_or_throw(decode_schema(definition.schema())), definition.sql_rules()});

@@ -12,6 +12,9 @@
 
 namespace nyala {
 
+/// Leaves the rows that a restore is loading to superusers.
+void protect_staging_table(Oid relation_id);
+
 /// The tables of one restore, which may share sequences and refer to each other.
 class RestoredRules {
  public:

@@ -21,6 +21,7 @@
 extern "C" {
 #include <access/relation.h>
 #include <access/transam.h>
+#include <catalog/pg_collation_d.h>
 #include <optimizer/optimizer.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
@@ -151,6 +152,8 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     const bool has_precision = attribute.atttypmod >= 0 && (attribute.atttypid == TIMESTAMPOID ||
                                                             attribute.atttypid == TIMESTAMPTZOID);
     if (is_stored_as_text(attribute.atttypid) || has_precision) add_type_check(attribute, rules);
+    if (attribute.attcollation == C_COLLATION_OID)
+      rules.mutable_details()->add_c_collation_column_ids(column.id.value);
   }
   record_default_sequences(relation, rules);
   add_names(relation, rules);
