@@ -134,6 +134,11 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
   return fetch_uncached_table(id, timeout, ready_timeout).transform(store_cached_table);
 }
 
+void refresh_cached_table(TableId id, Duration timeout) {
+  std::ignore =
+      request_table(id, timeout, {}).and_then(convert_table).transform(store_cached_table);
+}
+
 void remove_cached_table(TableId id) {
   std::error_code error;
   std::filesystem::remove(get_cache_path(id), error);

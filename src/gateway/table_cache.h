@@ -26,6 +26,9 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
 Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
                                          std::chrono::milliseconds ready_timeout);
 
+/// Like fetch_table, but waits for no tablet, and keeps the cached table after any failure.
+void refresh_cached_table(TableId id, Duration timeout);
+
 void remove_cached_table(TableId id);
 
 /// Chooses the tablet servers that confirm the generation of a gateway that knows no tablet. The

@@ -62,12 +62,30 @@ uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
   return has_range_column ? bucket_count / 2 : bucket_count;
 }
 
-bool is_table_name_in_log(const Catalog& catalog, const std::string& name) {
-  return std::ranges::any_of(catalog.get_ddl_log(), [&](const pb::DdlEntry& entry) {
-    return std::ranges::any_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& applied) {
-      return applied.change().table_name() == name;
+/// Returns the last change in the DDL log of a table that had `name` before it, or null.
+const pb::TableChange* find_last_change(const Catalog& catalog, const std::string& name) {
+  for (const pb::DdlEntry& entry : catalog.get_ddl_log() | std::views::reverse) {
+    for (const pb::DdlEntry::AppliedChange& applied : entry.changes() | std::views::reverse) {
+      if (applied.change().table_name() == name) return &applied.change();
+    }
+  }
+  return nullptr;
+}
+
+/// Returns a condition that holds once every live server has sent a heartbeat after this call.
+std::function<bool()> make_heartbeat_condition(Coordinator& coordinator) {
+  std::map<ServerId, uint64_t> sequences;
+  for (const ServerId server_id : coordinator.get_catalog().get_servers() | std::views::keys) {
+    // The next heartbeat may already be in flight.
+    sequences[server_id] = coordinator.get_view().get_server(server_id).sequence + 2;
+  }
+  return [&coordinator, sequences] {
+    const ClusterView& view = coordinator.get_view();
+    return std::ranges::all_of(sequences, [&](const auto& entry) {
+      return !view.is_server_live(entry.first) ||
+             view.get_server(entry.first).sequence >= entry.second;
     });
-  });
+  };
 }
 
 }  // namespace
@@ -110,9 +128,9 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
   }
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
-  change_tables.set_timestamp(coordinator_.get_view().get_timestamp().value);
   change_tables.set_starts_tables_at_commit(true);
   *change_tables.mutable_request() = request;
+  bool follows_rename = false;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
         !checked) {
@@ -123,11 +141,24 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
       return reply(std::unexpected(filled.error()));
     }
     // A transaction with a commit timestamp starts its tables exactly there.
-    if (!request.has_transaction_id() && request.staged_change_indexes().empty() &&
-        is_table_name_in_log(replica_.get_catalog(), change.table_name())) {
+    if (request.has_transaction_id() || !request.staged_change_indexes().empty()) continue;
+    if (const auto* last_change = find_last_change(replica_.get_catalog(), change.table_name())) {
       change_tables.add_reused_table_names(change.table_name());
+      follows_rename |= last_change->has_rename_table();
     }
   }
+  if (!follows_rename) return propose_change(std::move(entry), std::move(reply));
+  // Unlike a drop, a rename does not tell the masters the time of the last write under the name.
+  coordinator_.wait_until(
+      make_heartbeat_condition(coordinator_), kChangeCatalogMethod.max_server_wait,
+      [this, entry = std::move(entry), reply](const Result<void>& waited) {
+        waited ? propose_change(entry, reply) : reply(std::unexpected(waited.error()));
+      });
+}
+
+void TableService::propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalogResponse> reply) {
+  entry.mutable_change_tables()->set_timestamp(coordinator_.get_view().get_timestamp().value);
+  const pb::ChangeCatalogRequest& request = entry.change_tables().request();
   replica_.propose_entry(entry, [this, request, reply](const Result<void>& applied) {
     if (!applied) return reply(std::unexpected(applied.error()));
     if (!replica_.is_leader()) {

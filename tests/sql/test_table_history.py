@@ -45,6 +45,41 @@ def test_recreated_table_refuses_the_snapshots_of_its_predecessor(session):
         )
 
 
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER TABLE t RENAME TO previous; CREATE TABLE t (id int PRIMARY KEY)",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY); DROP TABLE old",
+        "CREATE TABLE next (id int PRIMARY KEY); DROP TABLE t; ALTER TABLE next RENAME TO t",
+        "BEGIN; ALTER TABLE t RENAME TO previous; COMMIT; CREATE TABLE t (id int PRIMARY KEY)",
+    ],
+)
+def test_replacement_without_writes_refuses_earlier_snapshots(session, replacement):
+    execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    timestamp = fetch_value(session, "SHOW nyala.last_commit_timestamp")
+    session.execute(replacement)
+    assert try_statement(session, "TABLE t") == []
+    session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
+    assert try_statement(session, "TABLE t") == "72000"
+
+
+def test_new_table_refuses_the_last_write_under_a_renamed_tables_name(gateway_pair):
+    owner, writer = gateway_pair.owner, gateway_pair.open_session(1)
+    creation = "CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)"
+    owner.execute(creation)
+    for index in range(3):
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        rename = gateway_pair.start_call(owner.execute, f"ALTER TABLE t RENAME TO old_{index}")
+        if try_statement(writer, "COMMIT") != "COMMIT":
+            pytest.skip("the replay of the rename has ended the transaction first")
+        rename.result()
+        timestamp = fetch_value(writer, "SHOW nyala.last_commit_timestamp")
+        execute_statements(owner, creation, f"SET nyala.snapshot_timestamp = {timestamp}")
+        assert try_statement(owner, "TABLE t") == "72000"
+        owner.execute("RESET nyala.snapshot_timestamp")
+
+
 def test_restored_table_refuses_the_snapshots_of_its_load(cluster, session, schema_name, tmp_path):
     execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     cluster.run_command("backup", tmp_path / "backup", f"{schema_name}.t")

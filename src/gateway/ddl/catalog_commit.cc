@@ -65,15 +65,17 @@ bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
          });
 }
 
-/// True if `change` takes from an existing table a name that the request gives to a new table. The
-/// new table must refuse every snapshot at which the old one had that name.
+/// True if `change` drops or renames an existing table whose name the request gives to a new table.
+/// The new table must refuse every snapshot at which the old one had that name.
 bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::TableChange& change) {
   if (change.table_id() == 0 || !(change.has_drop_table() || change.has_rename_table()))
     return false;
+  const std::string& name =
+      std::ranges::find(request.changes(), change.table_id(), &pb::TableChange::table_id)
+          ->table_name();
   return std::ranges::any_of(request.changes(), [&](const pb::TableChange& other) {
     return other.table_id() == 0 &&
-           (other.has_create_table() ? other.table_name() : other.rename_table()) ==
-               change.table_name();
+           (other.has_create_table() ? other.table_name() : other.rename_table()) == name;
   });
 }
 
@@ -106,6 +108,16 @@ std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
 /// A later change of the tablets makes the commit fail, by its expected_position.
 TableHandle fetch_participant(TableId id) {
   return get_or_throw(fetch_table(id, kMasterTimeout, kTabletCreationTimeout));
+}
+
+/// A commit with DDL is sent only once, so it cannot follow outdated routes to new tablets.
+void refresh_written_tables() {
+  std::set<Oid> relation_ids;
+  for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
+    if (!relation_ids.insert(chunk.relation_id).second) continue;
+    if (const TableId id = get_table_id(chunk.relation_id))
+      refresh_cached_table(id, kMasterTimeout);
+  }
 }
 
 }  // namespace
@@ -144,6 +156,7 @@ DdlCommit CatalogCommit::prepare_commit() {
     state_->entry = append_entry(state_->request);
     return {};
   }
+  refresh_written_tables();
   DdlCommit commit{.write_targets = stage_tables(), .decide_in_catalog = make_decider()};
   for (const TableHandle& staged_table : commit.write_targets | std::views::values) {
     commit.locked_tables.emplace_back(staged_table, kMaxTimestamp);
