@@ -103,6 +103,46 @@ TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_a
   EXPECT_TRUE(run_ddl());
 }
 
+TEST_F(GatewayFenceTest, a_returned_gateway_replaces_the_fence_once_it_has_caught_up) {
+  start_cluster(1, 3);
+  create_table("events", 4);
+  Gateway& gateway = start_gateway();
+  gateway.is_polling = false;
+  for (size_t index = 0; index < 2; ++index) get_tserver(index).get_machine().kill_process();
+  EXPECT_FALSE(run_ddl(10s));
+  start_gateway();
+  EXPECT_FALSE(run_ddl(10s));
+
+  // It registers at the end of the log, but can still use its old generation.
+  gateway.is_polling = true;
+  gateway.applies_entries = false;
+  send_poll(gateway);
+  pb::WaitForDdlRequest request;
+  request.set_position(check_ok(run_call(kListTablesMethod)).catalog_version());
+  EXPECT_FALSE(run_call(kWaitForDdlMethod, request, 3s));
+  gateway.applies_entries = true;
+  EXPECT_TRUE(run_call(kWaitForDdlMethod, request, 3s));
+  EXPECT_TRUE(run_ddl(3s));
+  gateway.is_polling = false;
+  EXPECT_FALSE(run_ddl(10s));
+}
+
+TEST_F(GatewayFenceTest, a_pause_of_the_master_evicts_no_gateway) {
+  start_cluster(1, 1);
+  Gateway& gateway = start_gateway();
+  const uint64_t generation = gateway.request.gateway_generation();
+  gateway.is_polling = false;
+  EXPECT_FALSE(run_ddl(1s));
+  get_master(0).get_machine().set_paused(true);
+  run_for(10s);
+  get_master(0).get_machine().set_paused(false);
+  run_for(1s);
+  gateway.is_polling = true;
+  send_poll(gateway);
+  EXPECT_TRUE(run_ddl());
+  EXPECT_EQ(gateway.request.gateway_generation(), generation);
+}
+
 TEST_F(GatewayFenceTest, a_new_leading_master_knows_which_ddl_is_in_force) {
   start_cluster(3, 3);
   create_table("events", 4);

@@ -65,6 +65,16 @@ class GatewayPair:
         finally:
             os.kill(worker_pid, signal.SIGCONT)
 
+    @contextmanager
+    def block_replay(self):
+        """Keeps gateway-1 from applying DDL for up to 3 s. The masters do not evict it."""
+        blocker = self.open_session(1)
+        blocker.execute("BEGIN; CREATE VIEW blocker AS SELECT")
+        try:
+            yield
+        finally:
+            blocker.close()
+
     def close(self):
         self._executor.shutdown()
         for connection in self._connections:

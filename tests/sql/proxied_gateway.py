@@ -1,11 +1,20 @@
 """A gateway that a test can cut off from the masters."""
 
 import socket
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import psycopg
 from cluster_control import run_nyala, wait_until
 from sql.tcp_proxy import TcpProxy
+
+
+@contextmanager
+def reserve_port():
+    """Yields a port on which a server can listen, and which the kernel assigns to no other socket."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
 
 
 def block_learned_addresses(data_directory):
@@ -27,16 +36,14 @@ class ProxiedGateway:
     def __init__(self, cluster, directory):
         self.proxy = TcpProxy(cluster.get_node("master-0")["address"])
         self._directory = directory
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        self.port = port
-        self._dsn = psycopg.conninfo.make_conninfo(cluster.get_dsn(), port=port)
-        run_nyala(
-            *("gateway", "start", f"--data-directory={directory}", f"--port={port}"),
-            f"--masters={self.proxy.address}",
-            f"--password-file={cluster.directory}/credentials/gateway_password",
-            f"--credentials={cluster.directory}/credentials/admin",
-        )
+        with reserve_port() as self.port:
+            run_nyala(
+                *("gateway", "start", f"--data-directory={directory}", f"--port={self.port}"),
+                f"--masters={self.proxy.address}",
+                f"--password-file={cluster.directory}/credentials/gateway_password",
+                f"--credentials={cluster.directory}/credentials/admin",
+            )
+        self._dsn = psycopg.conninfo.make_conninfo(cluster.get_dsn(), port=self.port)
         block_learned_addresses(directory / "data")
 
     def open_connection(self, **options):

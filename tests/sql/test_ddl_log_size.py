@@ -2,6 +2,7 @@
 
 import shutil
 
+from cluster_control import read_peak_resident_bytes
 from sql.statements import execute_statements, try_statement
 
 
@@ -28,6 +29,20 @@ def test_many_changes_of_a_large_table_make_a_small_entry(create_cluster):
     ]
 
 
+def test_many_ranges_of_a_large_table_get_their_tablets(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    execute_statements(
+        session,
+        "CREATE TABLE forms (id int PRIMARY KEY, body text) PARTITION BY RANGE (id)"
+        " WITH (tablets = 1)",
+        f"ALTER TABLE forms ADD CHECK (body <> '{'x' * 1_000_000}') NOT VALID",
+        "SELECT nyala.add_range_partition('forms', id, id + 1) FROM generate_series(1, 300) id",
+    )
+    assert (
+        try_statement(session, "INSERT INTO forms SELECT generate_series(1, 300)") == "INSERT 0 300"
+    )
+
+
 def test_the_definitions_of_all_tables_are_limited(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     statement = (
@@ -38,6 +53,11 @@ def test_the_definitions_of_all_tables_are_limited(create_cluster):
     assert outcomes == ["CREATE TABLE"] * 17 + ["54000"]
     assert try_statement(session, "DROP TABLE forms_0") == "DROP TABLE"
     assert try_statement(session, statement.format(17)) == "CREATE TABLE"
+    # A worker that fetches all definitions at once is silent for so long that it can be evicted.
+    [(worker_pid,)] = session.execute(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala catalog worker'"
+    )
+    assert read_peak_resident_bytes(worker_pid) < 2 * 17 * 7_000_000
 
 
 def test_a_role_without_rights_cannot_fill_the_log(create_cluster):

@@ -4,13 +4,13 @@ import importlib
 import os
 import shutil
 import signal
-import socket
 from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pytest
 from cluster_control import PYTHON_DIRECTORY, run_nyala, wait_until
+from sql.proxied_gateway import reserve_port
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 SETUP_STATEMENTS = [
@@ -168,17 +168,16 @@ def test_separate_gateway_serves_tls(cluster, session, schema_name, tmp_path):
     shutil.copytree(credentials / "server", tmp_path / "tls")
     (tmp_path / "custom.conf").write_text("work_mem = 7MB\n")
     (tmp_path / "password").write_text("chosen password\n")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
     masters = ",".join(
         cluster.get_node(name)["address"] for name in cluster.list_node_names("master")
     )
     try:
-        run_nyala(
-            *("gateway", "start", f"--data-directory={tmp_path}", f"--masters={masters}"),
-            *(f"--credentials={credentials}/admin", f"--password-file={tmp_path}/password"),
-            f"--port={port}",
-        )
+        with reserve_port() as port:
+            run_nyala(
+                *("gateway", "start", f"--data-directory={tmp_path}", f"--masters={masters}"),
+                *(f"--credentials={credentials}/admin", f"--password-file={tmp_path}/password"),
+                f"--port={port}",
+            )
         options = {"sslmode": "verify-ca", "sslrootcert": str(credentials / "admin" / "ca.pem")}
         statement = f"SELECT id, current_setting('work_mem') FROM {schema_name}.t"
         rows = query_gateway(

@@ -6,6 +6,7 @@ from threading import Timer
 import psycopg
 import pytest
 from cluster_control import wait_until
+from faults.network import assign_group_ids, drop_packets, restore_links
 from sql.proxied_gateway import ProxiedGateway
 from sql.statements import try_statement
 
@@ -29,6 +30,20 @@ def test_ddl_waits_for_a_server_that_the_gateway_asks(create_cluster, tmp_path):
         session.execute("DROP ROLE IF EXISTS contractor")
         with pytest.raises(psycopg.OperationalError, match="has applied all DDL"):
             gateway.open_connection(user="contractor", password="secret")
+
+
+def test_fence_reaches_a_server_without_heartbeats(network_namespace, create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    assign_group_ids(cluster, "tserver-0")
+    session = cluster.open_connection()
+    session.execute("CREATE ROLE contractor LOGIN PASSWORD 'secret'")
+    with closing(ProxiedGateway(cluster, tmp_path)) as gateway:
+        gateway.proxy.is_blocked = True
+        drop_packets(cluster, "tserver-0", "master-0")
+        assert try_statement(session, "DROP ROLE contractor") == "DROP ROLE"
+        with pytest.raises(psycopg.OperationalError, match="It has missed DDL"):
+            gateway.open_connection(user="contractor", password="secret")
+        restore_links()
 
 
 def test_gateway_with_a_table_releases_its_servers(create_cluster):

@@ -16,6 +16,22 @@ def test_ddl_that_needs_a_temporary_relation_is_refused(session):
     assert [try_statement(session, text) for text in statements] == ["0A000"] * len(statements)
 
 
+def test_array_cannot_name_a_shadowing_temporary_table(session, schema_name):
+    session.execute("CREATE TABLE orders (id int PRIMARY KEY); CREATE TEMPORARY TABLE orders ()")
+    table = f"{schema_name}.orders"
+    statements = [
+        "CREATE VIEW names AS SELECT '{%s}'::regclass[]::text",
+        "CREATE VIEW types AS SELECT '{%s}'::regtype[]::text",
+        "CREATE FUNCTION get_names() RETURNS text RETURN '{%s}'::regclass[]",
+        "CREATE FUNCTION get_first(names regclass[] = '{%s}') RETURNS text RETURN names[1]",
+        f"CREATE POLICY names ON {table} USING (id = ANY ('{{%s}}'::regclass[]::int[]))",
+        "CREATE TABLE notes (id serial PRIMARY KEY, names text DEFAULT '{%s}'::regclass[])",
+    ]
+    for statement in statements:
+        assert try_statement(session, statement % "orders") == "0A000"
+        session.execute(statement % table)
+
+
 def test_ddl_that_only_mentions_a_temporary_relation_runs_once(session):
     session.execute("CREATE TEMPORARY TABLE scratch (id int)")
     notices = []

@@ -69,7 +69,7 @@ def run_overtaken_write(gateway_pair, ddl, statement, protocol="extended"):
     writer.execute(f"PREPARE add_row AS INSERT INTO t VALUES ($1 + 1) {UPSERT_CLAUSE}")
     notices = []
     writer.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-    with gateway_pair.pause_replay():
+    with gateway_pair.block_replay():
         migration = gateway_pair.start_call(
             owner.execute, f"UPDATE t SET value = 100; {ddl.format(role=role)}"
         )
