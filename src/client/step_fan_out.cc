@@ -83,18 +83,21 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
 }
 
 void send_step_once(Context& context, std::span<RemoteTablet* const> tablets,
-                    const TransactionHeader& header) {
+                    const TransactionHeader& header,
+                    const std::function<void(const Result<SharedBytes>&)>& on_response) {
   std::map<size_t, std::pair<RemoteServer*, TransactionRequest>> requests;
   for (const RemoteTablet* tablet : tablets) {
     auto& [server, request] = requests[tablet->leader->index];
     server = tablet->leader;
-    if (header.step != TransactionStep::kPing) request.steps.push_back({tablet->id});
+    if (header.step < TransactionStep::kPing) request.steps.push_back({tablet->id});
   }
   for (auto& [server, request] : requests | std::views::values) {
     request.timeout = kCoordinatorTimeout;
     request.header = header;
     context.servers.send_call(*server, kDecisionMethod, encode_message(request),
-                              [](const Result<SharedBytes>&) {});
+                              [on_response](const Result<SharedBytes>& bytes) {
+                                if (on_response) on_response(bytes);
+                              });
   }
 }
 

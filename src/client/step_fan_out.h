@@ -43,8 +43,9 @@ class StepFanOut : public FanOut {
   std::optional<Error> last_error_;
 };
 
-/// Sends the step to each presumed leader once, and ignores the responses.
+/// Sends the step to each presumed leader once. `on_response` may be null.
 void send_step_once(Context& context, std::span<RemoteTablet* const> tablets,
-                    const TransactionHeader& header);
+                    const TransactionHeader& header,
+                    const std::function<void(const Result<SharedBytes>&)>& on_response = nullptr);
 
 }  // namespace nyala::client_internal

@@ -38,7 +38,10 @@ using CatalogDecider =
     std::move_only_function<void(TransactionId id, Timestamp min_timestamp, Callback<Timestamp>)>;
 
 struct CommitOptions {
+  /// Excludes up to `max_timeout_extension` in which servers check or execute the transaction's
+  /// rows.
   std::optional<Duration> timeout;
+  Duration max_timeout_extension = Duration::max();
   /// Fills CommitResult::outcomes, which costs memory for each row.
   bool reports_row_outcomes = false;
   /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next

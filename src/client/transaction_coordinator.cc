@@ -18,6 +18,12 @@ constexpr Duration kMaxVoteTimeout = 8s;
 /// What checking and executing one row may add to a timeout.
 constexpr Duration kRowAllowance = 5us;
 constexpr Duration kPingInterval = kCoordinatorTimeout / 4;
+/// Two queries precede the first vote timeout.
+constexpr Duration kProgressQueryInterval = kInitialVoteTimeout / 3;
+/// The prepared tablets hold their other work during the later rounds, so many tablets get a round
+/// each only after fewer rounds have failed.
+constexpr size_t kMinOrderedRoundCount = 64;
+constexpr size_t kRoundCountFactor = 8;
 /// After an interruption or a failure, a call continues this long to reach a definite state.
 constexpr Duration kGraceDuration = 1s;
 /// The least time between two renewals of staged chunks, and the timeout of each.
@@ -36,7 +42,8 @@ TransactionCoordinator::TransactionCoordinator(Context& context)
       buffer_(context),
       deadline_timer_(context.scheduler),
       vote_timer_(context.scheduler),
-      ping_timer_(context.scheduler) {}
+      ping_timer_(context.scheduler),
+      progress_timer_(context.scheduler) {}
 
 TransactionCoordinator::~TransactionCoordinator() {
   // The tablets resolve an unfinished call, as they do after a crash.
@@ -140,17 +147,45 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
                               buffer_.get_row_count(), kMaxReportedRowCount)};
   }
   const Duration timeout = call_->options.timeout.value_or(context_.options.default_timeout);
-  deadline_timer_.start_timer(timeout + kRowAllowance * buffer_.get_row_count(), [this] {
-    const std::optional<Error> cause = fan_out_ ? fan_out_->get_last_error() : std::nullopt;
-    handle_interruption({ErrorCode::kTimedOut,
-                         "the commit timed out: " + (cause ? format_as(*cause) : "no response")});
-  });
+  start_deadline_timer(timeout + kRowAllowance * buffer_.get_row_count());
+  if (is_commit) schedule_progress_query();
   context_.scheduler.get_loop().defer_task(call_->lifetime.guard_callback([this, error] {
     if (phase_ != Phase::kUndecided) return;
     if (error) return fail_call(std::unexpected(*error));
     renew_staged_chunks([this] { read_clock([this] { stage_chunks(); }); });
   }));
   return call_->operation_id;
+}
+
+void TransactionCoordinator::start_deadline_timer(Duration timeout) {
+  deadline_timer_.start_timer(timeout, [this] {
+    const std::optional<Error> cause = fan_out_ ? fan_out_->get_last_error() : std::nullopt;
+    handle_interruption({ErrorCode::kTimedOut,
+                         "the commit timed out: " + (cause ? format_as(*cause) : "no response")});
+  });
+}
+
+void TransactionCoordinator::schedule_progress_query() {
+  progress_timer_.start_timer(kProgressQueryInterval, [this,
+                                                       start_time = context_.scheduler.get_time()] {
+    call_->uncredited_duration = context_.scheduler.get_time() - start_time;
+    send_step_once(
+        context_, buffer_.make_tablet_set().tablets, make_header(TransactionStep::kQueryProgress),
+        call_->lifetime.guard_callback([this](const Result<SharedBytes>& bytes) {
+          const auto response = context_.servers.decode_response<TransactionResponse>(bytes);
+          if (response && response->is_working) extend_timeouts();
+        }));
+    schedule_progress_query();
+  });
+}
+
+void TransactionCoordinator::extend_timeouts() {
+  if (call_->interruption || phase_ == Phase::kAborting) return;
+  if (vote_timer_.is_pending()) start_vote_timer();
+  const Duration extension =
+      std::min(std::exchange(call_->uncredited_duration, {}), call_->options.max_timeout_extension);
+  call_->options.max_timeout_extension -= extension;
+  start_deadline_timer(deadline_timer_.get_deadline() - context_.scheduler.get_time() + extension);
 }
 
 void TransactionCoordinator::handle_interruption(Error cause) {
@@ -179,6 +214,7 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
   deadline_timer_.cancel_timer();
   vote_timer_.cancel_timer();
   ping_timer_.cancel_timer();
+  progress_timer_.cancel_timer();
   if (call->is_commit || !result) {
     staging_error_.reset();
     if (!call->is_commit) staging_error_ = result.error();
@@ -362,33 +398,42 @@ void TransactionCoordinator::execute_on_tablet() {
 void TransactionCoordinator::collect_votes() {
   const bool has_home = !call_->options.decide_in_catalog;
   const size_t tablet_count = buffer_.get_tablets().size();
-  std::vector<uint32_t> positions(tablet_count);
+  std::vector<uint32_t>& positions = call_->unprepared_positions;
+  positions.resize(tablet_count);
   std::iota(positions.begin(), positions.end(), 0);
   // Transactions that take the tablets' memory in one order cannot wait for each other in a cycle.
-  if (call_->prepares_in_order) {
+  if (call_->prepare_round_count > 1) {
     std::ranges::sort(positions, {}, [&](uint32_t position) {
       return buffer_.get_tablets()[position].tablet->id;
     });
   }
   ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
-  send_prepares(std::move(positions),
-                has_home ? buffer_.encode_participants(tablet_count) : SharedBytes(),
+  send_prepares(has_home ? buffer_.encode_participants(tablet_count) : SharedBytes(),
                 has_home ? buffer_.encode_participants(1) : SharedBytes());
 }
 
-void TransactionCoordinator::send_prepares(std::vector<uint32_t> positions, const SharedBytes& all,
-                                           const SharedBytes& home) {
-  std::vector<uint32_t> later_positions;
-  if (call_->prepares_in_order && positions.size() > 1) {
-    later_positions = std::exchange(positions, {positions.back()});
-    later_positions.pop_back();
-  }
+void TransactionCoordinator::start_vote_timer() {
   vote_timer_.start_timer(call_->vote_timeout + kRowAllowance * buffer_.get_row_count(), [this] {
     call_->vote_timeout = std::min(2 * call_->vote_timeout, kMaxVoteTimeout);
     const std::optional<Error> cause = fan_out_->get_last_error();
-    call_->prepares_in_order |= cause && cause->code == ErrorCode::kResourceExhausted;
+    // The prepare of staged chunks takes no memory.
+    if (cause && cause->code == ErrorCode::kResourceExhausted && !buffer_.has_staged_chunks()) {
+      call_->prepare_round_count =
+          std::min(std::max(kMinOrderedRoundCount, kRoundCountFactor * call_->prepare_round_count),
+                   buffer_.get_tablets().size());
+    }
     retry_attempt(false);
   });
+}
+
+void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedBytes& home) {
+  std::vector<uint32_t>& unprepared = call_->unprepared_positions;
+  const size_t round_count = call_->prepare_round_count;
+  const size_t tablet_count =
+      std::min(unprepared.size(), (buffer_.get_tablets().size() + round_count - 1) / round_count);
+  std::vector<uint32_t> positions(std::from_range, std::span(unprepared).last(tablet_count));
+  unprepared.resize(unprepared.size() - tablet_count);
+  start_vote_timer();
   send_step(buffer_.make_tablet_set(positions),
             {.header = make_header(TransactionStep::kPrepare),
              .fill_step =
@@ -400,9 +445,9 @@ void TransactionCoordinator::send_prepares(std::vector<uint32_t> positions, cons
                  [this, positions](uint32_t index, TransactionReply& reply) {
                    return accept_reply(positions[index], reply, kPrepared);
                  }},
-            [this, later_positions, all, home](const Result<void>& result) {
+            [this, all, home](const Result<void>& result) {
               if (!result) return handle_refusal(result.error());
-              if (!later_positions.empty()) return send_prepares(later_positions, all, home);
+              if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
               close_commit_time([this](const Result<void>& closed) {
                 if (!closed) return handle_refusal(closed.error());
                 vote_timer_.cancel_timer();

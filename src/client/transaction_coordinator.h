@@ -52,8 +52,12 @@ class TransactionCoordinator final : public Transaction {
     /// The result if the call ends during kAborting.
     Result<CommitResult> failure;
     Duration vote_timeout{};
-    /// Set once an attempt has timed out while a tablet had no memory for its rows.
-    bool prepares_in_order = false;
+    /// Grows with each attempt that times out while a tablet has no memory for its rows.
+    size_t prepare_round_count = 1;
+    /// The positions of the tablets that later rounds prepare, from last to first.
+    std::vector<uint32_t> unprepared_positions;
+    /// The time since the previous progress query, until a response has extended the timeouts.
+    Duration uncredited_duration{};
     /// The masters have committed the transaction.
     bool is_decided = false;
     /// Of the current attempt.
@@ -64,6 +68,10 @@ class TransactionCoordinator final : public Transaction {
   };
 
   OperationId start_call(Callback<CommitResult> on_result, CommitOptions options, bool is_commit);
+  void start_deadline_timer(Duration timeout);
+  /// Periodically asks the servers whether they work on the attempt, which extends its timeouts.
+  void schedule_progress_query();
+  void extend_timeouts();
   void handle_interruption(Error cause);
   void finish_call(Result<CommitResult> result);
 
@@ -79,10 +87,10 @@ class TransactionCoordinator final : public Transaction {
                             TransactionState expected_state);
   void execute_on_tablet();
   void collect_votes();
-  /// Prepares the tablets at `positions`: all at once, or with prepares_in_order from last to
-  /// first. The other two are the encoded participants for the home, and for the other tablets.
-  void send_prepares(std::vector<uint32_t> positions, const SharedBytes& all,
-                     const SharedBytes& home);
+  /// Prepares the tablets of the next round. The arguments are the encoded participants for the
+  /// home, and for the other tablets.
+  void send_prepares(const SharedBytes& all, const SharedBytes& home);
+  void start_vote_timer();
   /// Closes the commit timestamp on the tablets that prepared below it. Otherwise one of them could
   /// stamp a write below it after another tablet has shown the commit.
   void close_commit_time(Callback<void> on_done);
@@ -135,6 +143,7 @@ class TransactionCoordinator final : public Transaction {
   Timer deadline_timer_;
   Timer vote_timer_;
   Timer ping_timer_;
+  Timer progress_timer_;
 };
 
 }  // namespace nyala::client_internal

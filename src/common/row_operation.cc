@@ -153,7 +153,10 @@ void OperationReader::reset_input(std::string_view encoded) {
 
 bool OperationReader::advance_run() {
   if (reader_.is_at_end()) return false;
+  const char* spec_start = reader_.get_remaining().data();
   read_spec(reader_, spec_);
+  if (reader_.has_failed()) return false;
+  encoded_spec_ = {spec_start, reader_.get_remaining().data()};
   values_.resize(spec_.get_value_count());
   remaining_row_count_ = reader_.read_count();
   return !reader_.has_failed();
@@ -164,6 +167,7 @@ bool OperationReader::advance_row() {
   --remaining_row_count_;
   // A local copy stays in registers, whereas the member may alias the values.
   ByteReader reader = reader_;
+  row_start_ = reader.get_remaining().data();
   key_ = reader.read_string();
   for (ValueView& value : values_) value_codec::decode_value(reader, value);
   reader_ = reader;

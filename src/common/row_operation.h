@@ -153,6 +153,9 @@ class OperationReader {
   bool has_failed() const { return reader_.has_failed(); }
 
   const WriteSpec& get_spec() const { return spec_; }
+  /// The bytes of the current spec, and of the current row.
+  std::string_view get_encoded_spec() const { return encoded_spec_; }
+  std::string_view get_encoded_row() const { return {row_start_, reader_.get_remaining().data()}; }
   size_t get_remaining_row_count() const { return remaining_row_count_; }
   std::string_view get_key() const { return key_; }
   /// The encoded size of the current row.
@@ -163,7 +166,9 @@ class OperationReader {
  private:
   ByteReader reader_{{}};
   WriteSpec spec_;
+  std::string_view encoded_spec_;
   size_t remaining_row_count_ = 0;
+  const char* row_start_ = nullptr;
   std::string_view key_;
   std::vector<ValueView> values_;
 };

@@ -6,7 +6,9 @@
 
 namespace nyala {
 
-constexpr TransactionStep get_last_value(TransactionStep) { return TransactionStep::kPing; }
+constexpr TransactionStep get_last_value(TransactionStep) {
+  return TransactionStep::kQueryProgress;
+}
 constexpr TransactionState get_last_value(TransactionState) { return TransactionState::kUnknown; }
 
 void visit_fields(auto& codec, MessageOf<TransactionId> auto& value) {

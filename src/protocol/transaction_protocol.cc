@@ -9,7 +9,8 @@ void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
   visit_trailing_fields(codec, value.header);
 }
 void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors);
+  codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors,
+                    value.is_working);
   codec.require_condition(value.tablets.size() == value.replies.size());
   for (auto& reply : value.replies) codec.code_fields(reply.last_write_time);
 }

@@ -25,8 +25,8 @@ inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
 /// A participant discards staged chunks whose coordinator has been silent for this long.
 inline constexpr Duration kStagingTimeout = std::chrono::minutes(5);
 
-/// Each step but kPing is one log entry on each tablet, and is idempotent. The values are part of
-/// the wire and log formats: append only.
+/// Each step before kPing is one log entry on each tablet, and is idempotent. The values are part
+/// of the wire and log formats: append only.
 enum class TransactionStep : uint8_t {
   kStage = 1,  ///< Stores a chunk of operations, which holds nothing back.
   kPrepare,    ///< Votes. After a yes, the tablet holds back all later work until the decision.
@@ -36,10 +36,11 @@ enum class TransactionStep : uint8_t {
   kAbort,
   /// Makes the tablet ignore kCommit, and aborts the transaction unless it is prepared.
   kFence,
-  kForceCommit,  ///< A decision that another participant or the masters have logged.
-  kForget,       ///< Nobody will ask for the decision, so its record may expire.
-  kRelease,      ///< Ends a reservation of keys. Decides nothing.
-  kPing,         ///< Tells the server that the coordinator is running, and reads its clock.
+  kForceCommit,    ///< A decision that another participant or the masters have logged.
+  kForget,         ///< Nobody will ask for the decision, so its record may expire.
+  kRelease,        ///< Ends a reservation of keys. Decides nothing.
+  kPing,           ///< Tells the server that the coordinator is running, and reads its clock.
+  kQueryProgress,  ///< Asks the server for TransactionResponse::is_working.
 };
 
 /// True if a step carries rows, and is therefore subject to backpressure.
@@ -146,6 +147,8 @@ struct TransactionResponse {
   std::vector<TabletId> tablets;
   std::vector<TransactionReply> replies;
   std::vector<TabletError> errors;
+  /// For kQueryProgress: the server is advancing the dry run or the execution of the attempt.
+  bool is_working = false;
 };
 
 /// Where a participant was when the transaction began.

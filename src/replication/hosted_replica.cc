@@ -220,6 +220,14 @@ void HostedReplica::report_applied(LogIndex index) {
   if (get_applier()) get_applier()->report_applied(index);
 }
 
+void HostedReplica::suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) {
+  if (get_applier()) get_applier()->suspend_delivery(last_kept_index, last_kept_timestamp);
+}
+
+void HostedReplica::resume_delivery() {
+  if (get_applier()) get_applier()->resume_delivery();
+}
+
 bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
   if (append.term != get_term()) return true;
   size_t size_bytes = 0;
@@ -310,7 +318,9 @@ void HostedReplica::evict_entries() {
   const ReplicaHostOptions& options = context_.options;
   const RaftLog& log = group_.get_log();
   LogIndex index = get_applier() ? get_applier()->get_delivered_index() : log.get_last_index();
-  if (context_.cached_bytes > options.log_cache_bytes + options.max_unapplied_bytes) {
+  const bool is_suspended = get_applier() && get_applier()->is_suspended();
+  if (context_.cached_bytes >
+      options.log_cache_bytes + (is_suspended ? 0 : options.max_unapplied_bytes)) {
     index = log.get_last_index();
   } else if (is_leader() && context_.cached_bytes <= options.log_cache_bytes) {
     for (const Progress& progress : group_.get_progress()) {
@@ -427,7 +437,7 @@ void HostedReplica::choose_quorum() {
 
 bool HostedReplica::has_apply_backlog() const {
   if (!is_running()) return false;
-  return get_applier()->is_replaying() ||
+  return get_applier()->is_replaying() || get_applier()->is_suspended() ||
          (get_applier()->get_applied_index() < get_applier()->get_delivered_index() &&
           add_duration(get_applier()->get_applied_timestamp(), context_.options.failure_timeout) <
               context_.clock->get_last_timestamp());

@@ -29,6 +29,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
                                     ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
+  void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
+  void resume_delivery() override;
   void report_failure(const Error& reason) override;
   void change_configuration(const ConfigurationChange& change, CompletionCallback on_done) override;
   Result<void> transfer_leadership(ServerId target) override;

@@ -32,7 +32,7 @@ LogApplier::LogApplier(HostContext& context, BatchedWorker& owner, Replica& repl
 LogApplier::~LogApplier() {
   release_replay_ticket();
   context_.applying_bytes -= applying_bytes_;
-  context_.proposed_bytes -= proposed_bytes_;
+  if (!is_suspended_) context_.proposed_bytes -= proposed_bytes_;
 }
 
 void LogApplier::process_entries() {
@@ -52,7 +52,7 @@ bool LogApplier::is_replaying() const {
 
 void LogApplier::deliver_committed_entries() {
   const LogIndex last_index = std::min(group_.get_commit_index(), group_.get_durable_index());
-  while (delivered_index_ < last_index && !fetch_token_) {
+  while (delivered_index_ < last_index && !fetch_token_ && !is_suspended_) {
     if (applying_bytes_ >= get_replica_byte_limit() ||
         (applying_bytes_ > 0 && context_.applying_bytes >= context_.options.max_unapplied_bytes)) {
       break;
@@ -139,7 +139,34 @@ void LogApplier::report_applied(LogIndex index) {
   if (!is_delivering_) context_.schedule_worker(owner_);
 }
 
+void LogApplier::suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) {
+  NYALA_CHECK(
+      !is_suspended_ && applied_index_ <= last_kept_index && last_kept_index <= delivered_index_,
+      "last_kept_index={} applied_index={} delivered_index={}", last_kept_index, applied_index_,
+      delivered_index_);
+  is_suspended_ = true;
+  fetch_token_.reset();
+  release_replay_ticket();
+  context_.proposed_bytes -= proposed_bytes_;
+  context_.applying_bytes -= std::exchange(applying_bytes_, 0);
+  deliveries_.remove_prefix(deliveries_.get_size());
+  deliveries_.push_back({last_kept_index, last_kept_timestamp});
+  delivered_index_ = last_kept_index;
+  report_applied(applied_index_);
+}
+
+void LogApplier::resume_delivery() {
+  is_suspended_ = false;
+  context_.proposed_bytes += proposed_bytes_;
+  context_.schedule_worker(owner_);
+}
+
 Result<void> LogApplier::check_proposal_capacity() const {
+  if (is_suspended_) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "tablet {} is checking or executing a large transaction",
+                      replica_.get_tablet_id());
+  }
   if (proposed_bytes_ < get_replica_byte_limit() &&
       context_.proposed_bytes < context_.options.max_unapplied_bytes) {
     return {};
@@ -156,14 +183,14 @@ void LogApplier::add_proposal(LogIndex index, size_t size_bytes, CompletionCallb
                         is_sampled ? context_.loop.get_monotonic_time() : MonotonicTime(),
                         std::move(on_done)});
   proposed_bytes_ += size_bytes;
-  context_.proposed_bytes += size_bytes;
+  if (!is_suspended_) context_.proposed_bytes += size_bytes;
 }
 
 LogApplier::Proposal LogApplier::take_proposal() {
   Proposal proposal = std::move(proposals_.get_front());
   proposals_.remove_prefix(1);
   proposed_bytes_ -= proposal.size_bytes;
-  context_.proposed_bytes -= proposal.size_bytes;
+  if (!is_suspended_) context_.proposed_bytes -= proposal.size_bytes;
   return proposal;
 }
 

@@ -21,6 +21,10 @@ class LogApplier {
   /// Delivers entries, completes proposals and reports leadership changes.
   void process_entries();
   void report_applied(LogIndex index);
+  /// See Replica.
+  void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp);
+  void resume_delivery();
+  bool is_suspended() const { return is_suspended_; }
 
   /// Returns kResourceExhausted if the memory limits leave no room for another proposal.
   Result<void> check_proposal_capacity() const;
@@ -82,6 +86,8 @@ class LogApplier {
   Term reported_leader_term_;
   /// Inside deliver_committed_entries, whose caller goes on to handle what was applied.
   bool is_delivering_ = false;
+  /// While set, HostContext::proposed_bytes excludes proposed_bytes_.
+  bool is_suspended_ = false;
   /// Set while a fetch is in progress, whose callback holds a weak reference.
   std::shared_ptr<bool> fetch_token_;
   /// An element of HostContext::replay_tickets, or zero. It is held until replay_index_ is

@@ -110,6 +110,11 @@ class Replica {
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
+  /// For a state machine that will apply nothing for long, and has dropped the entries after
+  /// `last_kept_index`. Until resume_delivery, which delivers them again, the replica refuses
+  /// kNormal proposals and uses none of ReplicaHostOptions::max_unapplied_bytes.
+  virtual void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) = 0;
+  virtual void resume_delivery() = 0;
   /// Reports that the state machine cannot continue. The replica stops after the current task.
   /// After a resource error its files are opened again. After any other it is rebuilt by copy, or
   /// opened again if no copy is offered. Its files are kept until a copy is complete.

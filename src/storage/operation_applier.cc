@@ -41,6 +41,7 @@ class EntryApplier {
       if (!is_located) RETURN_IF_ERROR(locate_rows(LoadMode::kMayBlock));
       ASSIGN_OR_RETURN(const bool is_complete, apply_rows(batch_.get_rows(), outcomes));
       if (!is_complete) return false;
+      if (mode == LoadMode::kMayBlock) state_.observe_slice_time();
     } while (batch_.is_full() && read_batch());
     if (batch_.has_failed()) {
       return make_error(ErrorCode::kCorruption, "apply_entry: malformed operations: size={}",

@@ -47,7 +47,7 @@ TEST(OperationEvaluator, keeps_no_cells_of_a_key_after_its_last_operation) {
     const size_t initial_bytes = get_heap_bytes();
     const auto evaluator = store->create_evaluator({2});
     for (const std::string_view piece : pieces) evaluator->declare_operations(piece);
-    ASSERT_FALSE(evaluator->finish_declaration());
+    ASSERT_EQ(evaluator->finish_pass(), EvaluatorPass::kEvaluation);
     for (const std::string_view piece : pieces) {
       check_ok(evaluator->evaluate_operations(piece, true, outcomes));
     }

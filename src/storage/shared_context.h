@@ -73,6 +73,8 @@ class SharedContext final : public StorageContext {
   MemoryAccount working_memory;
   /// Part of the metadata.
   MemoryAccount dictionary_memory{&accounts.metadata, options.dictionary_limit_bytes};
+  /// The OperationEvaluators that exist, which share one memory limit.
+  std::atomic<size_t> evaluator_count = 0;
   OpenFileCache open_files;
   LayoutRegistry layouts;
 

@@ -148,15 +148,25 @@ class ModelRun {
   void check_dry_run(std::span<const std::string> pieces, const std::vector<RowOutcome>& expected) {
     for (const bool may_block : {false, true}) {
       const auto evaluator = store_->create_evaluator(now_);
-      if (random_.draw_bool(0.5)) {
-        do {
+      std::vector outcomes(expected.size(), RowOutcome::kUnknown);
+      bool is_complete = true;
+      for (auto pass = random_.draw_bool(0.5) ? EvaluatorPass::kDeclaration
+                                              : EvaluatorPass::kEvaluation;
+           pass != EvaluatorPass::kNone && is_complete; pass = evaluator->finish_pass()) {
+        if (pass == EvaluatorPass::kDeclaration) {
           for (const std::string& piece : pieces) evaluator->declare_operations(piece);
-        } while (evaluator->finish_declaration());
+          continue;
+        }
+        std::vector<RowOutcome> pass_outcomes;
+        is_complete = std::ranges::all_of(pieces, [&](const std::string& piece) {
+          return check_ok(evaluator->evaluate_operations(piece, may_block, pass_outcomes));
+        });
+        for (size_t row = 0; row < pass_outcomes.size(); ++row) {
+          if (pass_outcomes[row] == RowOutcome::kUnknown) continue;
+          ASSERT_EQ(expected.at(row), pass_outcomes[row]);
+          outcomes[row] = pass_outcomes[row];
+        }
       }
-      std::vector<RowOutcome> outcomes;
-      const bool is_complete = std::ranges::all_of(pieces, [&](const std::string& piece) {
-        return check_ok(evaluator->evaluate_operations(piece, may_block, outcomes));
-      });
       if (is_complete || may_block) {
         ASSERT_EQ(expected, outcomes);
       }

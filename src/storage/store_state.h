@@ -40,6 +40,9 @@ struct StoreState final : CacheMember {
 
   std::unique_ptr<Block> create_block(const ColumnLayout& block_layout);
   /// Stops the tail from growing, so that the next insert starts a rowset. Requires both mutexes.
+  void observe_slice_time() {
+    slice.observe_time(context.environment.get_loop().get_monotonic_time());
+  }
   void seal_tail() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   /// Returns true if the last flush that began discards the pages of `column`.
   bool is_column_released(const ColumnInfo& column) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {

@@ -70,6 +70,12 @@ class Store final : public TabletStore {
   }
 
   void start_slice() override { state_->slice = Slice(state_->accounts); }
+  void observe_slice_time() override {
+    state_->observe_slice_time();
+    if (state_->context.environment.should_inject_fault("storage.expire_slice")) {
+      state_->slice.mark_ended();
+    }
+  }
   bool has_slice_ended() const override { return state_->slice.has_ended(); }
 
   Result<bool> apply_slice(Timestamp timestamp, std::string_view operations, size_t first_row_index,

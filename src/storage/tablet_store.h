@@ -182,28 +182,33 @@ struct StoreCheckpoint {
   std::shared_ptr<const void> file_pin;
 };
 
-/// Predicts the outcomes of a sequence of operations and changes nothing. evaluate_operations is a
-/// writer method of its store. Other writer methods may run between two calls, but must not write
-/// the keys that have been evaluated.
+/// The method of an OperationEvaluator that must get every piece of the sequence next.
+enum class EvaluatorPass : uint8_t { kDeclaration, kEvaluation, kNone };
+
+/// Predicts the outcomes of a sequence of operations and changes nothing. Its methods are writer
+/// methods of its store. Other writer methods may run between two calls, but must neither change
+/// the schema nor write the keys of the sequence. The evaluators of a server stay within a part of
+/// the block cache, by dividing their keys among several passes over their sequences.
 class OperationEvaluator {
  public:
   virtual ~OperationEvaluator() = default;
 
-  /// Optional, to save memory. If every piece is declared before the first is evaluated, the
-  /// evaluator needs about 10 bytes per row, plus the changed cells of the keys that repeat.
-  /// Otherwise it keeps the key and the changed cells of every row. Does not block.
+  /// The first pass may be a declaration. The evaluator then keeps only the changed cells that a
+  /// later operation may read, and so needs fewer passes. Does not block.
   virtual void declare_operations(std::string_view operations) = 0;
-  /// Call it after declaring the last piece. Those bytes per row are bounded by a small part of the
-  /// block cache, so for many unordered keys it returns true: then declare every piece again.
-  virtual bool finish_declaration() = 0;
+  /// Call it after the last piece of each pass. Returns the next pass.
+  virtual EvaluatorPass finish_pass() = 0;
+  /// False if this pass leaves `key` to another one. It then gives the outcome kUnknown, and the
+  /// caller may omit its operations. The result can become false within a pass.
+  virtual bool is_key_evaluated(std::string_view key) const = 0;
   /// Appends the outcomes that TabletStore::apply_operations would give after the operations of the
   /// earlier calls, and has its requirements. Unless `may_block`, it returns false and appends
   /// nothing if it would have to wait or read a file. Discard the evaluator then, or after an
   /// error.
   virtual Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                            std::vector<RowOutcome>& outcomes) = 0;
-  /// Describes the first outcome that a failed expression or check of a program has caused.
-  virtual const std::optional<Error>& get_first_error() const = 0;
+  /// Returns the failed expression or check that caused an outcome of the last evaluate_operations.
+  virtual std::optional<Error> find_error(size_t outcome_index) const = 0;
 };
 
 /// Thread ownership:
@@ -249,6 +254,8 @@ class TabletStore {
   /// have set StoreStatus::needs_split. The caller may flush or compact between two slices.
   virtual void start_slice() = 0;
   virtual bool has_slice_ended() const = 0;
+  /// Ends the slice if it has run for 100 ms. apply_slice does that by itself.
+  virtual void observe_slice_time() = 0;
   /// As apply_operations, or as try_apply_operations unless `may_block`, for the rows from
   /// `first_row_index` on. Also returns false if the slice ends before
   /// the last row. It appends an outcome for exactly the rows that it has applied.

@@ -53,7 +53,10 @@ Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entri
     if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
     if (state.get_store()->has_slice_ended()) return batch;
     const LogEntry& entry = batch.entries[batch.results.size()];
-    RETURN_IF_ERROR(state.apply_entry(entry, ApplyMode::kMayBlock, batch.results.emplace_back()));
+    CommandResult result;
+    ASSIGN_OR_RETURN(const bool is_done, state.apply_entry(entry, ApplyMode::kMayBlock, result));
+    if (!is_done) return batch;
+    batch.results.push_back(std::move(result));
   }
 }
 
@@ -197,8 +200,27 @@ void Tablet::fail_proposals(Term last_term) {
 
 bool Tablet::admit_slice() {
   if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
+  if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
+  state_.set_staged_work_allowed(has_long_work_);
   store_->start_slice();
   return true;
+}
+
+void Tablet::update_long_work() {
+  const std::optional<RunningWork>& work = summary_.running_work;
+  const bool is_long = work && (work->has_staged_chunks || is_work_repeated_);
+  if (std::exchange(has_long_work_, is_long) == is_long) return;
+  if (!is_long) {
+    replica_->resume_delivery();
+  } else if (summary_.has_executable_work) {
+    queued_entries_.clear();
+    replica_->suspend_delivery(summary_.applied_index, summary_.log_time);
+  } else {
+    // The first entry is the prepare whose dry run is unfinished.
+    queued_entries_.resize(1);
+    replica_->suspend_delivery(queued_entries_.front().index, queued_entries_.front().timestamp);
+  }
+  owner_.handle_long_work_change(*this);
 }
 
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
@@ -240,6 +262,7 @@ void Tablet::run_next_writer_task() {
   if (pending_inspection_ && is_active()) {
     std::exchange(pending_inspection_, nullptr)(state_.get_transactions());
   }
+  if (is_active()) update_long_work();
   if (pending_flush_) {
     submit_flush();
   } else if (is_active() && (!queued_entries_.empty() || summary_.has_executable_work) &&
@@ -278,7 +301,9 @@ void Tablet::submit_queued_entries() {
 }
 
 void Tablet::publish_state() {
+  const std::optional<RunningWork> previous_work = summary_.running_work;
   summary_ = state_.get_summary();
+  is_work_repeated_ = summary_.running_work == previous_work;
   if (needs_resolution(summary_)) owner_.handle_unresolved_state(*this);
   if (!observers_.empty()) notify_observers(&summary_);
   if (descriptor_ != state_.get_descriptor()) {

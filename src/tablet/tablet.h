@@ -32,6 +32,10 @@ class TabletOwner {
   /// Called instead while TabletStore::needs_split. Returns false if no compaction can run, so that
   /// the tablet must not wait for one. If that happens later, it must call Tablet::resume_apply.
   virtual bool request_split() = 0;
+  /// Called when Tablet::has_long_work has changed.
+  virtual void handle_long_work_change(Tablet& tablet) = 0;
+  /// Called before each slice of long work. After false, the owner must call Tablet::resume_apply.
+  virtual bool admit_long_slice(const Tablet& tablet) = 0;
 
  protected:
   ~TabletOwner() = default;
@@ -69,6 +73,10 @@ class Tablet final : public StateMachine {
   /// Calls `inspect` now or when the running apply has finished, unless the tablet stops first.
   /// Replaces a pending call.
   void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);
+  /// True while it checks or executes staged chunks, or other work that has outlasted a whole
+  /// slice. It then takes no entries and refuses writes, so that it holds none of the server's log
+  /// memory.
+  bool has_long_work() const { return has_long_work_; }
   size_t get_proposal_count() const { return proposals_.size(); }
   /// True on a leader that has applied every entry of its predecessors.
   bool has_applied_earlier_terms() const { return has_applied_earlier_terms_; }
@@ -118,6 +126,9 @@ class Tablet final : public StateMachine {
 
   bool is_active() const { return !has_failed_ && !on_stopped_; }
   bool admit_slice();
+  /// Requires !is_writer_busy_, and that queued_entries_ has every delivered entry that is not
+  /// applied.
+  void update_long_work();
   /// Returns the number of leading entries that it applied.
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
@@ -147,6 +158,9 @@ class Tablet final : public StateMachine {
   const std::shared_ptr<TabletStore> store_;
   std::shared_ptr<const TabletDescriptor> descriptor_;
   StateSummary summary_;
+  /// The previous summary had the same running_work.
+  bool is_work_repeated_ = false;
+  bool has_long_work_ = false;
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
   std::deque<LogEntry> queued_entries_;

@@ -235,11 +235,12 @@ Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_by
     if (remaining_bytes < (mode == ApplyMode::kMayBlock ? 1 : cost)) return {};
     remaining_bytes -= std::min(remaining_bytes, cost);
     if (!work.write_index) {
-      // The bytes of a staged chunk may have been counted before an earlier flush.
-      if (work.body.staged_chunk_count != 0) applied_bytes_ += cost;
+      const bool is_staged = work.body.staged_chunk_count != 0;
       ASSIGN_OR_RETURN(const bool is_done,
                        transactions_.execute_chunk(make_context(mode), results));
       if (!is_done) return {};
+      // The bytes of a staged chunk may have been counted before an earlier flush.
+      if (is_staged) applied_bytes_ += cost;
       continue;
     }
     CommandResult result = CommandReply{{WriteStatus::kApplied}};
@@ -351,7 +352,8 @@ StateSummary TabletState::get_summary() const {
           .staged_bytes = staged_bytes_,
           .unforgotten_count = transactions_.get_unforgotten_count(),
           .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
-          .has_executable_work = queue.has_executable_work()};
+          .has_executable_work = queue.has_executable_work(),
+          .running_work = transactions_.find_running_work()};
 }
 
 }  // namespace nyala

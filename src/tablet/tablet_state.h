@@ -52,6 +52,7 @@ struct StateSummary {
   /// A prepare, a reservation or staged chunks wait for a coordinator.
   bool has_open_transactions = false;
   bool has_executable_work = false;
+  std::optional<RunningWork> running_work;
 };
 
 /// A flush of the rows and of everything else at the same applied index.
@@ -84,6 +85,7 @@ class TabletState {
   /// Applies the next entry and sets `result`. With kMustNotBlock it returns false if a file has to
   /// be read; the entry must then be applied again. After an error the replica must be rebuilt.
   /// If a slice ends, the rest of a write becomes executable work. Requires !has_executable_work().
+  /// It also returns false if the slice ends within the dry run of a prepare.
   Result<bool> apply_entry(const LogEntry& entry, ApplyMode mode, CommandResult& result);
   /// True if an entry has released held work, which must execute before the next entry applies.
   bool has_executable_work() const { return transactions_.get_queue().has_executable_work(); }
@@ -93,6 +95,8 @@ class TabletState {
   /// apply_entry.
   Result<void> execute_held_work(ApplyMode mode, size_t& remaining_bytes,
                                  std::vector<DeferredResult>& results);
+  /// While false, the work on staged chunks stops before it takes memory.
+  void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
   /// See TabletStore::begin_flush.
   StateFlush begin_flush();
 
@@ -130,7 +134,8 @@ class TabletState {
             mode,
             catalog_commit_time_,
             last_write_time_,
-            descriptor_->min_logged_version};
+            descriptor_->min_logged_version,
+            is_staged_work_allowed_ && mode == ApplyMode::kMayBlock};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
@@ -145,6 +150,7 @@ class TabletState {
   /// A schema change waits for the prepared transactions, which were validated without it.
   std::optional<TabletDescriptor> pending_descriptor_;
   bool has_staged_files_ = false;
+  bool is_staged_work_allowed_ = true;
   uint64_t staged_bytes_ = 0;
   LogIndex applied_index_;
   Timestamp log_time_;

@@ -1,4 +1,4 @@
-// The operations of one transaction on one tablet: their storage, their check and their execution.
+// The operations of one transaction on one tablet: their storage and their execution.
 #pragma once
 
 #include <optional>
@@ -7,6 +7,7 @@
 #include "protocol/key_footprint.h"
 #include "storage/tablet_store.h"
 #include "tablet/command_result.h"
+#include "tablet/sorted_chunk.h"
 #include "tablet/staging_directory.h"
 
 namespace nyala {
@@ -22,6 +23,8 @@ struct ExecutionContext {
   Timestamp& last_write_time;
   /// See TabletDescriptor.
   uint32_t min_logged_version = 0;
+  /// If false, the dry run and the execution of staged chunks stop before they start.
+  bool may_read_staged_chunks = true;
 };
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.
@@ -54,13 +57,14 @@ struct TransactionBody {
 
   KeyFootprint make_footprint() const;
   size_t get_memory_bytes() const;
+  /// Includes the staged chunks.
+  uint64_t get_size_bytes() const;
   /// Returns the bytes that the next execute_chunk applies.
   size_t get_next_chunk_bytes() const;
   bool is_executed() const { return next_chunk_index == chunks.size(); }
 
-  /// Sets the rejection or the error of `reply` unless every row's outcome would now be allowed.
-  Result<bool> verify_operations(const ExecutionContext& context, Timestamp timestamp,
-                                 TransactionReply& reply) const;
+  /// Blocks if the chunk is in `file`.
+  Result<SharedBytes> load_groups(const StagingDirectory& staging, size_t chunk_index) const;
   /// Applies the rest of the next chunk and adds its outcomes to `reply`. Requires !is_executed().
   /// Also returns false at the end of a slice.
   Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
@@ -74,10 +78,13 @@ struct TransactionBody {
   bool has_checked_rows = false;
   bool removes_tablet = false;
   bool reports_row_outcomes = false;
-  /// The position of the first row that has not been applied.
+  /// The position of the first row that has not been applied. The last one is an index into the
+  /// SortedChunk of the groups from next_group_offset on, which only state version 3 has set.
   uint32_t next_chunk_index = 0;
   uint64_t next_group_offset = 0;
   uint64_t next_row_index = 0;
+  /// That SortedChunk between two slices, or null. Not saved.
+  std::shared_ptr<SortedChunk> sorted_chunk;
 };
 
 }  // namespace nyala

@@ -7,6 +7,11 @@ namespace {
 
 using enum TransactionState;
 
+/// A coordinator gets the result of slow work by repeating its step, so the record must outlast the
+/// work. A row of 20 bytes may load a page in the dry run and in the execution.
+constexpr Duration kRecordDurationPerByte = std::chrono::milliseconds(1);
+constexpr Duration kMaxRecordDuration = std::chrono::hours(24);
+
 CommandReply make_reply(TransactionReply reply) {
   CommandReply result{{WriteStatus::kApplied}};
   result.transaction = std::make_shared<const TransactionReply>(std::move(reply));
@@ -212,6 +217,11 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
   }
   work.body.reports_row_outcomes = step.header.reports_row_outcomes;
   work.body.add_last_chunk(step.tablet_step);
+  const int64_t counted_bytes = std::min(static_cast<int64_t>(work.body.get_size_bytes()),
+                                         kMaxRecordDuration / kRecordDurationPerByte);
+  step.record.expiry_time =
+      std::max(step.record.expiry_time,
+               add_duration(step.header.attempt_time, counted_bytes * kRecordDurationPerByte));
   return work;
 }
 
@@ -221,6 +231,27 @@ void TransactionTable::retain_staged_chunks(Work work) {
   staged_bodies_[work.id.coordinator_id] = std::move(work.body);
 }
 
+Result<bool> TransactionTable::verify_work(const ExecutionContext& context, const Work& work,
+                                           Timestamp timestamp, TransactionReply& reply) {
+  if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
+  ASSIGN_OR_RETURN(const bool is_done, dry_run_->verify_operations(context, work.body, reply));
+  if (is_done || context.mode == ApplyMode::kMustNotBlock) dry_run_.reset();
+  return is_done;
+}
+
+std::optional<RunningWork> TransactionTable::find_running_work() const {
+  if (const auto* executable = queue_.find_executable_work()) {
+    const Work& work = executable->second;
+    return RunningWork{work.id, work.write_index, work.needs_verification,
+                       work.body.staged_chunk_count != 0};
+  }
+  if (dry_run_ == nullptr) return std::nullopt;
+  const TransactionId id = dry_run_->get_transaction_id();
+  return RunningWork{.transaction_id = id,
+                     .is_dry_run = true,
+                     .has_staged_chunks = staged_bodies_.contains(id.coordinator_id)};
+}
+
 Result<bool> TransactionTable::prepare_work(const Step& step) {
   if (step.context.mode == ApplyMode::kMustNotBlock && step.tablet_step.staged_chunk_count != 0) {
     return false;
@@ -228,12 +259,14 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
   std::optional<Work> work = make_work(step);
   if (!work) return true;
   TransactionReply reply{.state = kAborted};
-  if (step.is_altering || queue_.has_conflict(*work)) {
+  if (dry_run_ == nullptr && (step.is_altering || queue_.has_conflict(*work))) {
     reply.error = Error{ErrorCode::kConflict, "concurrent work uses the same rows"};
   } else if (verify_catalog_time(step.context, *work, reply)) {
-    ASSIGN_OR_RETURN(const bool is_done,
-                     work->body.verify_operations(step.context, step.timestamp, reply));
-    if (!is_done) return false;
+    ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, *work, step.timestamp, reply));
+    if (!is_done) {
+      retain_staged_chunks(*std::move(work));
+      return false;
+    }
   }
   if (reply.error || reply.rejection) {
     step.record.reply = std::move(reply);
@@ -313,7 +346,7 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     if (timestamp >= close_time_) {
       reply.error = make_closed_error();
     } else if (verify_catalog_time(context, work, reply)) {
-      ASSIGN_OR_RETURN(const bool is_done, work.body.verify_operations(context, timestamp, reply));
+      ASSIGN_OR_RETURN(const bool is_done, verify_work(context, work, timestamp, reply));
       if (!is_done) return false;
     }
     work.needs_verification = false;

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "tablet/dry_run.h"
 #include "tablet/tablet_command.h"
 #include "tablet/work_queue.h"
 
@@ -40,17 +41,28 @@ struct UnresolvedTransaction {
   SharedBytes participants;
 };
 
+struct RunningWork {
+  /// As in Work.
+  TransactionId transaction_id;
+  LogIndex write_index;
+  bool is_dry_run = false;
+  bool has_staged_chunks = false;
+
+  friend bool operator==(const RunningWork&, const RunningWork&) = default;
+};
+
 /// Every answer is a function of the log. Not thread-safe.
 /// Invariant: a record is kPrepared if and only if the queue has its prepared work.
 class TransactionTable {
  public:
-  /// Sets `result`, or returns false without an effect if it would have to block. While
-  /// `is_altering`, every vote is a conflict, so that the prepared transactions drain.
+  /// Sets `result`, or returns false without an effect if it would have to block or if the slice
+  /// ends. The next call must then repeat the step. While `is_altering`, every vote is a conflict,
+  /// so that the prepared transactions drain.
   Result<bool> apply_step(const ExecutionContext& context, const TransactionCommand& command,
                           LogIndex index, Timestamp timestamp, bool is_altering,
                           CommandResult& result);
   /// Executes one chunk of the queue's executable work, which must be a transaction. Returns false
-  /// if it would have to block.
+  /// if it would have to block or if the slice ends.
   Result<bool> execute_chunk(const ExecutionContext& context, std::vector<DeferredResult>& results);
   /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
   void remove_expired_records(Timestamp log_time);
@@ -60,6 +72,9 @@ class TransactionTable {
   Timestamp get_close_time() const { return close_time_; }
   /// Returns the greatest timestamp that a decision in this log has committed.
   Timestamp get_max_commit_time() const { return max_commit_time_; }
+
+  /// Returns the dry run or the executable work that must finish before the next entry.
+  std::optional<RunningWork> find_running_work() const;
 
   WorkQueue& get_queue() { return queue_; }
   const WorkQueue& get_queue() const { return queue_; }
@@ -87,6 +102,9 @@ class TransactionTable {
   /// Returns nothing, and aborts the attempt, if the tablet is closed or lacks a staged chunk.
   std::optional<Work> make_work(const Step& step);
   Result<bool> prepare_work(const Step& step);
+  /// Starts or continues dry_run_. See DryRun::verify_operations.
+  Result<bool> verify_work(const ExecutionContext& context, const Work& work, Timestamp timestamp,
+                           TransactionReply& reply);
   void enqueue_local_work(const Step& step);
   Result<void> commit_work(const Step& step);
   void abort_attempt(const Step& step);
@@ -98,6 +116,8 @@ class TransactionTable {
   /// The chunks that no work in the queue owns.
   std::map<ClientId, TransactionBody> staged_bodies_;
   WorkQueue queue_;
+  /// Set between its slices. It belongs to the next entry, or to the executable work.
+  std::unique_ptr<DryRun> dry_run_;
   Timestamp max_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;
   size_t unforgotten_count_ = 0;

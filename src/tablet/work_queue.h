@@ -75,6 +75,9 @@ class WorkQueue {
 
   /// Returns the first work, unless an undecided transaction may precede it.
   OrderedWork::value_type* find_executable_work();
+  const OrderedWork::value_type* find_executable_work() const {
+    return has_executable_work() ? &*ordered_.begin() : nullptr;
+  }
   bool has_executable_work() const;
   /// Requires has_executable_work().
   Work take_executable_work();

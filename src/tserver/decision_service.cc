@@ -47,6 +47,11 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
                                      RpcResponder responder) {
   const Result<TransactionRequest> request = decode_message<TransactionRequest>(encoded);
   if (!request) return responder.send_error(request.error());
+  if (request->header.step == TransactionStep::kQueryProgress) {
+    return responder.send_response(encode_message(TransactionResponse{
+        .server_clock = target_.host.read_clock(),
+        .is_working = target_.registry.get_long_work().is_advancing(request->header.id)}));
+  }
   if (request->header.step == TransactionStep::kPing) {
     on_ping_(request->header.id);
     TransactionResponse response{.server_clock = target_.host.read_clock()};

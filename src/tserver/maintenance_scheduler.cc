@@ -86,8 +86,10 @@ Backlog MaintenanceScheduler::poll_tablets(Timestamp now) {
 void MaintenanceScheduler::add_to_backlog(const Tablet& tablet, const StoreStatus& status,
                                           Backlog& backlog) {
   backlog.unflushed_bytes += tablet.get_unflushed_bytes();
-  backlog.merge_backlog = std::max(backlog.merge_backlog, status.merge_backlog);
   auto& commit_indexes = get_schedule(tablet.get_tablet_id()).commit_indexes;
+  // Fewer writes to other tablets would not end that work sooner.
+  if (tablet.has_long_work()) return commit_indexes.fill({});
+  backlog.merge_backlog = std::max(backlog.merge_backlog, status.merge_backlog);
   const LogIndex applied_index = tablet.get_summary().applied_index;
   backlog.overdue_entry_count += std::max(commit_indexes.front(), applied_index) - applied_index;
   std::shift_left(commit_indexes.begin(), commit_indexes.end(), 1);
@@ -163,6 +165,7 @@ void MaintenanceScheduler::start_operations() {
   if (is_ranking_expired_ || registry_.get_tablets().size() <= kMaxUnrankedTabletCount) {
     rank_tablets(now);
   }
+  registry_.get_long_work().set_flushes_failing(flush_retry_time_.has_value());
   registry_.resume_applies();
   if ((flush_retry_time_ && now < *flush_retry_time_) || is_rate_limited(now)) return;
 

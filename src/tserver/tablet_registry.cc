@@ -55,7 +55,15 @@ Result<std::unique_ptr<StateMachine>> TabletRegistry::open_state(TabletId tablet
 
 void TabletRegistry::add_tablet(Tablet& tablet) { tablets_[tablet.get_tablet_id()] = &tablet; }
 
-void TabletRegistry::remove_tablet(Tablet& tablet) { tablets_.erase(tablet.get_tablet_id()); }
+void TabletRegistry::remove_tablet(Tablet& tablet) {
+  tablets_.erase(tablet.get_tablet_id());
+  long_work_.remove_tablet(tablet.get_tablet_id());
+}
+
+void TabletRegistry::handle_long_work_change(Tablet& tablet) {
+  if (tablet.has_long_work()) return long_work_.add_tablet(tablet);
+  long_work_.remove_tablet(tablet.get_tablet_id());
+}
 
 Tablet* TabletRegistry::find_tablet(TabletId tablet_id) {
   const auto entry = tablets_.find(tablet_id);
@@ -96,6 +104,7 @@ void TabletRegistry::count_tablet_state() {
 }
 
 void TabletRegistry::resume_applies() {
+  long_work_.resume_tablets();
   if (!is_apply_suspended_ || get_write_pressure() >= kSuspendApplyPressure) return;
   is_apply_suspended_ = false;
   // From a random tablet, or the first ones could use up the memory every time.

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "tablet/tablet.h"
+#include "tserver/long_work_scheduler.h"
 #include "tserver/memory_budget.h"
 #include "tserver/tserver_metrics.h"
 
@@ -48,9 +49,14 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     callbacks_.on_unresolved_state(tablet.get_tablet_id());
   }
   bool admit_apply() override;
+  void handle_long_work_change(Tablet& tablet) override;
+  bool admit_long_slice(const Tablet& tablet) override {
+    return long_work_.admit_slice(tablet, get_write_pressure());
+  }
   bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
+  LongWorkScheduler& get_long_work() { return long_work_; }
   /// Returns the pressure of the write buffers if they had `extra_bytes` more.
   double get_write_pressure(size_t extra_bytes = 0) const;
   /// Recounts the retry records and the held work of every tablet.
@@ -70,6 +76,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   TabletServerMetrics& metrics_;
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
+  LongWorkScheduler long_work_{environment_};
   size_t retry_record_bytes_ = 0;
   size_t held_bytes_ = 0;
   /// The size of the write buffers when on_buffer_change last ran.

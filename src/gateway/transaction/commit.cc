@@ -133,6 +133,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
           *cluster_transaction, {.timeout = get_commit_timeout(),
+                                 .max_timeout_extension = get_max_timeout_extension(),
                                  .reserves_rejected_keys = attempt_duration.has_value(),
                                  .reservation_duration = reservation_duration,
                                  .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),

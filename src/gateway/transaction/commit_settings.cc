@@ -34,6 +34,8 @@ const char* show_last_commit_timestamp() {
 
 const char* show_conflict_count() { return psprintf(UINT64_FORMAT, conflict_count); }
 
+bool has_statement_limit() { return StatementTimeout > 0 && ActivePortal == nullptr; }
+
 }  // namespace
 
 void define_commit_settings() {
@@ -59,9 +61,13 @@ void define_commit_settings() {
 }
 
 Duration get_commit_timeout() {
-  const bool has_statement_limit = StatementTimeout > 0 && ActivePortal == nullptr;
   return std::chrono::milliseconds(
-      has_statement_limit ? std::min(StatementTimeout, commit_timeout_ms) : commit_timeout_ms);
+      has_statement_limit() ? std::min(StatementTimeout, commit_timeout_ms) : commit_timeout_ms);
+}
+
+Duration get_max_timeout_extension() {
+  if (!has_statement_limit()) return Duration::max();
+  return std::chrono::milliseconds(StatementTimeout) - get_commit_timeout();
 }
 
 bool is_atomic_commit_enabled() {

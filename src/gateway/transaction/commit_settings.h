@@ -14,6 +14,8 @@ void define_commit_settings();
 /// Returns how long a request may take: nyala.commit_timeout, or statement_timeout if that is less
 /// and the statement has ended, because PostgreSQL does not apply statement_timeout to a commit.
 Duration get_commit_timeout();
+/// Returns what statement_timeout leaves for CommitOptions::max_timeout_extension.
+Duration get_max_timeout_extension();
 bool is_atomic_commit_enabled();
 uint64_t get_max_transaction_rows();
 
