@@ -7,6 +7,8 @@
 #include <map>
 #include <random>
 
+#include "interchange/rule_dependencies.h"
+
 namespace nyala {
 namespace {
 
@@ -38,7 +40,7 @@ void add_unrecorded_sequences(const Schema& schema, pb::SqlRules& rules) {
   }
 }
 
-/// Moves next_value beyond `used_value`, unless that would leave the range of the sequence.
+/// Moves next_value beyond `used_value`, or sets is_exhausted if that would leave the range.
 void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
   const Int128 distance = Int128{used_value} - sequence.next_value();
   if (used_value < sequence.min_value() || used_value > sequence.max_value() ||
@@ -49,6 +51,35 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
       sequence.next_value() + (distance / sequence.increment() + 1) * sequence.increment();
   sequence.set_next_value(static_cast<int64_t>(
       std::clamp<Int128>(next_value, sequence.min_value(), sequence.max_value())));
+  sequence.set_is_exhausted(next_value != sequence.next_value());
+}
+
+/// Before version 0.4.0, the rules do not say which dot of a table's name ends the name of its
+/// schema. An owned sequence shows it, since PostgreSQL keeps that in the table's schema.
+void resolve_schema_name(const std::string& table_name, bool is_ownership_guessed,
+                         pb::SqlRules& rules) {
+  const size_t dot = table_name.find('.');
+  const std::string first_name = dot == std::string::npos ? "public" : table_name.substr(0, dot);
+  for (const pb::SqlRules::Sequence& sequence : rules.sequences()) {
+    const auto [schema_name, name] = split_qualified_name(sequence.name());
+    const std::string full_name = schema_name == "public" ? name : schema_name + '.' + name;
+    if (schema_name != first_name && dot != std::string::npos &&
+        (is_ownership_guessed ? full_name.starts_with(table_name + '_') : sequence.is_owned())) {
+      rules.mutable_details()->set_schema_name(schema_name);
+    }
+  }
+  const std::string& schema_name =
+      rules.details().schema_name().empty() ? first_name : rules.details().schema_name();
+  for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+    if (!sequence.name().empty() && split_qualified_name(sequence.name()).first != schema_name) {
+      sequence.set_is_owned(false);
+    }
+  }
+}
+
+/// Ascends with the number of used values.
+std::pair<Int128, bool> get_progress(const pb::SqlRules::Sequence& sequence, int64_t next_value) {
+  return {Int128{next_value} * sequence.increment(), sequence.is_exhausted()};
 }
 
 }  // namespace
@@ -56,7 +87,9 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
 Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
   pb::SqlRules rules = table.sql_rules();
-  if (rules.sequences().empty()) add_unrecorded_sequences(schema, rules);
+  const bool has_no_sequences = rules.sequences().empty();
+  if (has_no_sequences) add_unrecorded_sequences(schema, rules);
+  resolve_schema_name(table.name(), /*is_ownership_guessed=*/has_no_sequences, rules);
   return rules;
 }
 
@@ -71,9 +104,15 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
     sequence.set_next_value(
         std::clamp(sequence.has_first_value() ? sequence.first_value() : sequence.start_value(),
                    sequence.min_value(), sequence.max_value()));
+    // ALTER SEQUENCE may have extended the range since an earlier restore.
+    if (sequence.is_exhausted()) skip_used_value(sequence.next_value(), sequence);
     for (const pb::SequenceValue& reserved : manifest.sequences()) {
-      if (reserved.sequence_id() == sequence.sequence_id() && reserved.has_value())
-        skip_used_value(reserved.value(), sequence);
+      if (reserved.sequence_id() != sequence.sequence_id() || !reserved.has_value()) continue;
+      // ALTER SEQUENCE may have moved a bound past the reserved value.
+      const int64_t value =
+          std::clamp(reserved.value(), sequence.min_value(), sequence.max_value());
+      if (sequence.cycles()) sequence.set_next_value(value);
+      skip_used_value(value, sequence);
     }
     sequence.set_sequence_id(std::uniform_int_distribution<uint64_t>(1)(random));
   }
@@ -103,12 +142,14 @@ void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules) {
       if (!sequence.name().empty()) uses_by_name[sequence.name()].push_back(&sequence);
     }
   }
-  const auto get_progress = [](const pb::SqlRules::Sequence* sequence) {
-    return Int128{sequence->next_value()} * sequence->increment();
-  };
   for (const auto& [name, uses] : uses_by_name) {
-    const int64_t next_value = std::ranges::max(uses, {}, get_progress)->next_value();
-    for (pb::SqlRules::Sequence* sequence : uses) sequence->set_next_value(next_value);
+    const pb::SqlRules::Sequence* furthest = std::ranges::max(uses, {}, [](const auto* sequence) {
+      return get_progress(*sequence, sequence->next_value());
+    });
+    for (pb::SqlRules::Sequence* sequence : uses) {
+      sequence->set_next_value(furthest->next_value());
+      sequence->set_is_exhausted(furthest->is_exhausted());
+    }
   }
 }
 
@@ -127,8 +168,10 @@ void reuse_restored_sequences(const pb::BackupManifest& manifest,
       const pb::SqlRules::Sequence* use = find_use(entry.table());
       if (use == nullptr) continue;
       has_owner |= use->is_owned();
-      const Int128 lead = Int128{use->first_value()} - sequence.next_value();
-      if (use->increment() != sequence.increment() || lead * sequence.increment() < 0) continue;
+      if (use->increment() != sequence.increment() ||
+          get_progress(*use, use->first_value()) < get_progress(sequence, sequence.next_value())) {
+        continue;
+      }
       has_former_user |= std::ranges::any_of(manifest.tables(), [&](const auto& source) {
         return source.definition().name() == entry.table().name() && find_use(source.definition());
       });

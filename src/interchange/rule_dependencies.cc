@@ -73,6 +73,12 @@ std::vector<Dependency> list_dependencies(std::string_view expression) {
 
 }  // namespace
 
+std::pair<std::string, std::string> split_qualified_name(std::string_view name_sql) {
+  std::string schema_name = consume_identifier(name_sql);
+  absl::ConsumePrefix(&name_sql, ".");
+  return {std::move(schema_name), consume_identifier(name_sql)};
+}
+
 Result<void> check_rule_dependencies(const pb::TableDefinition& table,
                                      const pb::SqlObjectNames& objects,
                                      const std::set<std::string>& table_names) {

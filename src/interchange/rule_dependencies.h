@@ -3,11 +3,16 @@
 
 #include <set>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "common/result.h"
 #include "protocol/master.pb.h"
 
 namespace nyala {
+
+/// Returns the unquoted schema and name of pb::SqlRules::Sequence::name.
+std::pair<std::string, std::string> split_qualified_name(std::string_view name_sql);
 
 /// Fails with kNotFound if a CHECK constraint or default of `table` uses a function that `objects`
 /// lacks, or a relation that is in neither `objects`, `table_names` nor the table's own sequences.

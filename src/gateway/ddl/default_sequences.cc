@@ -44,11 +44,17 @@ void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   rule.set_type(pg_call([&] { return format_type_be(parameters.seqtypid); }));
   rule.set_start_value(parameters.seqstart);
   rule.set_first_value(get_first_value(sequence.get_relation()));
+  rule.set_is_exhausted(is_first_value_used(sequence.get_relation()));
   rule.set_increment(parameters.seqincrement);
   rule.set_min_value(parameters.seqmin);
   rule.set_max_value(parameters.seqmax);
   rule.set_cache_size(parameters.seqcache);
   rule.set_cycles(parameters.seqcycle);
+}
+
+/// Requires PostgreSQL mode.
+RangeVar* parse_relation_name(const std::string& name_sql) {
+  return makeRangeVarFromNameList(stringToQualifiedNameList(name_sql.c_str(), nullptr));
 }
 
 /// Runs `sql` so that every gateway derives the same sequence ID from `rule`.
@@ -86,9 +92,7 @@ std::string create_default_sequence(Oid relation_id, const std::string& column_n
                                     const pb::SqlRules::Sequence& rule) {
   std::string name_sql = rule.name();
   if (!name_sql.empty()) {
-    const RangeVar* name = pg_call([&] {
-      return makeRangeVarFromNameList(stringToQualifiedNameList(rule.name().c_str(), nullptr));
-    });
+    const RangeVar* name = pg_call([&] { return parse_relation_name(rule.name()); });
     const Oid namespace_id = pg_call([&] { return get_namespace_oid(name->schemaname, true); });
     const std::string schema_sql = quote_sql_identifier(name->schemaname);
     if (!OidIsValid(namespace_id)) execute_sql("CREATE SCHEMA " + schema_sql);
@@ -115,6 +119,17 @@ std::string create_default_sequence(Oid relation_id, const std::string& column_n
         rule, fmt::format("ALTER TABLE {} ALTER {} ADD GENERATED {} AS IDENTITY ({}{})", table_sql,
                           column_sql, rule.identity(), options,
                           name_sql.empty() ? "" : " SEQUENCE NAME " + name_sql));
+  }
+  if (rule.is_exhausted()) {
+    const OpenRelation table(relation_id, NoLock);
+    const Oid sequence_id = pg_call([&] {
+      if (name_sql.empty()) {
+        return getIdentitySequence(table.get_relation(),
+                                   get_attnum(relation_id, column_name.c_str()), false);
+      }
+      return RangeVarGetRelid(parse_relation_name(name_sql), NoLock, false);
+    });
+    mark_first_value_used(OpenRelation(sequence_id, AccessShareLock).get_relation());
   }
   return name_sql;
 }

@@ -43,6 +43,7 @@ struct SequenceLabel {
   bool is_restarted = false;
   /// The position of the DDL log before the entry that assigned the ID.
   uint64_t preceding_position = 0;
+  bool is_first_value_used = false;
 };
 
 struct ValueBlock {
@@ -113,12 +114,32 @@ SequenceLabel read_label(Relation sequence) {
   const ObjectAddress address{RelationRelationId, RelationGetRelid(sequence), 0};
   const char* text = pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); });
   SequenceLabel label;
-  if (text == nullptr || !(std::istringstream(text) >> label.cluster_sequence_id >>
-                           label.first_value >> label.is_restarted >> label.preceding_position)) {
+  if (text == nullptr ||
+      !(std::istringstream(text) >> label.cluster_sequence_id >> label.first_value >>
+        label.is_restarted >> label.preceding_position >> label.is_first_value_used)) {
     throw SqlError{.message =
                        fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
   }
   return label;
+}
+
+void write_label(Oid sequence_id, const SequenceLabel& label) {
+  const ObjectAddress address{RelationRelationId, sequence_id, 0};
+  const std::string text =
+      fmt::format("{} {} {:d} {} {:d}", label.cluster_sequence_id, label.first_value,
+                  label.is_restarted, label.preceding_position, label.is_first_value_used);
+  pg_call([&] {
+    // No session reserves a block under the new ID before all have been sent the invalidation.
+    LockDatabaseObject(SequenceRelationId, sequence_id, 0, ExclusiveLock);
+    SetSecurityLabel(&address, kAccessMethodName, text.c_str());
+    CacheInvalidateRelcacheByRelid(sequence_id);
+    CommandCounterIncrement();
+  });
+}
+
+SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& reserved) {
+  if (reserved.has_value()) return {reserved.value(), true};
+  return {label.first_value, label.is_first_value_used};
 }
 
 void invalidate_label(Datum, Oid relation_id) {
@@ -221,9 +242,9 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
     if (label.preceding_position < reservation.recovery_position()) throw_unconfirmed(sequence);
     pb::UpdateSequenceRequest request;
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
+    const SequenceState state = make_state(label, reserved);
     const std::optional<ValueBlock> block = choose_block(
-        parameters, reserved.has_value() ? Int128{reserved.value()} + parameters.seqincrement
-                                         : label.first_value);
+        parameters, Int128{state.last_value} + (state.is_called ? parameters.seqincrement : 0));
     if (!block) throw_exhausted(sequence, parameters);
     request.set_new_value(block->first_value + (block->value_count - 1) * parameters.seqincrement);
     if (call_master_for_sequence(kUpdateSequenceMethod, request, sequence).is_updated())
@@ -266,18 +287,19 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const ObjectAddress address{RelationRelationId, sequence_id, 0};
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
-  const std::string label = fmt::format(
-      "{} {} {:d} {}", hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
-      first_value.value_or(LocalSequenceRow(sequence.get_relation()).get_last_value()),
-      is_restarted, read_applied_position());
-  pg_call([&] {
-    // No session reserves a block under the new ID before all have been sent the invalidation.
-    LockDatabaseObject(SequenceRelationId, sequence_id, 0, ExclusiveLock);
-    SetSecurityLabel(&address, kAccessMethodName, label.c_str());
-    CacheInvalidateRelcacheByRelid(sequence_id);
-    CommandCounterIncrement();
-  });
+  if (!first_value) first_value = LocalSequenceRow(sequence.get_relation()).get_last_value();
+  write_label(sequence_id,
+              {hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
+               *first_value, is_restarted, read_applied_position()});
 }
+
+void mark_first_value_used(Relation sequence) {
+  SequenceLabel label = read_label(sequence);
+  label.is_first_value_used = true;
+  write_label(RelationGetRelid(sequence), label);
+}
+
+bool is_first_value_used(Relation sequence) { return read_label(sequence).is_first_value_used; }
 
 int64_t get_first_value(Relation sequence) { return read_label(sequence).first_value; }
 
@@ -302,8 +324,7 @@ int64_t take_next_value(Oid sequence_id) {
 
 SequenceState fetch_sequence_state(Relation sequence) {
   const SequenceLabel label = read_latest_label(sequence);
-  const pb::SequenceValue reserved = fetch_reservation(sequence, label).sequences(0);
-  return {reserved.has_value() ? reserved.value() : label.first_value, reserved.has_value()};
+  return make_state(label, fetch_reservation(sequence, label).sequences(0));
 }
 
 void skip_first_value(Relation sequence) {

@@ -20,6 +20,9 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
 
 uint64_t get_cluster_sequence_id(Relation sequence);
 int64_t get_first_value(Relation sequence);
+/// Declares that the first value of a new sequence has been used, without a call to the masters.
+void mark_first_value_used(Relation sequence);
+bool is_first_value_used(Relation sequence);
 
 /// Needs the masters only if the gateway's block is used up. Locks the sequence's relation.
 int64_t take_next_value(Oid sequence_id);

@@ -1,0 +1,65 @@
+"""Writes a fixture with backups of versions 0.2.0 and 0.3.0, and restores their tables.
+
+In tests/: `python -m compatibility.stored_backups BUILD_OF_0_2_0 BUILD_OF_0_3_0`.
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import cluster_control
+from compatibility.stored_table import CLUSTER_OPTIONS, FIXTURE_DIRECTORY
+from sql.statements import execute_statements
+
+FIXTURE_PATH = FIXTURE_DIRECTORY / "backups.tar.xz"
+VERSIONS = ["0.2.0", "0.3.0"]
+
+# The definition of each table's only column. Each table has one row with the default.
+COLUMNS = {
+    'public."sales.2027"': "serial",
+    '"sales.eu".orders': "serial",
+    "sales.orders": "serial",
+    "sales.refunds": "int DEFAULT nextval('public.numbers')",
+    'public."rates.2027"': "int DEFAULT 1",
+    "tickets": "int GENERATED ALWAYS AS IDENTITY (INCREMENT 10)",
+}
+
+
+def restore_tables(create_cluster, version):
+    """Returns a session of a new cluster that has only the tables of that version's backup."""
+    cluster = create_cluster(masters=1, tservers=1)
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(cluster.scratch_directory, filter="data")
+    cluster.run_command("restore", cluster.scratch_directory / version, "--tables-only")
+    return cluster.open_connection()
+
+
+def write_backup(directory):
+    cluster = cluster_control.Cluster(directory / "cluster")
+    try:
+        cluster.start_cluster(**CLUSTER_OPTIONS)
+        session = cluster.open_connection()
+        session.execute('CREATE SCHEMA sales; CREATE SCHEMA "sales.eu"; CREATE SEQUENCE numbers')
+        for table, column in COLUMNS.items():
+            execute_statements(
+                session,
+                f"CREATE TABLE {table} (id {column} PRIMARY KEY) WITH (tablets = 1)",
+                f"INSERT INTO {table} DEFAULT VALUES",
+            )
+        cluster.run_command("backup", directory / "backup")
+    finally:
+        cluster.stop_cluster()
+    return directory / "backup"
+
+
+def write_fixture(*build_directories):
+    with tarfile.open(FIXTURE_PATH, "w:xz") as archive:
+        for version, build_directory in zip(VERSIONS, build_directories, strict=True):
+            cluster_control.BUILD_DIRECTORY = Path(build_directory)
+            with tempfile.TemporaryDirectory() as directory:
+                archive.add(write_backup(Path(directory)), version)
+
+
+if __name__ == "__main__":
+    write_fixture(*sys.argv[1:])
