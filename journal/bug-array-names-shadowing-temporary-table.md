@@ -8,8 +8,9 @@ a restart.
 **Cause:** PostgreSQL records no dependency for the element, and the statement also succeeds without the temporary
 table.
 
-**Fix:** **Open**, and not attempted. It needs a comparison of the definitions that the probe and the statement store.
+**Fix:** The statement fails with 0A000 unless it stores the same constants as the probe without the temporary relations.
+Single OIDs are not compared: they have dependencies, and a `serial` column's differs between the two runs.
 
-**Cost:** None.
+**Cost:** DDL whose text names a temporary relation scans five system catalogs twice.
 
-**Test:** `tests/known_bugs/test_array_names_shadowing_temporary_table.py`.
+**Test:** `test_array_cannot_name_a_shadowing_temporary_table` in `tests/sql/test_temporary_references.py`.

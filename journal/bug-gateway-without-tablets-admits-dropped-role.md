@@ -10,15 +10,12 @@ joined. `DROP ROLE` succeeded, and the role logged in at that gateway.
 **Fix:** The gateway registers up to five servers with the masters before it relies on them, and releases them once it knows
 a tablet. After its eviction, DDL waits until one of them has the fence.
 
-In the original case `DROP ROLE` therefore fails with 40003, where the case expected success and a refused login.
+With only that, `DROP ROLE` failed with 40003 in the original case, because the fence traveled only in the responses to
+heartbeats. That case cuts the connections that the server opens, and not those that it accepts. The leading master now
+also calls each server whose heartbeats do not arrive, and the answer has the fence that the server has saved.
 
-**Second review:** The case demands more than is promised, which is that acknowledged DDL is in force. If the gateway and
-its server are cut off from all other processes, no design gives both results: that looks to them like an outage of all
-masters, during which logins must work. The original case, however, cuts only their connections to the master. Another
-process could carry the fence there, so success is possible in principle. The fence travels only in the masters' responses,
-and a second path would be a new protocol that gains availability only in a cluster without tables, so it was not built.
-The replacement is as strict. It fails on 0.3.0, forbids the acknowledgment while the server lacks the fence, and then
-requires an acknowledged statement and a refused login on the gateway that is still cut off.
+If the gateway and its servers are cut off in both directions, DDL still fails with 40003. That looks to them like an outage of all
+masters, [during which logins must work](bug-ddl-needs-tablets-without-gateway.md).
 
 **Cost:** If a gateway without tablets and all its servers are down, DDL fails with 40003 until one returns, or all are
 replaced or [declared lost](bug-truncate-skips-decommissioning-servers.md).

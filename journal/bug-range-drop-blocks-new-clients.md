@@ -1,4 +1,4 @@
-# A waiting range drop blocks clients without routes (open)
+# A waiting range drop blocked clients without routes
 
 **Found by:** the work on [range changes during an outage](bug-added-range-blocks-available-tablets.md).
 
@@ -8,7 +8,15 @@ clients with cached routes used the other ranges. In 0.3.0 both failed.
 **Cause:** The table's earliest snapshot is final only once the removed tablets are fenced, since they may still commit
 writes. A scan with routes that omit them could silently lack those rows, so clients refuse such routes.
 
-**Not fixed:** The masters would have to serve the previous definition and routes until the fence, and so store both. No
-code was tried.
+**Fix:** Until the fence, the masters keep the definition and the routes from before the drop. A client that opens the
+table by name takes them after 5 s or half of its timeout, and a gateway without a cached table takes them at once. Both are then in the state of a
+client that came before the drop: the other ranges work, and a read that includes the dropped range waits for it. A refresh of routes never takes them,
+because its caller concludes from the result that a range does not exist.
 
-**Test:** `tests/known_bugs/test_range_drop_blocks_new_clients.py`.
+The first test of this bug expected a whole scan to omit the range at once. That would be wrong: the tablet may only be cut off,
+and still serve its rows to others afterwards.
+
+**Cost:** A second copy of the table's record until the fence. If the table is truncated, or its definition changes, while the drop waits, the
+old routes are discarded, and new clients wait as before.
+
+**Test:** `test_clients_without_routes_use_the_other_ranges` in `tests/sql/test_range_changes_during_outage.py`.

@@ -1,4 +1,4 @@
-# A recreated table was empty at an earlier timestamp (partly open)
+# A recreated table was empty at an earlier timestamp
 
 **Found by:** the work on [swapped tables](bug-swapped-table-is-empty-at-earlier-timestamp.md).
 
@@ -11,11 +11,11 @@ a row returned no rows, instead of 72000.
 acknowledged drop has raised that time above the writes of the dropped table. A table with a new name stays empty at all
 earlier timestamps: that is correct, and a bound would refuse the latest snapshot of an idle table beside it.
 
-**Still open:** If the same transaction drops the first table, or if that was only renamed, the masters know its time only
-from the last heartbeat. The timestamps between that and the creation still read as empty. An exact bound needs an answer
-from the old tablets, without which a drop must work.
+That left two cases, in which the masters knew the old table's time only from the last heartbeat. If one transaction gives a
+table's name to a new one, the old tablets now vote, so that it has a commit timestamp at which the new table begins. If an
+earlier transaction has renamed the old table, the creation waits for a new heartbeat of every live server, for up to 2 s.
 
-**Cost:** The leading master scans the DDL log once per created table.
+**Cost:** The leading master scans the DDL log once per created table. A creation under a renamed table's name takes up to 1 s
+longer. `DROP TABLE t; CREATE TABLE t` in one transaction needs the old tablets, so a lost table must be dropped by itself.
 
-**Test:** `test_recreated_table_refuses_the_snapshots_of_its_predecessor` in `tests/sql/test_table_history.py`, and
-`tests/known_bugs/test_recreated_table_is_empty_at_earlier_timestamp.py`.
+**Test:** `tests/sql/test_table_history.py`.

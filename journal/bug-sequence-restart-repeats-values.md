@@ -12,16 +12,19 @@ truncation under the older catalog.
 [takes two phases](bug-truncate-lags-behind-its-ddl.md), and a commit to its tablets [needs its
 DDL](bug-blind-write-sees-half-of-ddl-transaction.md).
 
-**Cost:** That first `nextval` waits as DDL does. In the original case it waits until the idle transaction on the other
-gateway is ended after 3 s, as documented, and so that case must connect again before its second part. The transaction that
-restarts a sequence [takes values from the new counter](bug-uncommitted-restart-repeats-values.md) before it commits.
+That alone made the first `nextval` wait until the idle transaction on the other gateway was disconnected, after 3 s. In
+PostgreSQL, `setval` waits for no transaction. Its replay now changes only the sequence's ID, under a lock that `nextval`
+shares. Each `nextval` reads the latest ID, and a block is valid only for the ID under which it was reserved. So the open
+transaction continues with the new values.
 
-**Second review:** The case's two expected results are right, and it passes once it reconnects between its parts. Its one
-thread waits for `nextval` while its own idle transaction blocks the restart, and such a connection is closed by a
-documented rule. Keeping it would need a `setval` that does not wait for transactions which have used the sequence. That
-was rejected, because this lock is also what fails an open `INSERT` with an old ID after `TRUNCATE; setval`. The
-replacements are as strict, since they require exact values and errors, and they fail on 0.3.0. They missed
-[a restart that takes a value itself](bug-restart-with-nextval-repeats-values.md), and now cover that and `TRUNCATE; setval`.
+A second review had rejected that, because the exclusive lock is what fails an open `INSERT` with an old ID after
+`TRUNCATE; setval`. A transaction that also changes a table's tablets, columns or name therefore keeps the lock, as
+`ALTER SEQUENCE` does.
 
-**Test:** `test_restarted_sequence_waits_for_the_previous_counter` in `tests/sql/test_lagging_gateway.py`, and
-`test_restarted_identity_meets_no_earlier_value` in `tests/sql/test_ddl_isolation.py`.
+**Cost:** That first `nextval` waits as DDL does. The DDL payload has format version 4, which marks a `setval`.
+
+**Test:** `tests/sql/test_sequence_restarts.py`, `test_restarted_sequence_waits_for_the_previous_counter` in
+`tests/sql/test_lagging_gateway.py`, which now delays the replay with `ALTER SEQUENCE`, and
+`test_restarted_identity_meets_no_earlier_value` in `tests/sql/test_ddl_isolation.py`. See also
+[a restart that takes a value itself](bug-restart-with-nextval-repeats-values.md) and
+[one that has not committed](bug-uncommitted-restart-repeats-values.md).

@@ -21,6 +21,8 @@ with the loaded keys. The DDL log already reaches every gateway and waits for th
 `ALTER SEQUENCE ... RESTART`, which gives the sequence a new ID. A rollback then needs no undo in the
 masters. The ID first derived from the transaction's start time, but a restart after `ROLLBACK TO` would
 have found the state of the one that was rolled back. Each logged statement now has a random ID.
+Later, [the replay of `setval`](bug-sequence-restart-repeats-values.md) stopped waiting for transactions, and
+[an open restart](bug-uncommitted-restart-repeats-values.md) got a lock on all gateways.
 
 ## Replacing nextval
 

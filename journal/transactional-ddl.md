@@ -34,6 +34,10 @@ A write after `ADD COLUMN` on an existing table needs the tablets to have the co
 would use up its ID when the transaction aborts, and IDs must equal PostgreSQL's attribute numbers. Rows for an added range
 would need one handle over staged and live tablets with different schema versions. Both fail with 0A000 at the write.
 
+Version 0.2.0 accepted the first only because it committed the DDL by itself. A later review of that difference found no broken promise: the
+refusal is documented, comes before any effect, and is the error that the guarantees give to unsupported SQL. It is also safe against the worse
+alternative, in which tablets hold rows of a column whose ID a later `ADD COLUMN` reuses with another type.
+
 ## Old names with new rows
 
 Rows, truncations and drops take effect at the commit timestamp, because the removed tablets vote. A rename reaches another gateway
