@@ -54,6 +54,8 @@ class FileSystem {
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
   /// Replaces `target` atomically.
   virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
+  /// Gives the file `source` the second name `target`, which must not exist.
+  virtual Result<void> link_file(const std::string& source, const std::string& target) = 0;
   /// Removes a file or a directory tree. Succeeds if `path` is absent.
   virtual Result<void> remove_path(const std::string& path) = 0;
   /// Creates `path` and its missing parents, durably.

@@ -203,6 +203,11 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Result<void> link_file(const std::string& source, const std::string& target) override {
+    if (link(source.c_str(), target.c_str()) != 0) return make_system_error("link", source);
+    return {};
+  }
+
   Result<void> remove_path(const std::string& path) override {
     std::error_code error;
     std::filesystem::remove_all(path, error);

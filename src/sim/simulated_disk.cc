@@ -143,6 +143,14 @@ Result<void> SimulatedDisk::rename_path(const std::string& source, const std::st
   return {};
 }
 
+Result<void> SimulatedDisk::link_file(const std::string& source, const std::string& target) {
+  std::shared_ptr<Inode> inode = find_file(source);
+  if (!inode) return make_error(ErrorCode::kNotFound, "{} does not exist", source);
+  RETURN_IF_ERROR(check_directory(get_parent(target)));
+  record_change({.target = target, .inode = std::move(inode)});
+  return {};
+}
+
 void SimulatedDisk::remove_path(const std::string& path) {
   if (entries_.contains(path)) record_change({.source = path, .inode = find_file(path)});
 }

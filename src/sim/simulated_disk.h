@@ -54,6 +54,7 @@ class SimulatedDisk {
   std::shared_ptr<Inode> find_file(const std::string& path) const;
   Result<std::shared_ptr<Inode>> create_file(const std::string& path);
   Result<void> rename_path(const std::string& source, const std::string& target);
+  Result<void> link_file(const std::string& source, const std::string& target);
   void remove_path(const std::string& path);
   void create_directories(const std::string& path);
   Result<void> sync_directory(const std::string& path);

@@ -120,6 +120,10 @@ Result<void> SimulatedFileSystem::rename_file(const std::string& source,
   return begin_mutation().and_then([&] { return disk_.rename_path(source, target); });
 }
 
+Result<void> SimulatedFileSystem::link_file(const std::string& source, const std::string& target) {
+  return begin_mutation().and_then([&] { return disk_.link_file(source, target); });
+}
+
 Result<void> SimulatedFileSystem::remove_path(const std::string& path) {
   return begin_mutation().transform([&] { disk_.remove_path(path); });
 }

@@ -27,6 +27,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Result<void> rename_file(const std::string& source, const std::string& target) override;
+  Result<void> link_file(const std::string& source, const std::string& target) override;
   Result<void> remove_path(const std::string& path) override;
   Result<void> create_directories(const std::string& path) override;
   Result<void> sync_directory(const std::string& path) override;

@@ -41,6 +41,7 @@ class SingleFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string&, OpenMode) override { return file_; }
   Result<void> rename_file(const std::string&, const std::string&) override { return {}; }
+  Result<void> link_file(const std::string&, const std::string&) override { return {}; }
   Result<void> remove_path(const std::string&) override { return {}; }
   Result<void> create_directories(const std::string&) override { return {}; }
   Result<void> sync_directory(const std::string&) override { return {}; }
