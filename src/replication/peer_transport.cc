@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
 #include "replication/rpc_methods.h"
 
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 5;
+constexpr uint8_t kFrameFormatVersion = 6;
+/// A longer body is sent in parts, each of which shows that the sender is alive.
+constexpr size_t kMaxPartBytes = 256 << 10;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
@@ -68,6 +71,8 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint64_t timestamp;
   uint64_t gateway_fence;
   ClockSample clock_sample;
+  uint32_t part_offset;
+  uint32_t body_bytes;
 };
 
 PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions& options,
@@ -175,7 +180,7 @@ void PeerTransport::send_frame(Peer& peer) {
   const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
   if (is_ping) peer.frame += options_.address;
   const ClockReading now = clock_.read_clocks();
-  const FrameHeader header{
+  FrameHeader header{
       .format_version = kFrameFormatVersion,
       .flags = static_cast<uint8_t>(
           peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
@@ -197,9 +202,15 @@ void PeerTransport::send_frame(Peer& peer) {
       .wal_position = wal_.get_durable_position().value,
       .timestamp = clock_.get_shared_timestamp(now).value,
       .gateway_fence = rpc_server_->get_fence(),
-      .clock_sample = peer.clock.make_sample(now, boot_id_)};
-  std::memcpy(peer.frame.data(), &header, sizeof header);
-  rpc_client_.send_message(peer.address, kPeerFrameMethod, peer.frame);
+      .clock_sample = peer.clock.make_sample(now, boot_id_),
+      .body_bytes = static_cast<uint32_t>(peer.frame.size() - sizeof(FrameHeader))};
+  // Each header overwrites the end of the part that was sent before it.
+  for (; header.part_offset < header.body_bytes; header.part_offset += kMaxPartBytes) {
+    std::memcpy(peer.frame.data() + header.part_offset, &header, sizeof header);
+    rpc_client_.send_message(
+        peer.address, kPeerFrameMethod,
+        std::string_view(peer.frame).substr(header.part_offset, sizeof header + kMaxPartBytes));
+  }
   peer.queued_bytes += peer.frame.size();
   peer.ticks_since_send = 0;
   sent_frames_.Increment();
@@ -227,7 +238,22 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
     peer.has_told_address = true;
   }
   if (!accept_header(peer, header) || !peer.is_up || is_ping) return;
+  const std::string_view part = reader.get_remaining();
+  if (part.size() == header.body_bytes) return handle_messages(peer, frame, reader);
+  if (header.part_offset == 0) {
+    peer.received_body.clear();
+    peer.received_body.reserve(std::min<size_t>(header.body_bytes, kMaxMessageBytes));
+  }
+  // A part is lost only while the peer is down, or together with its session.
+  if (header.part_offset != peer.received_body.size()) return;
+  peer.received_body += part;
+  if (peer.received_body.size() < header.body_bytes) return;
+  const SharedBytes body(std::exchange(peer.received_body, {}));
+  handle_messages(peer, body, ByteReader(body.get_view()));
+}
 
+void PeerTransport::handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader) {
+  const ServerId sender = peer.server_id;
   clock_.extend_ceiling();
   handler_.schedule_flush();
   while (!reader.is_at_end()) {
@@ -283,7 +309,9 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
-  observe_clock_sample(peer, header);
+  // The later parts repeat the sample of the first, and their delay says nothing about the peer.
+  if (header.part_offset == 0) observe_clock_sample(peer, header);
+  if (is_new_session) std::string().swap(peer.received_body);
   if (!was_heard || !peer.hears_us) open_frame(peer);
   const bool was_up = peer.is_up;
   update_peer_state(peer);
@@ -326,6 +354,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
     handler_.handle_peer_up(peer.server_id);
   } else {
     if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
+    std::string().swap(peer.received_body);
     if (!is_expected_silence) peer_failures_.Increment();
     handler_.handle_peer_down(peer.server_id);
   }

@@ -150,6 +150,8 @@ class PeerTransport {
     uint32_t outgoing_session = 0;
     /// Empty, or space for a header and then the queued messages.
     std::string frame;
+    /// The parts so far of a frame from the peer.
+    std::string received_body;
     size_t ticks_since_send = 0;
     uint64_t free_disk_bytes = UINT64_MAX;
     /// That of its last frame, if ReplicaHostOptions::admit_lineage has found it durable.
@@ -164,6 +166,8 @@ class PeerTransport {
   void open_frame(Peer& peer);
   void send_frame(Peer& peer);
   void handle_frame(const SharedBytes& frame);
+  /// `reader` has the body of `frame`.
+  void handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader);
   bool admit_lineage(Peer& peer, uint64_t lineage, std::string_view address);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);

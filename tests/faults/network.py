@@ -58,3 +58,10 @@ def separate_master_from_tablet_servers(cluster, server_names):
 
 def restore_links():
     run_nft("delete table ip faults")
+
+
+def limit_bandwidth(rate):
+    """Makes all connections share `rate`, in the notation of tc."""
+    require_private_namespace("net")
+    command = f"tc qdisc add dev lo root tbf rate {rate} burst 256kb latency 20ms"
+    subprocess.run(command.split(), check=True)
