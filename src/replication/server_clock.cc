@@ -7,6 +7,12 @@
 #include "replication/wal_records.h"
 
 namespace nyala {
+namespace {
+
+/// 2020-01-01. Retry records count their seconds from then, and cannot represent an earlier time.
+constexpr Timestamp kMinTimestamp = make_timestamp(std::chrono::seconds(1'577'836'800));
+
+}  // namespace
 
 ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceiling_file,
                          Timestamp wal_ceiling)
@@ -15,7 +21,7 @@ ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceilin
       ceiling_file_(std::move(ceiling_file)),
       latest_ceiling_(std::max(wal_ceiling, ceiling_file_.get_recovered_ceiling())),
       durable_ceiling_(latest_ceiling_) {
-  observe_timestamp(latest_ceiling_);
+  observe_timestamp(std::max(latest_ceiling_, kMinTimestamp));
 }
 
 Timestamp ServerClock::issue_timestamp() {

@@ -1,5 +1,6 @@
 // Events that must not expire a snapshot.
 #include "client/client_fixture.h"
+#include "protocol/master_conversion.h"
 
 namespace nyala {
 namespace {
@@ -50,6 +51,34 @@ TEST_F(ClusterTimeTest, a_restarted_sole_voter_takes_the_time_of_its_peers) {
   check_ok(node.start_server());
   get_simulation().run_for(5s);
   EXPECT_LT(increment_rows(0, 30), add_duration(timestamp, 1min));
+}
+
+TEST_F(ClusterTimeTest, a_resend_applies_once_after_a_start_with_clocks_before_2020) {
+  const auto restart_servers = [this](Duration offset) {
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      node.get_machine().set_wall_clock_offset(offset);
+      check_ok(node.start_server());
+    }
+  };
+  // A table without ranges has no tablet, so the cluster has no time yet.
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges.clear();
+  start_cluster(definition);
+  restart_servers(-std::chrono::years(27));
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(make_range(0, 10));
+  change_table(change);
+  table_ = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table("counts", on_result); }));
+  for (int round = 0; round < 2; ++round) {
+    session_ = client_->create_session({42});
+    EXPECT_FALSE(write_batches({make_increments(0, 1)}, {.sequence = 1}).error);
+    restart_servers({});
+    get_simulation().run_for(10s);
+  }
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 1));
 }
 
 }  // namespace
