@@ -97,8 +97,9 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
-    write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_,
-                           metrics_);
+    commit_order_.emplace(environment_, rpc_server, host, registry_, own_address_);
+    write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
+                           *commit_order_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_);
     const CommandTarget target{environment_.get_loop(), host, registry_};
@@ -106,6 +107,10 @@ class TabletServer final : public Server, public TabletService {
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
+  }
+
+  void set_server_addresses(const std::vector<Address>& addresses) override {
+    commit_order_->set_server_addresses(addresses);
   }
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {
@@ -141,6 +146,8 @@ class TabletServer final : public Server, public TabletService {
   }
 
   TabletSummary get_tablet_summary(Replica& replica) override {
+    // Clients learn of a tablet's leader only after this report.
+    commit_order_->announce_first_floor();
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
     return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes,
@@ -289,8 +296,9 @@ class TabletServer final : public Server, public TabletService {
   bool is_sample_scheduled_ = false;
   Address own_address_;
   std::vector<Address> master_addresses_;
-  /// These five are set by start_service.
+  /// These six are set by start_service.
   ReplicaHost* host_ = nullptr;
+  std::optional<CommitOrder> commit_order_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
   std::optional<TransactionResolver> resolver_;

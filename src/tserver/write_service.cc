@@ -24,7 +24,8 @@ Duration get_max_delay(const TransactionRequest& request) { return request.timeo
 
 WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                            TabletRegistry& registry, const MaintenanceScheduler& scheduler,
-                           const MemoryBudget& budget, TabletServerMetrics& metrics)
+                           const MemoryBudget& budget, TabletServerMetrics& metrics,
+                           CommitOrder& commit_order)
     : environment_(environment),
       target_{environment.get_loop(), host, registry},
       host_(host),
@@ -32,6 +33,7 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
       scheduler_(scheduler),
       budget_(budget),
       metrics_(metrics),
+      commit_order_(commit_order),
       queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
   rpc_server.register_handler(
       kWriteMethod, PeerRole::kReadWrite,
@@ -60,6 +62,9 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),
                       .arrival_time = environment_.get_loop().get_monotonic_time()};
+  if (const Result<void> admitted = commit_order_.admit_write(); !admitted) {
+    return reject_write(write, admitted.error());
+  }
   // A timestamp from another server also reaches this one in a frame or a heartbeat.
   if (const Result<void> observed =
           host_.observe_client_timestamp(std::get<Request>(write.request).min_timestamp);
@@ -118,12 +123,25 @@ void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count
       convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
 }
 
+void WriteService::send_ordered_response(RpcResponder responder, Timestamp timestamp,
+                                         std::string response) {
+  commit_order_.wait_until_passed(
+      timestamp, [responder = std::move(responder), response = std::move(response)] {
+        responder.send_response(response);
+      });
+}
+
 void WriteService::propose_request(ReceivedWrite write) {
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
     auto on_results = [this, responder = std::move(write.responder),
                        arrival_time = write.arrival_time](const TransactionResponse& response) {
       record_latency(arrival_time, count_executed_rows(response));
-      responder.send_response(encode_message(response));
+      // A commit timestamp is that of one of its prepares.
+      Timestamp timestamp;
+      for (const TransactionReply& reply : response.replies) {
+        timestamp = std::max(timestamp, reply.timestamp);
+      }
+      send_ordered_response(responder, timestamp, encode_message(response));
     };
     return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
                             request->timeout);
@@ -131,9 +149,14 @@ void WriteService::propose_request(ReceivedWrite write) {
   auto send_response = [this, responder = std::move(write.responder),
                         arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
     size_t row_count = 0;
-    for (const TabletWriteResult& result : results) row_count += result.outcomes.size();
+    Timestamp timestamp;
+    for (const TabletWriteResult& result : results) {
+      row_count += result.outcomes.size();
+      timestamp = std::max(timestamp, result.commit_timestamp);
+    }
     record_latency(arrival_time, row_count);
-    responder.send_response(encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
+    send_ordered_response(responder, timestamp,
+                          encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
   };
   const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
       target_, write.get_command_count(), std::move(send_response));

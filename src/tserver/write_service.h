@@ -4,6 +4,7 @@
 
 #include "protocol/tserver_protocol.h"
 #include "tserver/command_batch.h"
+#include "tserver/commit_order.h"
 #include "tserver/flow_controller.h"
 #include "tserver/maintenance_scheduler.h"
 #include "tserver/tablet_registry.h"
@@ -18,7 +19,7 @@ class WriteService {
   /// Registers its handlers with `rpc_server`.
   WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                TabletRegistry& registry, const MaintenanceScheduler& scheduler,
-               const MemoryBudget& budget, TabletServerMetrics& metrics);
+               const MemoryBudget& budget, TabletServerMetrics& metrics, CommitOrder& commit_order);
 
   void observe_backlog(const Backlog& backlog) { flow_.observe_backlog(backlog); }
   double get_own_pressure() const { return flow_.get_own_pressure(get_flow_state()); }
@@ -36,6 +37,8 @@ class WriteService {
   void propose_request(ReceivedWrite write);
   template <class Batch>
   void propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout);
+  /// Sends `response` once no later write can be stamped at or below `timestamp`.
+  void send_ordered_response(RpcResponder responder, Timestamp timestamp, std::string response);
   void record_latency(MonotonicTime arrival_time, uint64_t row_count);
   void handle_lease(const SharedBytes& encoded, RpcResponder responder);
 
@@ -46,6 +49,7 @@ class WriteService {
   const MaintenanceScheduler& scheduler_;
   const MemoryBudget& budget_;
   TabletServerMetrics& metrics_;
+  CommitOrder& commit_order_;
 
   FlowController flow_;
   WriteQueue queue_;

@@ -26,6 +26,26 @@ class RealTimeOrderTest : public ClientTest {
     get_simulation().run_for(10s);
   }
 
+  /// Returns the commit timestamp of a client that has seen no other timestamp.
+  Timestamp write_as_new_client(int64_t key, bool is_transaction = false) {
+    restart_client();
+    if (!is_transaction) return increment_rows(key, key + 1);
+    const auto transaction = client_->create_transaction();
+    check_ok(transaction->add_writes(table_, make_upsert(key, 1)));
+    return check_ok(run_operation<CommitResult>(
+                        [&](auto on_result) { transaction->commit_writes({}, on_result); }))
+        .commit_timestamp;
+  }
+
+  void expect_ordered_writes() {
+    Timestamp previous;
+    for (int index = 0; index < 40; ++index) {
+      const Timestamp timestamp =
+          write_as_new_client(index % 2 == 0 ? fast_key_ : slow_key_, index % 3 == 0);
+      ASSERT_GT(timestamp, std::exchange(previous, timestamp)) << "index=" << index;
+    }
+  }
+
   /// The keys of the servers with the higher and the lower clock.
   int64_t fast_key_ = 0;
   int64_t slow_key_ = 0;
@@ -71,6 +91,69 @@ TEST_F(RealTimeOrderTest, a_snapshot_excludes_the_later_writes_of_other_clients)
 TEST_F(RealTimeOrderTest, the_writes_of_a_client_have_ascending_timestamps) {
   const Timestamp first = increment_rows(fast_key_, fast_key_ + 1);
   EXPECT_GT(increment_rows(slow_key_, slow_key_ + 1), first);
+}
+
+TEST_F(RealTimeOrderTest, the_writes_of_independent_clients_have_ascending_timestamps) {
+  expect_ordered_writes();
+  // The other clock now overtakes, by a burst and then by slewing.
+  find_leader(1).get_machine().set_wall_clock_offset(5h);
+  for (int round = 0; round < 20; ++round) expect_ordered_writes();
+}
+
+TEST_F(RealTimeOrderTest, independent_clients_stay_ordered_while_no_server_reaches_another) {
+  const std::string fast_host_name = find_leader(0).get_host_name();
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().kill_process();
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    get_simulation().set_link_blocked(fast_host_name, node.get_host_name(), true);
+    get_simulation().set_link_blocked(node.get_host_name(), fast_host_name, true);
+  }
+  get_simulation().run_for(30s);
+  expect_ordered_writes();
+}
+
+TEST_F(RealTimeOrderTest, a_server_learns_the_writes_that_it_missed_while_paused_or_down) {
+  SimulatedNode& fast_node = find_leader(0);
+  SimulatedNode& slow_node = find_leader(1);
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);
+  slow_node.get_machine().set_paused(true);
+  get_simulation().run_for(5s);
+  fast_node.get_machine().set_wall_clock_offset(5h);
+  get_simulation().run_for(30s);
+  Timestamp first = write_as_new_client(fast_key_);
+  get_simulation().schedule_task(50ms, [&] { slow_node.get_machine().set_paused(false); });
+  EXPECT_GT(write_as_new_client(slow_key_), first);
+
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(false);
+  slow_node.get_machine().kill_process();
+  get_simulation().run_for(30s);
+  first = write_as_new_client(fast_key_);
+  check_ok(slow_node.start_server());
+  EXPECT_GT(write_as_new_client(slow_key_), first);
+}
+
+TEST_F(RealTimeOrderTest, a_busy_client_writes_to_a_server_whose_clock_is_far_behind) {
+  find_leader(0).get_machine().set_wall_clock_offset(700ms);
+  get_simulation().run_for(60s);
+  const auto busy_session = client_->create_session();
+  const WriteBatch batch = make_upsert(fast_key_, 1);
+  std::function<void(const WriteResult&)> submit_next = [&](const WriteResult&) {
+    check_ok(busy_session->submit_write(table_, {&batch, 1}, {}, submit_next));
+  };
+  submit_next({});
+  get_simulation().run_for(1s);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_FALSE(write_batches({make_upsert(slow_key_, 1)}, {.timeout = 100ms}).error);
+  }
+}
+
+TEST_F(RealTimeOrderTest, a_silent_server_delays_no_acknowledgement) {
+  find_leader(1).get_machine().set_paused(true);
+  for (int index = 0; index < 100; ++index) {
+    const MonotonicTime start_time = get_time();
+    increment_rows(fast_key_, fast_key_ + 1);
+    ASSERT_LT(get_time() - start_time, 10ms);
+    get_simulation().run_for(70ms);
+  }
 }
 
 TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {

@@ -293,8 +293,8 @@ TEST_F(ClientScanTest, cancels_a_scan) {
 }
 
 TEST_F(ClientScanTest, stops_the_work_of_the_servers_when_a_scanner_is_destroyed) {
-  cluster_options_.simulation.max_executor_delay = 50ms;
   start_with_rows();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(50ms);
   const auto sum_metric = [&](std::string_view name) {
     double sum = 0;
     for (const SimulatedNode& node : cluster_->get_tservers()) sum += node.get_metric(name);

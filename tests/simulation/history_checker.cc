@@ -332,6 +332,27 @@ Result<void> check_outage(const History& history, const Outage& outage) {
 
 }  // namespace
 
+Result<void> check_commit_order(const History& history) {
+  std::vector<const WriteRecord*> writes;
+  for (const WriteRecord& write : history.writes) {
+    if (write.commit_timestamp) writes.push_back(&write);
+  }
+  std::ranges::stable_sort(writes, std::greater(), &WriteRecord::commit_timestamp);
+  const WriteRecord* first_completed = nullptr;
+  for (const WriteRecord* write : writes) {
+    if (first_completed != nullptr && first_completed->end_time < write->start_time) {
+      return make_error(ErrorCode::kInternal,
+                        "P3: a write committed below one that was acknowledged before it began:"
+                        "\n  {}\n  {}",
+                        describe_write(*write), describe_write(*first_completed));
+    }
+    if (first_completed == nullptr || write->end_time < first_completed->end_time) {
+      first_completed = write;
+    }
+  }
+  return {};
+}
+
 Result<void> check_history(const History& history) {
   for (const Outage& outage : history.outages) RETURN_IF_ERROR(check_outage(history, outage));
   for (const SnapshotRecord& snapshot : history.snapshots) {
