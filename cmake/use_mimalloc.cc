@@ -5,9 +5,12 @@
 #include <malloc.h>
 #include <mimalloc.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <cstdlib>
 #include <new>
+#include <utility>
 
 #include "common/allocation_failure.h"
 
@@ -18,13 +21,38 @@ constinit std::atomic<size_t> max_mimalloc_bytes = SIZE_MAX;
 
 size_t get_max_mimalloc_bytes() { return max_mimalloc_bytes.load(std::memory_order_relaxed); }
 
+constexpr int64_t kMaxUnreportedBytes = 256 << 10;
+constinit std::atomic<int64_t> heap_bytes = 0;
+/// What this thread has yet to add to heap_bytes.
+constinit thread_local int64_t unreported_bytes = 0;
+
+void count_bytes(int64_t difference) {
+  unreported_bytes += difference;
+  if (std::abs(unreported_bytes) > kMaxUnreportedBytes) [[unlikely]] {
+    heap_bytes.fetch_add(std::exchange(unreported_bytes, 0), std::memory_order_relaxed);
+  }
+}
+
+void* count_mimalloc_object(void* object) {
+  count_bytes(static_cast<int64_t>(mi_usable_size(object)));
+  return object;
+}
+
 void* allocate_object(size_t size) {
-  return nyala::repeat_allocation(
-      [size] { return size <= get_max_mimalloc_bytes() ? mi_malloc(size) : malloc(size); });
+  if (size <= get_max_mimalloc_bytes()) {
+    return count_mimalloc_object(nyala::repeat_allocation([size] { return mi_malloc(size); }));
+  }
+  void* const object = nyala::repeat_allocation([size] { return malloc(size); });
+  count_bytes(static_cast<int64_t>(malloc_usable_size(object)));
+  return object;
 }
 
 void free_object(void* object) {
-  if (get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object)) return mi_free(object);
+  if (get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object)) {
+    count_bytes(-static_cast<int64_t>(mi_usable_size(object)));
+    return mi_free(object);
+  }
+  count_bytes(-static_cast<int64_t>(malloc_usable_size(object)));
   free(object);
 }
 
@@ -33,6 +61,10 @@ void free_object(void* object) {
 void nyala::use_one_malloc_arena() { mallopt(M_ARENA_MAX, 1); }
 
 void nyala::share_large_object_heap(size_t min_bytes) { max_mimalloc_bytes = min_bytes; }
+
+size_t nyala::read_heap_bytes() {
+  return static_cast<size_t>(std::max<int64_t>(heap_bytes.load(std::memory_order_relaxed), 0));
+}
 
 void nyala::release_free_memory() {
   mi_collect(/*force=*/true);
@@ -47,8 +79,8 @@ void operator delete(void* object, size_t) noexcept { free_object(object); }
 void operator delete[](void* object, size_t) noexcept { free_object(object); }
 
 void* operator new(size_t size, std::align_val_t alignment) {
-  return nyala::repeat_allocation(
-      [=] { return mi_malloc_aligned(size, static_cast<size_t>(alignment)); });
+  return count_mimalloc_object(nyala::repeat_allocation(
+      [=] { return mi_malloc_aligned(size, static_cast<size_t>(alignment)); }));
 }
-void operator delete(void* object, std::align_val_t) noexcept { mi_free(object); }
-void operator delete(void* object, size_t, std::align_val_t) noexcept { mi_free(object); }
+void operator delete(void* object, std::align_val_t) noexcept { free_object(object); }
+void operator delete(void* object, size_t, std::align_val_t) noexcept { free_object(object); }

@@ -14,6 +14,9 @@ void use_one_malloc_arena();
 /// faults: call it when memory is short. See journal/memory-limit.md. Thread-safe.
 void share_large_object_heap(size_t min_bytes);
 
+/// Returns the total size of the objects from operator new, within 256 KiB per thread. Thread-safe.
+size_t read_heap_bytes();
+
 /// Returns free memory to the operating system, which mimalloc's delayed purge may never do.
 void release_free_memory();
 

@@ -11,6 +11,13 @@ namespace nyala {
 /// The least --memory-limit within which a tablet server's process stays.
 inline constexpr size_t kMinServerMemoryBytes = size_t{256} << 20;
 
+/// Returns how much of a tablet server's memory may be *pinned*: in use for what no flush and no
+/// eviction releases. The rest is for the least shares of the other consumers, the program and the
+/// allocator. Requires at least kMinServerMemoryBytes.
+constexpr size_t get_max_pinned_bytes(size_t limit_bytes) {
+  return limit_bytes / 20 * 11 - (size_t{40} << 20);
+}
+
 struct CgroupLimits {
   size_t memory_bytes = SIZE_MAX;
   size_t cpu_count = SIZE_MAX;

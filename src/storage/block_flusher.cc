@@ -1,5 +1,6 @@
 #include "storage/block_flusher.h"
 
+#include "storage/allocation_scope.h"
 #include "storage/key_lookup.h"
 #include "storage/page_codec.h"
 
@@ -20,6 +21,7 @@ int64_t sum_string_sizes(const Page& page, std::span<const int64_t> rows) {
 
 Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
                              Timestamp timestamp, StoredPage& stored) {
+  AllocationScope::prepare_allocation(2 * page.get_size_bytes());
   std::string encoded;
   encode_page(encoded, page, row_count);
   ASSIGN_OR_RETURN(stored.base, writer.append_extent(encoded));
@@ -45,6 +47,7 @@ bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const 
 }
 
 Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& block, bool may_grow) {
+  AllocationScope allocation_scope(state_.context);
   const bool is_stale = block.stored == nullptr || must_rewrite(*block.stored, may_grow);
   StoreLock lock(state_.mutex);
   if (!is_stale && !block.has_dirty_page && block.undo.is_empty() &&
@@ -70,6 +73,7 @@ Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& bloc
         {SharedBytes(std::move(deferred_undo)), deferred_chunks.front().first_timestamp});
   }
   RETURN_IF_ERROR(write_pages(*stored));
+  slots_.clear();
   RETURN_IF_ERROR(move_extent(stored->bloom_filter));
   if (!may_grow && !stored->bloom_filter) {
     ASSIGN_OR_RETURN(stored->bloom_filter, write_bloom_filter(block));

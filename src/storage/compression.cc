@@ -31,6 +31,13 @@ size_t compress_bytes(Compression compression, std::string_view input, char* out
   return ZSTD_isError(size) != 0 ? 0 : size;
 }
 
+/// Keeps the fields after a large string from doubling the output, which would copy it.
+void reserve_output(ByteWriter& writer, size_t size_bytes) {
+  constexpr size_t kTrailerBytes = 16 << 10;
+  if (size_bytes < 16 * kTrailerBytes) return;
+  writer.write_in_place(size_bytes + kTrailerBytes, [](char* output) { return output; });
+}
+
 /// Returns true if `input` expands to exactly `size` bytes.
 bool decompress_bytes(Compression compression, std::string_view input, char* output, size_t size) {
   if (compression == Compression::kLz4) {
@@ -54,10 +61,13 @@ void write_compressed(ByteWriter& writer, std::string_view bytes, Compression co
     });
   }
   if (compressed.empty()) {
+    compressed.shrink_to_fit();
+    reserve_output(writer, bytes.size());
     writer.write_fixed(Compression::kNone);
     writer.write_string(bytes);
     return;
   }
+  reserve_output(writer, compressed.size());
   writer.write_fixed(compression);
   writer.write_string(compressed);
   writer.write_varint(bytes.size());

@@ -1,5 +1,6 @@
 #include "storage/operation_applier.h"
 
+#include "storage/allocation_scope.h"
 #include "storage/operation_batch.h"
 #include "storage/row_mutator.h"
 
@@ -107,6 +108,8 @@ Result<bool> apply_operations(StoreState& state, Timestamp timestamp, std::strin
                               std::optional<size_t> first_row_index) {
   if (!lock_writer(state, mode)) return false;
   const StoreLock writer_lock(state.writer_mutex, std::adopt_lock);
+  std::optional<AllocationScope> allocation_scope;
+  if (mode == LoadMode::kMayBlock) allocation_scope.emplace(state.context);
   // These cache misses overlap with the decoding of the first rows.
   __builtin_prefetch(&state.flush_time);
   if (const Rowset* tail = state.get_writer_version().get_tail()) tail->prefetch_lookup_state();

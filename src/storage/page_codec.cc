@@ -190,13 +190,12 @@ size_t sum_sizes(std::span<const std::string_view> values) {
 void write_string_list(ByteWriter& writer, std::span<const std::string_view> values) {
   std::vector<int64_t> lengths;
   lengths.reserve(values.size());
+  for (const std::string_view value : values) lengths.push_back(static_cast<int64_t>(value.size()));
+  write_integers(writer, lengths);
+  if (values.size() == 1) return write_compressed(writer, values.front(), Compression::kZstd);
   std::string bytes;
   bytes.reserve(sum_sizes(values));
-  for (const std::string_view value : values) {
-    lengths.push_back(static_cast<int64_t>(value.size()));
-    bytes.append(value);
-  }
-  write_integers(writer, lengths);
+  for (const std::string_view value : values) bytes.append(value);
   write_compressed(writer, bytes, Compression::kZstd);
 }
 

@@ -1,5 +1,6 @@
 #include "storage/page_loader.h"
 
+#include "storage/allocation_scope.h"
 #include "storage/page_codec.h"
 
 namespace nyala::storage {
@@ -32,6 +33,10 @@ Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
   const StoredPage stored = block != nullptr ? block->pages.get_page(column.slot) : StoredPage();
   if (!stored.base) return column.create_default_page(row_count);
   context.metrics.page_loads.Increment();
+  // The strings are decompressed, and then copied into the page.
+  const int64_t string_bytes =
+      column.physical_type == PhysicalType::kBytes ? block->summary.string_bytes : 0;
+  AllocationScope::prepare_allocation(2 * std::max<int64_t>(stored.base.size, string_bytes));
   ASSIGN_OR_RETURN(const std::string base, stored.base.read_contents());
   ASSIGN_OR_RETURN(Page page, decode_page(base, column.physical_type, column.dictionary.get()));
   if (stored.delta) {

@@ -1,5 +1,6 @@
 #include "storage/rowset_builder.h"
 
+#include "storage/allocation_scope.h"
 #include "storage/block_flusher.h"
 #include "storage/key_lookup.h"
 
@@ -29,6 +30,7 @@ Page select_strings(const Page& page, std::span<const uint16_t> rows) {
 
 Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> rows) {
   if (rows.empty()) return {};
+  AllocationScope allocation_scope(state_.context);
   const auto source_index = static_cast<uint32_t>(sources_.size());
   StoreLock lock(state_.mutex);
   RETURN_IF_ERROR(sources_.emplace_back(state_, layout_, timestamp_).open_block(lock, block));
@@ -156,6 +158,7 @@ Result<std::vector<Page>> RowsetBuilder::read_source_pages(const ColumnInfo& col
 
 Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
                                         std::vector<OutputBlock>& outputs) {
+  AllocationScope allocation_scope(state_.context);
   ASSIGN_OR_RETURN(const std::vector<Page> source_pages, read_source_pages(column, outputs));
   for (OutputBlock& output : outputs) {
     Page page(column.physical_type, column.dictionary.get(), output.rows.size());

@@ -6,6 +6,8 @@ namespace {
 
 /// Enough passes to age any page to eviction, plus the pass that is in progress.
 constexpr size_t kMaxSweepPassCount = 9;
+/// Other objects cannot displace this share of StorageOptions::heap_limit_bytes from the cache.
+constexpr size_t kMinCacheShareDivisor = 16;
 
 }  // namespace
 
@@ -67,8 +69,9 @@ void SharedContext::remove_cache_member(MemberHandle handle) {
 void SharedContext::evict_excess() {
   const auto has_excess = [&] {
     const size_t limit_bytes = cache_limit_bytes_;
-    return accounts.cache.get_bytes() + std::min(working_memory.get_bytes(), limit_bytes / 2) >
-           limit_bytes;
+    const size_t cache_bytes = accounts.cache.get_bytes();
+    return cache_bytes + std::min(working_memory.get_bytes(), limit_bytes / 2) > limit_bytes ||
+           (cache_bytes > options.heap_limit_bytes / kMinCacheShareDivisor && has_excess_heap());
   };
   if (!has_excess()) return;
   const StoreLock lock(members_mutex_);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <list>
+#include <mutex>
 
 #include "storage/column_layout.h"
 #include "storage/data_file.h"
@@ -38,7 +39,7 @@ class CacheMember {
   ~CacheMember() = default;
 };
 
-/// Thread-safe. Lock order: the member list, then the mutex of a store.
+/// Thread-safe. Lock order: shortage_mutex, the member list, then the mutex of a store.
 class SharedContext final : public StorageContext {
  public:
   using MemberHandle = std::list<CacheMember*>::iterator;
@@ -60,7 +61,12 @@ class SharedContext final : public StorageContext {
     evict_excess();
   }
   /// Returns true if the cache can take pages that nobody has asked for.
-  bool has_spare_cache() const { return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3; }
+  bool has_spare_cache() const {
+    return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3 && !has_excess_heap();
+  }
+  bool has_excess_heap() const {
+    return options.read_heap_bytes() + announced_memory.get_bytes() > options.heap_limit_bytes;
+  }
   bool has_excess_dirty_pages() const {
     return accounts.dirty_pages.get_bytes() >= dirty_page_limit_bytes_;
   }
@@ -71,6 +77,9 @@ class SharedContext final : public StorageContext {
   MemoryAccounts accounts;
   /// Of flushes and merges. It displaces up to half of the cache.
   MemoryAccount working_memory;
+  /// For these two, see AllocationScope.
+  MemoryAccount announced_memory;
+  std::mutex shortage_mutex;
   /// Part of the metadata.
   MemoryAccount dictionary_memory{&accounts.metadata, options.dictionary_limit_bytes};
   /// The OperationEvaluators that exist, which share one memory limit.

@@ -168,6 +168,14 @@ class Store final : public TabletStore {
     return checkpoint;
   }
 
+  size_t estimate_block_bytes() const override {
+    const StoreState& state = *state_;
+    const StoreLock lock(state.mutex);
+    const size_t row_count = std::min(state.live->get_row_count(), kMaxBlockRows);
+    return state.accounts.max_block_string_bytes +
+           row_count * state.layout->get_columns().size() * sizeof(int64_t);
+  }
+
   bool needs_split() const override { return state_->needs_split; }
 
   StoreStatus get_status() const override {

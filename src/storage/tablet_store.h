@@ -45,6 +45,10 @@ struct StorageOptions {
   size_t max_block_string_bytes = size_t{128} << 20;
   /// While the string dictionaries of all stores have this size, none takes another string.
   size_t dictionary_limit_bytes = SIZE_MAX;
+  /// Returns the size of all objects of the process. Thread-safe. While that exceeds
+  /// heap_limit_bytes, the cache shrinks, and writes, flushes and merges run one at a time.
+  size_t (*read_heap_bytes)() = [] { return size_t{0}; };
+  size_t heap_limit_bytes = SIZE_MAX;
 };
 
 struct StorageMemoryUsage {
@@ -305,6 +309,8 @@ class TabletStore {
   virtual FlushMark get_flush_mark() const = 0;
   /// Returns kNotFound if no flush has completed.
   virtual Result<StoreCheckpoint> get_checkpoint() const = 0;
+  /// Returns about the size of the largest block, which one row may make dirty.
+  virtual size_t estimate_block_bytes() const = 0;
   /// Returns StoreStatus::needs_split. Takes no lock.
   virtual bool needs_split() const = 0;
   /// Takes about 100 ns.

@@ -1,5 +1,6 @@
 #include "storage/undo_flusher.h"
 
+#include "storage/allocation_scope.h"
 #include "storage/block_reader.h"
 #include "storage/compression.h"
 
@@ -88,21 +89,30 @@ Result<void> UndoFlusher::thin_records(std::string_view records) {
 
 Result<void> UndoFlusher::add_records(std::string_view records, Timestamp last_timestamp,
                                       bool is_thinned) {
-  if (is_thinned != is_pending_thinned_ || pending_records_.size() >= kTargetSegmentBytes) {
+  const bool is_large = records.size() >= kTargetSegmentBytes;
+  if (is_large || is_thinned != is_pending_thinned_ ||
+      pending_records_.size() >= kTargetSegmentBytes) {
     RETURN_IF_ERROR(finish_segment());
   }
-  pending_records_.append(records);
   pending_last_timestamp_ = last_timestamp;
   is_pending_thinned_ = is_thinned;
+  if (is_large) return write_segment(records);
+  pending_records_.append(records);
   return {};
 }
 
 Result<void> UndoFlusher::finish_segment() {
   if (pending_records_.empty()) return {};
+  Result<void> written = write_segment(pending_records_);
+  pending_records_.clear();
+  return written;
+}
+
+Result<void> UndoFlusher::write_segment(std::string_view records) {
+  AllocationScope::prepare_allocation(records.size());
   std::string encoded;
   ByteWriter writer(encoded);
-  write_compressed(writer, pending_records_, Compression::kLz4);
-  pending_records_.clear();
+  write_compressed(writer, records, Compression::kLz4);
   written_bytes_ += encoded.size();
   ASSIGN_OR_RETURN(Extent extent, target_.writer.append_extent(encoded));
   const size_t timestamp_count =

@@ -48,6 +48,8 @@ class UndoFlusher {
   Result<void> thin_records(std::string_view records);
   Result<void> add_records(std::string_view records, Timestamp last_timestamp, bool is_thinned);
   Result<void> finish_segment();
+  /// Writes `records` with the properties of the pending segment.
+  Result<void> write_segment(std::string_view records);
 
   const FlushTarget& target_;
   std::vector<UndoSegment> output_;

@@ -273,18 +273,21 @@ void Tablet::run_next_writer_task() {
 
 void Tablet::submit_queued_entries() {
   std::vector<LogEntry> entries;
-  for (size_t cost = 0; cost < kMaxTaskBytes && !queued_entries_.empty();) {
+  size_t cost = 0;
+  while (cost < kMaxTaskBytes && !queued_entries_.empty()) {
     cost += get_apply_cost(queued_entries_.front());
     entries.push_back(std::move(queued_entries_.front()));
     queued_entries_.pop_front();
   }
   is_writer_busy_ = true;
+  const size_t reserved_bytes = store_->estimate_block_bytes() + cost;
+  owner_.reserve_apply_memory(reserved_bytes);
   submit_work(
       TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable {
         return apply_batch(state_, std::move(entries));
       },
-      [this](Result<AppliedBatch> batch) {
+      [this, reserved_bytes](Result<AppliedBatch> batch) {
         is_writer_busy_ = false;
         if (!batch) report_failure(batch.error());
         if (is_active()) {
@@ -296,6 +299,7 @@ void Tablet::submit_queued_entries() {
           queued_entries_.prepend_range(std::span(batch->entries).subspan(applied_count));
           publish_state();
         }
+        owner_.release_apply_memory(reserved_bytes);
         run_next_writer_task();
       });
 }

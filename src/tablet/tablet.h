@@ -32,6 +32,9 @@ class TabletOwner {
   /// Called instead while TabletStore::needs_split. Returns false if no compaction can run, so that
   /// the tablet must not wait for one. If that happens later, it must call Tablet::resume_apply.
   virtual bool request_split() = 0;
+  /// These two enclose an apply on the executor, which may grow the buffers by about `size_bytes`.
+  virtual void reserve_apply_memory(size_t size_bytes) = 0;
+  virtual void release_apply_memory(size_t size_bytes) = 0;
   /// Called when Tablet::has_long_work has changed.
   virtual void handle_long_work_change(Tablet& tablet) = 0;
   /// Called before each slice of long work. After false, the owner must call Tablet::resume_apply.

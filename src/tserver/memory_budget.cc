@@ -67,6 +67,7 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
 StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
   options.block_cache_bytes = get_block_cache_bytes({});
   options.dirty_page_limit_bytes = get_dirty_page_bytes({});
+  options.heap_limit_bytes = max_usable_bytes_;
   options.dictionary_limit_bytes = limit_bytes_ / 16;
   options.max_block_string_bytes =
       std::min(options.max_block_string_bytes, std::max(limit_bytes_ / 20, kMinSplitBytes));

@@ -90,9 +90,14 @@ bool TabletRegistry::admit_apply() {
   }
   const double pressure = budget_.get_write_pressure(usage, get_tablet_state_bytes());
   if (pressure >= kFlushPressure) callbacks_.on_write_pressure();
-  if (pressure < kSuspendApplyPressure) return true;
+  if (get_write_pressure(reserved_apply_bytes_) < kSuspendApplyPressure) return true;
   if (!std::exchange(is_apply_suspended_, true)) metrics_.apply_suspensions.Increment();
   return false;
+}
+
+void TabletRegistry::release_apply_memory(size_t size_bytes) {
+  reserved_apply_bytes_ -= size_bytes;
+  if (is_apply_suspended_) resume_applies();
 }
 
 void TabletRegistry::count_tablet_state() {
@@ -105,7 +110,8 @@ void TabletRegistry::count_tablet_state() {
 
 void TabletRegistry::resume_applies() {
   long_work_.resume_tablets();
-  if (!is_apply_suspended_ || get_write_pressure() >= kSuspendApplyPressure) return;
+  if (!is_apply_suspended_ || get_write_pressure(reserved_apply_bytes_) >= kSuspendApplyPressure)
+    return;
   is_apply_suspended_ = false;
   // From a random tablet, or the first ones could use up the memory every time.
   const size_t first_index = environment_.get_random().draw_below(tablets_.size());

@@ -49,6 +49,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     callbacks_.on_unresolved_state(tablet.get_tablet_id());
   }
   bool admit_apply() override;
+  void reserve_apply_memory(size_t size_bytes) override { reserved_apply_bytes_ += size_bytes; }
+  void release_apply_memory(size_t size_bytes) override;
   void handle_long_work_change(Tablet& tablet) override;
   bool admit_long_slice(const Tablet& tablet) override {
     return long_work_.admit_slice(tablet, get_write_pressure());
@@ -79,6 +81,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   LongWorkScheduler long_work_{environment_};
   size_t retry_record_bytes_ = 0;
   size_t held_bytes_ = 0;
+  size_t reserved_apply_bytes_ = 0;
   /// The size of the write buffers when on_buffer_change last ran.
   size_t reported_buffer_bytes_ = 0;
   uint64_t apply_count_ = 0;

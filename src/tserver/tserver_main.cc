@@ -53,6 +53,7 @@ int main(int argc, char** argv) {
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
       .read_resident_bytes = nyala::read_resident_bytes};
 #ifdef NYALA_MIMALLOC
+  options.storage.read_heap_bytes = nyala::read_heap_bytes;
   options.release_free_memory = nyala::release_free_memory;
   // The pages of fixed-size values are smaller, and so stay on huge pages.
   options.on_memory_shortage = [] { nyala::share_large_object_heap(64 << 10); };

@@ -47,6 +47,9 @@ std::optional<BatchHeader> parse_batch_header(std::string_view bytes) {
 void write_record(std::string& output, uint64_t seed, std::string_view prefix,
                   std::string_view suffix) {
   const size_t header_offset = output.size();
+  // The padding of the batch would otherwise copy a large record again.
+  output.reserve(
+      round_to_blocks(header_offset + kRecordHeaderBytes + prefix.size() + suffix.size()));
   output.append(kRecordHeaderBytes, '\0').append(prefix).append(suffix);
   const auto contents = std::string_view(output).substr(header_offset + kRecordHeaderBytes);
   const uint32_t header[] = {static_cast<uint32_t>(contents.size()),
