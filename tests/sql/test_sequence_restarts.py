@@ -82,6 +82,13 @@ def test_nextval_waits_for_the_commit_of_a_restart(gateway_pair, sessions, resta
     assert wait_until(run_attempt) == ("COMMIT", [(1101,)])
 
 
+def test_restart_before_begin_takes_the_lock(sessions):
+    first, second = sessions
+    first.execute(f"{RESTARTS[0]}; BEGIN")
+    assert try_statement(second, NEXTVAL) == [(1001,)]
+    assert try_statement(first, "COMMIT") == "40001"
+
+
 @pytest.mark.parametrize("rollback", ["ROLLBACK", "ROLLBACK TO start; CREATE VIEW v AS SELECT"])
 def test_rolled_back_restart_leaves_the_sequence_usable(sessions, rollback):
     first, second = sessions

@@ -1,5 +1,7 @@
 #include "gateway/ddl/sequence_statements.h"
 
+#include <absl/strings/match.h>
+
 #include <string_view>
 
 #include "gateway/ddl/catalog_worker.h"
@@ -29,9 +31,9 @@ bool has_option(const AlterSeqStmt* statement, std::string_view name) {
   return false;
 }
 
-/// IsTransactionBlock is also true for a message or pipeline with several statements.
+/// Requires IsTransactionBlock, which is also true for a message or pipeline with several
+/// statements.
 bool is_explicit_transaction_block() {
-  if (!IsTransactionBlock()) return false;
   EndImplicitTransactionBlock();
   const bool is_explicit = IsTransactionBlock();
   BeginImplicitTransactionBlock();
@@ -40,10 +42,14 @@ bool is_explicit_transaction_block() {
 
 /// True if the transaction ends with the client's current request, which is therefore atomic.
 bool commits_with_request() {
+  if (get_transaction().is_retriable()) return true;
   // The portal of a simple query has the message's own text, and that of Execute a copy.
-  return get_transaction().is_retriable() ||
-         (!is_explicit_transaction_block() && ActivePortal != nullptr &&
-          ActivePortal->sourceText == debug_query_string);
+  if (ActivePortal == nullptr || ActivePortal->sourceText != debug_query_string) return false;
+  if (!IsTransactionBlock()) return true;
+  // A later statement of the message could make the block explicit.
+  return !is_explicit_transaction_block() &&
+         !absl::StrContainsIgnoreCase(debug_query_string, "begin") &&
+         !absl::StrContainsIgnoreCase(debug_query_string, "transaction");
 }
 
 /// Keeps other gateways from returning values of the old ID after the restart has returned.
