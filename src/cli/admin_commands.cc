@@ -194,26 +194,43 @@ bool has_new_heartbeats(const pb::GetClusterStatusResponse& earlier_status,
   });
 }
 
-Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& arguments) {
-  RETURN_IF_ERROR(set_server_mode(masters, arguments.address, pb::SERVER_MODE_MAINTENANCE));
-  if (arguments.skips_wait) return {};
+Result<void> wait_for_leader_moves(MasterConnection& masters, const Address& address) {
   // A stopped server counts as live for some seconds, so only later heartbeats confirm a status.
   std::optional<pb::GetClusterStatusResponse> unconfirmed_status;
-  RETURN_IF_ERROR(wait_for_status(
+  return wait_for_status(
       masters, "tablets to move their leader or regain a replica", [&](const auto& status) {
         const auto count_blockers = [&](const pb::ServerStatus& server) -> size_t {
           if (!server.is_live()) return 0;
           return server.leader_count() + status.health().under_replicated_count() +
                  status.health().leaderless_count();
         };
-        if (const size_t count = sum_at_address(status, arguments.address, count_blockers)) {
+        if (const size_t count = sum_at_address(status, address, count_blockers)) {
           unconfirmed_status.reset();
           return std::optional(count);
         }
         if (!unconfirmed_status) unconfirmed_status = status;
         return has_new_heartbeats(*unconfirmed_status, status) ? std::optional<size_t>(0)
                                                                : std::nullopt;
-      }));
+      });
+}
+
+Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& arguments) {
+  pb::SetServerModeRequest request;
+  request.set_address(arguments.address);
+  request.set_mode(pb::SERVER_MODE_MAINTENANCE);
+  request.set_requires_majority(!arguments.skips_wait);
+  RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
+  if (arguments.skips_wait) return {};
+  request.set_approves_stop(true);
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    RETURN_IF_ERROR(wait_for_leader_moves(masters, arguments.address));
+    const auto approved = masters.run_call(kSetServerModeMethod, request);
+    if (approved) break;
+    if (approved.error().code != ErrorCode::kConflict) return std::unexpected(approved.error());
+    if (is_first_attempt) {
+      fmt::println(stderr, "Waiting for another server in maintenance to restart or be activated");
+    }
+  }
   fmt::println("{} leads no tablets and can be stopped.", arguments.address);
   return {};
 }

@@ -8,6 +8,7 @@
 #include "master/definition_trimmer.h"
 #include "master/removed_producers.h"
 #include "master/sql_object_checks.h"
+#include "master/stop_approval.h"
 #include "master/table_change.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -363,6 +364,7 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return {};
     case pb::CatalogEntry::kRecordRecovery:
       recovery_position_ = get_version();
+      for (auto& [table_id, table] : tables_) reserve_lost_versions(table);
       return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
@@ -688,6 +690,11 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
     }
   }
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
+  for (const uint64_t table_id : entry.diverged_table_ids()) {
+    if (const auto table = tables_.find({table_id}); table != tables_.end()) {
+      record_lost_changes(table->second);
+    }
+  }
   undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
   for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
     if (fence_tablet({tablet_id}, entry.timestamp())) delete_tablet({tablet_id});
@@ -750,6 +757,8 @@ Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) 
   if (!is_new && is_claim_outdated(server.claim(), request.claim())) {
     return make_error(ErrorCode::kConflict, "the disk is outdated");
   }
+  if (server.claim().incarnation() != request.claim().incarnation())
+    server.clear_is_stop_approved();
   *server.mutable_claim() = request.claim();
   server.set_address(request.address());
   server.set_http_address(request.http_address());
@@ -793,7 +802,10 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
                         remaining_count);
     }
   }
+  RETURN_IF_ERROR(check_remaining_majorities(*this, request));
   for (pb::ServerRecord* server : selected) {
+    server->set_is_stop_approved(request.mode() == pb::SERVER_MODE_MAINTENANCE &&
+                                 (request.approves_stop() || server->is_stop_approved()));
     server->set_mode(request.mode());
     server->set_is_declared_lost(request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
                                  request.is_unreachable());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/cluster_report.h"
+#include "master/table_change.h"
 
 namespace nyala {
 namespace {
@@ -79,6 +80,23 @@ void add_link_problems(Status& status) {
     add_problem(status, false,
                 fmt::format("a client or master has a broken link: {} relays its traffic",
                             server.address()));
+  }
+}
+
+void add_lost_change_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
+  for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+    if (!table.has_lost_changes()) continue;
+    size_t tablet_count = 0;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      tablet_count += std::ranges::count_if(list_tablet_ids(table, range), [&](TabletId tablet_id) {
+        const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
+        return leader != nullptr && find_lost_versions(table, leader->schema_version) != nullptr;
+      });
+    }
+    add_count_problem(response, true, tablet_count, "tablet",
+                      fmt::format("unusable, because the recovery of the masters has lost a change "
+                                  "of table \"{}\"",
+                                  table.definition().name()));
   }
 }
 
@@ -171,6 +189,7 @@ void describe_problems(const Catalog& catalog, const ClusterView& view, Status& 
   add_server_problems(view, response);
   add_gateway_problems(catalog, response);
   add_link_problems(response);
+  add_lost_change_problems(catalog, view, response);
   auto& problems = *response.mutable_problems();
   std::stable_partition(problems.pointer_begin(), problems.pointer_end(),
                         [](const Status::Problem* problem) { return problem->is_critical(); });

@@ -42,7 +42,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
   server.heartbeat_time = now_;
   server.is_disk_full = request.is_disk_full();
-  server.refuses_replicas = request.refuses_entries();
+  server.refuses_replicas = request.refuses_replicas();
   server.is_slow = request.is_slow();
   server.is_relayed = request.is_relayed();
   server.relayed_connection_count = request.relayed_connection_count();

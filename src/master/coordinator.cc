@@ -30,7 +30,7 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.memberships().empty() || !update.placements().empty() ||
          !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty() ||
          !update.closed_tablet_ids().empty() || !update.undrained_tablet_ids().empty() ||
-         update.has_listed_gateways();
+         update.has_listed_gateways() || !update.diverged_table_ids().empty();
 }
 
 pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {

@@ -127,7 +127,7 @@ class ReconciliationPass {
           create_initial_replicas(tablet, tablet_view, range, initial_table);
         }
         delete_removed_replicas(tablet, tablet_view);
-        instruct_leader(tablet, tablet_view, table.definition(), schema_version);
+        instruct_leader(tablet, tablet_view, table, schema_version);
       }
     }
     // Clients need the new routes for the available tablets, even if another cannot change yet.
@@ -202,12 +202,21 @@ class ReconciliationPass {
   }
 
   void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
-                       const pb::TableDefinition& table, uint32_t schema_version) {
+                       const pb::TableRecord& record, uint32_t schema_version) {
+    const pb::TableDefinition& table = record.definition();
     const ReplicaView* leader = view_.find_leader(tablet_view);
     if (leader == nullptr) return;
     const TabletId tablet_id{tablet.tablet_id()};
-    if (leader->schema_version < schema_version) {
-      add_command(leader->server_id, tablet_id, &table).mutable_alter_schema();
+    const auto* lost_versions = find_lost_versions(record, leader->schema_version);
+    if (lost_versions != nullptr &&
+        (!record.has_lost_changes() || get_schema_version(table) < lost_versions->end())) {
+      plan_.update.add_diverged_table_ids(table.table_id());
+    } else if (leader->schema_version < schema_version &&
+               (lost_versions == nullptr ||
+                lost_versions->max_column_id() == table.max_column_id())) {
+      add_command(leader->server_id, tablet_id, &table)
+          .mutable_alter_schema()
+          ->set_reverts_lost_changes(lost_versions != nullptr);
     }
     if (!is_view_complete_ || !planner_) return;
     if (auto change = planner_->plan_change(tablet, *leader, table.replication_factor())) {

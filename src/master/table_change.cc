@@ -168,11 +168,18 @@ Result<void> alter_column(Schema& schema, const pb::TableChange& change) {
   return {};
 }
 
+uint32_t skip_lost_versions(const pb::TableRecord& table, uint32_t schema_version) {
+  return table.lost_versions().empty()
+             ? schema_version
+             : std::max(schema_version, table.lost_versions().rbegin()->end());
+}
+
 Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::TableChange& change,
                           uint64_t& next_id) {
   pb::TableDefinition& definition = *table.mutable_definition();
   switch (change.change_case()) {
     case pb::TableChange::kTruncateTable:
+      table.clear_has_lost_changes();
       for (pb::RangeRecord& range : *table.mutable_ranges()) {
         allocate_tablet_ids(definition, range, next_id);
       }
@@ -180,6 +187,12 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
     case pb::TableChange::kRenameTable:
       return set_table_name(definition, change.rename_table());
     case pb::TableChange::kAddColumn:
+      if (table.has_lost_changes()) {
+        return make_error(ErrorCode::kUnsupported,
+                          "the recovery of the masters has lost changes of table \"{}\", so it can "
+                          "get no new column: copy its rows to a new table",
+                          definition.name());
+      }
       return add_column(definition, schema, change.add_column());
     case pb::TableChange::kDropColumn:
     case pb::TableChange::kRenameColumn:
@@ -239,7 +252,7 @@ Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
   const pb::SqlRules previous_rules = definition.sql_rules();
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
   // Every change needs a new version, so that the tablets refuse clients that have not seen it.
-  ++schema.version;
+  schema.version = skip_lost_versions(table, schema.version + 1);
   if (changes_ranges(change)) {
     // One request can have thousands of these, during which the master answers nobody.
     write_schema_version(*definition.mutable_schema(), schema.version);
@@ -312,6 +325,30 @@ void compact_initial_tables(pb::TableRecord& table) {
       range.set_initial_table_index(add_table(new_indexes, old_index, old_tables[old_index]));
     }
   }
+}
+
+void reserve_lost_versions(pb::TableRecord& table) {
+  constexpr uint32_t kLostVersionCount = 1 << 22;
+  const uint32_t first_version = get_schema_version(table.definition()) + 1;
+  const uint32_t end_version = skip_lost_versions(table, first_version) + kLostVersionCount;
+  pb::TableRecord::LostVersions& versions = *table.add_lost_versions();
+  versions.set_first(first_version);
+  versions.set_end(end_version);
+  versions.set_max_column_id(table.definition().max_column_id());
+}
+
+const pb::TableRecord::LostVersions* find_lost_versions(const pb::TableRecord& table,
+                                                        uint32_t schema_version) {
+  for (const pb::TableRecord::LostVersions& versions : table.lost_versions()) {
+    if (versions.first() <= schema_version && schema_version < versions.end()) return &versions;
+  }
+  return nullptr;
+}
+
+void record_lost_changes(pb::TableRecord& table) {
+  table.set_has_lost_changes(true);
+  write_schema_version(*table.mutable_definition()->mutable_schema(),
+                       skip_lost_versions(table, get_schema_version(table.definition())));
 }
 
 void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {

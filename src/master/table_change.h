@@ -32,4 +32,12 @@ void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
 uint32_t get_schema_version(const pb::TableDefinition& table);
 bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right);
 
+/// Adds an entry to pb::TableRecord::lost_versions.
+void reserve_lost_versions(pb::TableRecord& table);
+/// Returns the entry that has `schema_version`, or null.
+const pb::TableRecord::LostVersions* find_lost_versions(const pb::TableRecord& table,
+                                                        uint32_t schema_version);
+/// Implements pb::CatalogEntry::UpdateCluster::diverged_table_ids.
+void record_lost_changes(pb::TableRecord& table);
+
 }  // namespace nyala

@@ -185,6 +185,9 @@ void CopyDownload::install_checkpoint() {
 void CopyDownload::finish_download(Result<void> result) {
   pb::EndCopyRequest request;
   request.set_session_id(source_.manifest.session_id());
+  if (!result && result.error().code == ErrorCode::kCorruption) {
+    request.set_damaged_tablet_id(tablet_id_.value);
+  }
   rpc_client_.send_message(source_.address, kEndCopyMethod, request.SerializeAsString());
   context_.loop.defer_task([on_done = std::move(on_done_), result = std::move(result)]() mutable {
     on_done(std::move(result));

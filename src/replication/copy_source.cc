@@ -156,6 +156,10 @@ void CopySource::schedule_chunk() {
 Result<void> CopySource::end_copy(std::string_view request_bytes, const RpcResponder&) {
   ASSIGN_OR_RETURN(const auto request, parse_message<pb::EndCopyRequest>(request_bytes));
   sessions_.erase(request.session_id());
+  // The damage may be on the target's disk, so the source does not discard its replica unchecked.
+  if (request.damaged_tablet_id() != 0 && context_.options.on_damaged_copy) {
+    context_.options.on_damaged_copy({request.damaged_tablet_id()});
+  }
   return {};
 }
 

@@ -205,6 +205,8 @@ struct ReplicaHostOptions {
   /// Runs when the state, role, term, leader or configuration of a replica has changed, or a
   /// learner has caught up. May be null.
   std::function<void(TabletId)> on_status_change;
+  /// Runs when a copy of a replica of this server has failed verification. May be null.
+  std::function<void(TabletId)> on_damaged_copy;
   /// Gets each new durable position, before any message depends on it. May be null.
   std::function<void(WalPosition)> on_wal_write;
   /// The same for each clock ceiling that is written outside the WAL. May be null.

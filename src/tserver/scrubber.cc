@@ -19,17 +19,33 @@ Scrubber::Scrubber(Environment& environment, TabletRegistry& registry, TabletSer
     : environment_(environment), registry_(registry), metrics_(metrics), interval_(interval) {
   // From half of that tenth on, so that a pass does not compete with the server's recovery.
   const double fraction = (1 + environment.get_random().draw_fraction()) / 20;
-  schedule_step(std::chrono::duration_cast<Duration>(interval * fraction));
+  next_pass_time_ = environment.get_loop().get_monotonic_time() +
+                    std::chrono::duration_cast<Duration>(interval * fraction);
+  schedule_step({});
+}
+
+void Scrubber::prioritize_tablet(TabletId tablet_id) {
+  if (!prioritized_ids_.insert(tablet_id).second || !timer_) return;
+  environment_.get_loop().cancel_timer(timer_);
+  schedule_step({});
 }
 
 void Scrubber::schedule_step(Duration delay) {
-  environment_.get_loop().start_timer(delay, [this] { run_step(); });
+  timer_ = environment_.get_loop().start_timer(delay, [this] { run_step(); });
 }
 
 void Scrubber::run_step() {
-  const auto entry = registry_.get_tablets().lower_bound(next_tablet_id_);
-  if (entry == registry_.get_tablets().end()) {
+  timer_ = {};
+  const auto& tablets = registry_.get_tablets();
+  std::erase_if(prioritized_ids_, [&](TabletId id) { return !tablets.contains(id); });
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  if (prioritized_ids_.empty() && now < next_pass_time_)
+    return schedule_step(next_pass_time_ - now);
+  const auto entry =
+      tablets.lower_bound(prioritized_ids_.empty() ? next_tablet_id_ : *prioritized_ids_.begin());
+  if (entry == tablets.end()) {
     next_tablet_id_ = {};
+    next_pass_time_ = now + interval_;
     metrics_.scrub_passes.Increment();
     return schedule_step(interval_);
   }
@@ -55,7 +71,11 @@ void Scrubber::finish_step(TabletId tablet_id, const TabletStore& store,
       !is_finished && tablet != nullptr && tablet->get_store().get() == &store) {
     tablet->report_failure({ErrorCode::kCorruption, is_finished.error().message});
   }
-  next_tablet_id_ = is_finished.value_or(true) ? tablet_id + 1 : tablet_id;
+  if (!prioritized_ids_.contains(tablet_id)) {
+    next_tablet_id_ = is_finished.value_or(true) ? tablet_id + 1 : tablet_id;
+  } else if (is_finished.value_or(true)) {
+    prioritized_ids_.erase(tablet_id);
+  }
   schedule_step(kStepInterval);
 }
 

@@ -1,6 +1,8 @@
 // Reads every tablet's files in the background, so that damage is found while other replicas exist.
 #pragma once
 
+#include <set>
+
 #include "tserver/tablet_registry.h"
 
 namespace nyala {
@@ -13,6 +15,9 @@ class Scrubber {
   Scrubber(Environment& environment, TabletRegistry& registry, TabletServerMetrics& metrics,
            Duration interval);
 
+  /// Verifies the tablet next, also between two passes.
+  void prioritize_tablet(TabletId tablet_id);
+
  private:
   void schedule_step(Duration delay);
   void run_step();
@@ -24,6 +29,10 @@ class Scrubber {
   const Duration interval_;
   /// This pass has finished the tablets with lower IDs.
   TabletId next_tablet_id_;
+  std::set<TabletId> prioritized_ids_;
+  MonotonicTime next_pass_time_;
+  /// Absent while a step runs.
+  TimerId timer_;
   /// The attempts at the current step that have ended with kIoError.
   size_t io_error_count_ = 0;
 };

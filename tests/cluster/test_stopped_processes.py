@@ -38,6 +38,22 @@ def test_a_gateway_that_cannot_apply_ddl_is_down(mount_namespace, create_cluster
         wait_until(lambda: list_gateway_states(cluster) == [False], timeout=60)
 
 
+def test_maintenance_approves_no_loss_of_a_majority(create_cluster):
+    cluster = create_cluster(masters=1)
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE orders (id int PRIMARY KEY)")
+    session.execute("CREATE TABLE pairs (id int PRIMARY KEY) WITH (replication_factor = 2)")
+    addresses = [cluster.get_node(f"tserver-{index}")["address"] for index in (0, 1)]
+    result = cluster.run_command("server", "maintenance", addresses[0], check=False)
+    assert 'table "pairs" has replication_factor=2' in result.stderr
+    session.execute("DROP TABLE pairs")
+    cluster.run_command("server", "maintenance", addresses[0])
+    with pytest.raises(subprocess.TimeoutExpired):
+        run_nyala("server", "maintenance", addresses[1], "--dir", cluster.directory, timeout=8)
+    cluster.run_command("server", "activate", addresses[0])
+    assert "can be stopped" in cluster.run_command("server", "maintenance", addresses[1]).stdout
+
+
 def test_a_gateway_with_a_paused_postmaster_is_down(create_cluster):
     cluster = create_cluster(masters=1, tservers=1)
 

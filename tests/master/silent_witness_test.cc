@@ -76,19 +76,16 @@ TEST_F(SilentWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_i
 
 TEST_F(SilentWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majority) {
   start_cluster(3, 3);
-  get_master(2).get_machine().kill_process();
+  set_disconnected(get_master(2), cluster_->get_masters(), true);
   run_for(10s);
   const Images images = save_master_images(2);
   ASSERT_TRUE(reserve_first_block());
   run_for(5s);
-  // Master 2 passes its own check, and gets no entries.
-  get_master(1).get_machine().kill_process();
-  get_master(0).get_server()->prepare_shutdown([] {});
-  run_for(5s);
-  check_ok(get_master(2).start_server());
-  run_for(10s);
-  set_disconnected(get_master(0), cluster_->get_tservers(), true);
-  set_disconnected(get_master(1), cluster_->get_tservers(), true);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const size_t index : {0, 1}) get_master(index).get_machine().cut_power();
+  // The frames that the partition held back would reveal the later positions.
+  cluster_->get_simulation().reset_connections(get_master(2).get_host_name());
+  cluster_->get_simulation().unblock_links();
   reboot_masters_with(images);
   EXPECT_FALSE(reserve_first_block());
 }
