@@ -1,17 +1,22 @@
-# A row lock that leaves no new version is unnoticed (open)
+# A row lock that left no new version was unnoticed
 
-**Found by:** The generated comparison of two sessions, in 7 of 9 seeds, and by reading the fix of [the parent
+**Found by.** The generated comparison of two sessions, in 7 of 9 seeds, and a reading of the fix of [the parent
 row](bug-updates-of-parent-row-do-not-serialize.md).
 
-**Symptom:** Transaction A writes a row and reads other rows. B changes those, and also takes what is a lock on A's row
-in PostgreSQL: an upsert that skips it and that no query follows, or an insertion and a deletion of the key that A
-inserts. Both commit. No write is lost, but A has missed changes that it would have waited for.
+**How it showed.** Transaction A wrote a row and read other rows. B changed those, and also took what is a lock on A's
+row in PostgreSQL: an upsert that skipped it, or an insertion and a deletion of the key that A inserted. Both committed.
 
-**Cause:** A's commit compares the row's version or absence, and B leaves both as they were.
+**Cause.** A's commit compared the row's version or absence, and B left both as they were.
 
-**Fix:** None. Rewriting every row that an upsert skips would turn each outdated event of a guarded stream into a write,
-and fail `REPEATABLE READ` transactions that PostgreSQL commits. The version of a deleted row cannot be used, because
-each replica compacts it away at another time. The generated comparison ends its second transaction with a query, and
-has no deletions.
+**Fix.** A skipped upsert stores its timestamp in a hidden column, which only the checks of locks read. Rewriting the
+row instead would fail `REPEATABLE READ` transactions that PostgreSQL commits. A deleted row cannot carry a version,
+because each replica compacts it away at another time. So a store keeps the insertion times of its newest deleted rows
+as a function of the log, in its manifest. Ordering them by insertion, and not by deletion, keeps the deletion of old
+rows from causing conflicts.
 
-**Test:** `tests/known_bugs/test_lock_without_change_is_unnoticed.py`, an expected failure.
+**Cost.** A skipped SQL upsert writes one cell. An inserted row that a query follows becomes a checked row, and that
+query needs its tablet. The commit fails with 40001 although its keys were unused if over 1,024 rows of one of its
+tablets were inserted and deleted meanwhile, or one was over an hour before a deletion.
+
+**Test.** `test_a_lock_without_a_change_is_a_conflict` in `tests/sql/test_written_row_locks.py`, `deleted_rows_test.cc`
+and the storage model.

@@ -8,9 +8,9 @@ waited 10 s.
 **Cause:** The query's snapshot covered whole updated tables, and that of a write to a temporary table covered all
 tables.
 
-**Fix:** It covers the updated keys. A write to a temporary table needs all tables only if the table has a CHECK, a
+**Fix:** It covers one written key of each tablet. A write to a temporary table needs all tables only if the table has a CHECK, a
 generated column, a trigger or partitions.
 
-**Cost:** Beyond 256 updated keys of a table, the snapshot still covers all its tablets.
+**Cost:** None.
 
 **Test:** `tests/sql/test_unrelated_tablets.py`. The wait has no test, which would have to assert a duration.

@@ -96,9 +96,9 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   }
   if (!context_.options.ignores_sql_rules) {
     std::vector<WriteSpec>& specs = checked_specs_[newest.id];
-    // SQL rules do not depend on it, and it may differ in every batch.
+    // SQL rules do not depend on these, and they may differ in every batch.
     WriteSpec spec = batch.spec;
-    spec.unchanged_since = {};
+    spec.unchanged_since = spec.inserted_by = {};
     if (!std::ranges::contains(specs, spec)) specs.push_back(std::move(spec));
   }
   row_count_ = row_count;

@@ -34,7 +34,7 @@ OutcomeSet find_spec_outcomes(const Schema& schema, const WriteSpec& spec,
   if (spec.unchanged_since) outcomes.add_outcome(RowOutcome::kConflict);
   if (program != nullptr && !program->conditions.empty())
     outcomes.add_outcome(RowOutcome::kSkipped);
-  bool has_update = program != nullptr && !program->assignments.empty();
+  bool has_update = spec.is_rewrite || (program != nullptr && !program->assignments.empty());
   for (const Assignment& assignment : spec.assignments) {
     if (assignment.guard != VersionGuard::kNone) {
       outcomes.add_outcome(assignment.guard == VersionGuard::kUnchanged ? RowOutcome::kConflict

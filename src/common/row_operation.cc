@@ -17,12 +17,26 @@ constexpr uint64_t kEnumMask = 3;
 // The flags above the kind, in the first byte of a run. Version 0.2.0 wrote neither.
 constexpr uint8_t kLimitsRowSizeFlag = 0x10;
 constexpr uint8_t kHasProgramFlag = 0x20;
+/// Since version 0.4.0. A byte with the flags below follows, and then WriteSpec::inserted_by.
+constexpr uint8_t kHasExtensionFlag = 0x40;
+
+constexpr uint8_t kRewriteFlag = 1;
+constexpr uint8_t kLocksSkippedRowFlag = 2;
+constexpr uint8_t kChecksLocksFlag = 4;
 
 void write_spec(ByteWriter& writer, const WriteSpec& spec) {
   const bool has_program = !spec.program.empty();
-  writer.write_fixed<uint8_t>(std::to_underlying(spec.kind) |
-                              (spec.allows_oversized_row ? 0 : kLimitsRowSizeFlag) |
-                              (has_program ? kHasProgramFlag : 0));
+  const uint8_t flags = (spec.is_rewrite ? kRewriteFlag : 0) |
+                        (spec.locks_skipped_row ? kLocksSkippedRowFlag : 0) |
+                        (spec.checks_locks ? kChecksLocksFlag : 0);
+  const bool has_extension = flags != 0 || spec.inserted_by;
+  writer.write_fixed<uint8_t>(
+      std::to_underlying(spec.kind) | (spec.allows_oversized_row ? 0 : kLimitsRowSizeFlag) |
+      (has_program ? kHasProgramFlag : 0) | (has_extension ? kHasExtensionFlag : 0));
+  if (has_extension) {
+    writer.write_fixed(flags);
+    writer.write_varint(spec.inserted_by.value);
+  }
   writer.write_varint(spec.unchanged_since.value);
   writer.write_varint(spec.assignments.size());
   for (const Assignment& assignment : spec.assignments) {
@@ -39,8 +53,15 @@ void write_spec(ByteWriter& writer, const WriteSpec& spec) {
 
 void read_spec(ByteReader& reader, WriteSpec& spec) {
   const auto header = reader.read_fixed<uint8_t>();
-  spec.kind = static_cast<OperationKind>(header & ~(kLimitsRowSizeFlag | kHasProgramFlag));
+  spec.kind = static_cast<OperationKind>(
+      header & ~(kLimitsRowSizeFlag | kHasProgramFlag | kHasExtensionFlag));
   spec.allows_oversized_row = (header & kLimitsRowSizeFlag) == 0;
+  const bool has_extension = (header & kHasExtensionFlag) != 0;
+  const uint8_t flags = has_extension ? reader.read_fixed<uint8_t>() : 0;
+  spec.is_rewrite = (flags & kRewriteFlag) != 0;
+  spec.locks_skipped_row = (flags & kLocksSkippedRowFlag) != 0;
+  spec.checks_locks = (flags & kChecksLocksFlag) != 0;
+  spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.unchanged_since = {reader.read_varint()};
   const size_t assignment_count = reader.read_count();
   if (assignment_count > kMaxAssignmentCount) return reader.mark_failed();

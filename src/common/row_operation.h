@@ -69,6 +69,17 @@ struct WriteSpec {
   std::vector<Type> parameter_types;
   /// Lets the stored row grow past kMaxRowBytes, to restore a row that version 0.2.0 let grow.
   bool allows_oversized_row = false;
+  /// An update that has nothing to set gives kUpdated instead of kSkipped, and counts as a write.
+  bool is_rewrite = false;
+  /// The outcome kSkipped records the operation's timestamp as the row's last lock.
+  bool locks_skipped_row = false;
+  /// unchanged_since also gives kConflict for a later lock, and for an absent row that was inserted
+  /// after it. The latter can be a false positive: see storage/deleted_rows.h. It requires an
+  /// update that changes nothing, and a dry run ignores the locks and deletions of its own
+  /// operations.
+  bool checks_locks = false;
+  /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
+  Timestamp inserted_by;
 
   /// Returns the number of values per row, without the key.
   size_t get_value_count() const { return assignments.size() + parameter_types.size(); }

@@ -32,6 +32,11 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
     return make_error(ErrorCode::kInvalidArgument, "invalid write: kind={} assignment_count={}",
                       std::to_underlying(spec.kind), spec.assignments.size());
   }
+  if (spec.checks_locks && (spec.kind != OperationKind::kUpdate || !spec.assignments.empty() ||
+                            !spec.program.empty() || spec.is_rewrite || spec.locks_skipped_row)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid write: checks_locks requires an update that changes nothing");
+  }
   ColumnList columns;
   for (const ColumnId id : schema.key_columns) {
     const ColumnSchema& column = *schema.find_column(id);

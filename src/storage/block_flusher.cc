@@ -148,11 +148,11 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& 
   stored.bounds = slot.bounds;
   stored.updated_at = std::min(slot.updated_at, target_.timestamp);
 
+  // A deletion and a lock do not set the last-write timestamp, so their columns never have a delta.
   if (column.id == kDeletedColumnId) {
-    // A deletion does not set the last-write timestamp, so this column never has a delta.
     uint32_t& deleted_row_count = summary.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
-  } else if (stored.base) {
+  } else if (stored.base && column.id != kLastLockColumnId) {
     // A write may have followed the base at the same timestamp.
     if (target_.timestamps.is_shifted(stored.base_timestamp)) {
       stored.base_timestamp = stored.base_timestamp - 1;

@@ -18,6 +18,8 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
     : id_(allocate_unique_id()), schema_(std::move(schema)) {
   columns_.push_back({.id = kDeletedColumnId, .slot = kDeletedSlot});
   columns_.push_back({.id = kLastWriteColumnId, .slot = kLastWriteSlot});
+  columns_.push_back({.id = kInsertionColumnId, .slot = kInsertionSlot});
+  columns_.push_back({.id = kLastLockColumnId, .slot = kLastLockSlot});
   size_t slot_count = previous != nullptr ? previous->get_slot_count() : columns_.size();
   for (const ColumnSchema& column : schema_.columns) {
     if (const ColumnInfo* existing = previous ? previous->find_column(column.id) : nullptr) {

@@ -17,6 +17,15 @@ namespace nyala::storage {
 
 /// A hidden column that is NULL in live rows, so that its null bitmap is the bitmap of live rows.
 inline constexpr ColumnId kDeletedColumnId{0xfffffffe};
+/// The timestamp of the row's insert. It can be NULL in rows from before version 0.4.0.
+inline constexpr ColumnId kInsertionColumnId{0xfffffffc};
+/// NULL, or the timestamp of the row's last lock. See WriteSpec::locks_skipped_row.
+inline constexpr ColumnId kLastLockColumnId{0xfffffffb};
+
+/// Converts a cell of a hidden column. NULL gives 0.
+inline Timestamp convert_to_timestamp(const ValueView& cell) {
+  return {is_null(cell) ? 0 : static_cast<uint64_t>(std::get<int64_t>(cell))};
+}
 
 inline bool is_long_string(const ValueView& value) {
   const auto* bytes = std::get_if<std::string_view>(&value);
@@ -48,6 +57,8 @@ class ColumnLayout {
  public:
   static constexpr uint32_t kDeletedSlot = 0;
   static constexpr uint32_t kLastWriteSlot = 1;
+  static constexpr uint32_t kInsertionSlot = 2;
+  static constexpr uint32_t kLastLockSlot = 3;
 
   /// Columns that are also in `previous`, which may be null, keep their slot and dictionary.
   ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAccount& account);
@@ -56,10 +67,12 @@ class ColumnLayout {
   /// Unique in the process.
   uint64_t get_id() const { return id_; }
   const Schema& get_schema() const { return schema_; }
-  /// The two hidden columns, then the columns of the schema.
+  /// The hidden columns, then the columns of the schema.
   std::span<const ColumnInfo> get_columns() const { return columns_; }
   const ColumnInfo& get_deleted_column() const { return columns_[kDeletedSlot]; }
   const ColumnInfo& get_last_write_column() const { return columns_[kLastWriteSlot]; }
+  const ColumnInfo& get_insertion_column() const { return columns_[kInsertionSlot]; }
+  const ColumnInfo& get_last_lock_column() const { return columns_[kLastLockSlot]; }
   /// In key order.
   std::span<const ColumnInfo* const> get_key_columns() const { return key_columns_; }
   /// Returns the index of `column` in get_columns().

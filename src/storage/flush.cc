@@ -34,6 +34,7 @@ class Flush final : public FlushJob {
   std::shared_ptr<const ColumnLayout> layout_;
   Timestamp timestamp_;
   TimestampMap timestamps_;
+  std::string deleted_rows_;
   TimestampSet servable_;
   /// The store timestamps of servable_ and those of open snapshots.
   TimestampSet retained_;
@@ -61,6 +62,7 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
       state.servable.apply_policy(state.policy, state.timestamps.get_log_time());
   state.timestamps.discard_shifts(servable_, state.durable.log_time);
   timestamps_ = state.timestamps;
+  deleted_rows_ = state.deleted_rows.encode_rows();
   retained_ = timestamps_.map_timestamps(servable_);
   // An open snapshot holds its own references to rowsets, and through them to their files.
   for (std::shared_ptr<Rowset>& rowset : std::exchange(state.retired, {})) {
@@ -114,7 +116,8 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
                            state_->get_durable_state().file_usage.choose_files_to_empty(),
                            writer};
   BlockFlusher flusher(*state_, target);
-  Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_, timestamps_};
+  Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_,
+                    timestamps_,           deleted_rows_};
   result_.log_time = timestamp_;
   result_.manifest_file_number = writer.get_file()->number;
   result_.retained_timestamps = retained_.earlier_timestamps;

@@ -5,7 +5,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 constexpr uint64_t kFooterMagic = 0x424154414c41594e;  // "NYALATAB"
 
 struct Footer {
@@ -131,6 +131,8 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
   // Format version 1 ends here.
   if (reader.is_at_end()) return manifest.timestamps.advance_log_time(manifest.log_time);
   manifest.timestamps = TimestampMap::read_map(reader);
+  // Format version 2 ends here.
+  if (!reader.is_at_end()) manifest.deleted_rows = reader.read_string();
 }
 
 }  // namespace
@@ -164,6 +166,7 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
     write_extent(output, rowset.directory);
   }
   manifest.timestamps.write_map(output);
+  output.write_string(manifest.deleted_rows);
   return encoded;
 }
 

@@ -31,6 +31,8 @@ struct Manifest {
   Timestamp log_time;
   TimestampSet servable;
   TimestampMap timestamps;
+  /// See DeletedRows::encode_rows.
+  std::string deleted_rows;
   /// Every referenced file, including the one that holds the manifest.
   FileMap files;
   std::vector<RowsetEntry> rowsets;

@@ -250,7 +250,8 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
         load_row_pages(*state_, lock, operation.location, operation.plan->input_columns, mode));
     is_live = is_row_live(layout, operation.location);
   }
-  if (!is_live) return decision.decide_absent_row(layout, operation, last_write_);
+  if (!is_live)
+    return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
   return decision.decide_live_row(layout, operation, [&](const ColumnInfo& column) {
     if (changed != nullptr) {
       if (const auto& cell = changed_cells_[layout.get_index(column)]) return *cell;

@@ -87,6 +87,10 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
   state->log_time = state->flush_time = manifest.log_time;
   state->servable = manifest.servable;
   state->timestamps = manifest.timestamps;
+  if (!state->deleted_rows.decode_rows(manifest.deleted_rows)) {
+    return make_error(ErrorCode::kCorruption,
+                      "the manifest's deleted rows are malformed: directory={}", state->directory);
+  }
   state->last_file_number = entries.back().number;
   state->durable = {.mark = std::move(manifest.mark),
                     .log_time = manifest.log_time,

@@ -5,9 +5,15 @@
 namespace nyala::storage {
 
 RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowOperation& operation,
-                                          const ValueView& last_write) {
+                                          const ValueView& last_write,
+                                          const DeletedRows& deleted_rows) {
   const WritePlan& plan = *operation.plan;
-  if (!plan.may_insert()) return RowOutcome::kNotFound;
+  if (!plan.may_insert()) {
+    const bool is_conflict =
+        plan.spec.checks_locks && plan.spec.unchanged_since &&
+        deleted_rows.may_be_inserted_after(operation.key.hash, plan.spec.unchanged_since);
+    return is_conflict ? RowOutcome::kConflict : RowOutcome::kNotFound;
+  }
   inserted_values_.resize(plan.insert_sources.size());
   const ValueView** const values = inserted_values_.data();
   const ValueView** output = values;
@@ -15,7 +21,7 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
     *output++ =
         source.value_index < 0 ? &source.default_value : &operation.values[source.value_index];
   }
-  values[ColumnLayout::kLastWriteSlot] = &last_write;
+  values[ColumnLayout::kLastWriteSlot] = values[ColumnLayout::kInsertionSlot] = &last_write;
   std::string_view key = operation.key.key;
   const ColumnSpan key_columns = layout.get_key_columns();
   for (size_t index = 0; index < key_columns.size(); ++index) {

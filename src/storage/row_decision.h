@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/deleted_rows.h"
 #include "storage/key_lookup.h"
 #include "storage/write_plan.h"
 
@@ -24,7 +25,7 @@ class RowDecision {
  public:
   /// For a row that is absent or deleted. `last_write` must outlive the use of the result.
   RowOutcome decide_absent_row(const ColumnLayout& layout, const RowOperation& operation,
-                               const ValueView& last_write);
+                               const ValueView& last_write, const DeletedRows& deleted_rows);
   /// `read_cell(const ColumnInfo&)` returns the stored value of one of the plan's input_columns.
   template <class ReadCell>
   [[gnu::always_inline]] RowOutcome decide_live_row(const ColumnLayout& layout,
@@ -56,9 +57,16 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
                                                const RowOperation& operation, ReadCell read_cell) {
   const WritePlan& plan = *operation.plan;
   if (plan.spec.kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
-  if (const Timestamp since = plan.spec.unchanged_since) {
-    const auto last_write = std::get<int64_t>(read_cell(layout.get_last_write_column()));
-    if (static_cast<uint64_t>(last_write) > since.value) return RowOutcome::kConflict;
+  const auto is_later = [&](const ColumnInfo& column, Timestamp timestamp) {
+    return timestamp && convert_to_timestamp(read_cell(column)) > timestamp;
+  };
+  if (!plan.may_insert() && is_later(layout.get_insertion_column(), plan.spec.inserted_by)) {
+    return RowOutcome::kNotFound;
+  }
+  if (is_later(layout.get_last_write_column(), plan.spec.unchanged_since) ||
+      (plan.spec.checks_locks &&
+       is_later(layout.get_last_lock_column(), plan.spec.unchanged_since))) {
+    return RowOutcome::kConflict;
   }
   for (const WritePlan::Action& guard : plan.guards) {
     if (!is_guard_satisfied(guard.guard, operation.values[guard.value_index],
@@ -74,7 +82,7 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
     if (outcome != RowOutcome::kUpdated) return outcome;
   }
   if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
-  if (plan.updates.empty()) return RowOutcome::kSkipped;
+  if (plan.updates.empty() && !plan.spec.is_rewrite) return RowOutcome::kSkipped;
   for (size_t index = 0; index < plan.updates.size(); ++index) {
     const WritePlan::Action& update = plan.updates[index];
     const ColumnInfo& column = *update.column;

@@ -92,7 +92,8 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
   if (location && is_row_live(layout_, location)) return apply_to_live_row(operation);
-  const RowOutcome outcome = decision_.decide_absent_row(layout_, operation, last_write_);
+  const RowOutcome outcome =
+      decision_.decide_absent_row(layout_, operation, last_write_, state_.deleted_rows);
   if (outcome != RowOutcome::kInserted) return outcome;
   if (location) {
     reinsert_row(location);
@@ -159,8 +160,14 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
   const RowOutcome outcome = decision_.decide_live_row(
       layout_, operation,
       [=](const ColumnInfo& column) { return read_latest_cell(location, column); });
-  if (!is_applied(outcome)) return outcome;
-  if (outcome == RowOutcome::kDeleted) {
+  if (outcome == RowOutcome::kSkipped && operation.plan->spec.locks_skipped_row) {
+    set_cell(location, layout_.get_last_lock_column(), last_write_);
+  } else if (!is_applied(outcome)) {
+    return outcome;
+  } else if (outcome == RowOutcome::kDeleted) {
+    const ValueView insertion_time = read_latest_cell(location, layout_.get_insertion_column());
+    state_.deleted_rows.add_row(operation.key.hash, convert_to_timestamp(insertion_time),
+                                caller_timestamp_);
     set_cell(location, layout_.get_deleted_column(), int64_t{0});
   } else {
     const std::span<const WritePlan::Action> updates = operation.plan->updates;

@@ -125,6 +125,8 @@ class ModelRun {
     do {
       const WriteBatch batch =
           generator_.draw_batch(random_.draw_bool(0.7) ? add_duration(now_, -1s) : now_ - 1);
+      // A dry run ignores the locks and deletions of its own operations.
+      if (batch.spec.checks_locks && !pieces.empty()) continue;
       write.operations += pieces.emplace_back(encode_batch(batch));
       const std::vector<RowOutcome> outcomes = model_.apply_batch(now_, batch);
       check_possible_outcomes(pieces.back(), outcomes);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/deleted_rows.h"
 #include "storage/file_usage.h"
 #include "storage/history_retention.h"
 #include "storage/overwritten_cells.h"
@@ -84,6 +85,7 @@ struct StoreState final : CacheMember {
   /// The error after which a write was left incomplete.
   std::unique_ptr<const Error> failure ABSL_GUARDED_BY(mutex);
   MemoryAccounts accounts;
+  DeletedRows deleted_rows ABSL_GUARDED_BY(mutex){accounts.metadata};
   /// Only writer methods use this.
   Slice slice{accounts};
   /// See StoreStatus. The writer sets it, and each maintenance operation recomputes it.

@@ -188,6 +188,15 @@ class WorkloadGenerator {
                                : static_cast<OperationKind>(1 + random_.draw_below(3))};
     const bool may_change_row = spec.kind != OperationKind::kInsert;
     if (may_change_row && random_.draw_bool(0.1)) spec.unchanged_since = recent_timestamp;
+    if (spec.kind >= OperationKind::kUpdate && random_.draw_bool(0.1))
+      spec.inserted_by = recent_timestamp;
+    if (spec.kind == OperationKind::kUpdate && recent_timestamp && random_.draw_bool(0.2)) {
+      return {.kind = spec.kind,
+              .unchanged_since = recent_timestamp,
+              .checks_locks = true,
+              .inserted_by = spec.inserted_by};
+    }
+    spec.locks_skipped_row = random_.draw_bool(0.3);
     const bool is_delete = spec.kind == OperationKind::kDelete;
     for (const ColumnSchema& column : schema.columns) {
       if (schema.is_key_column(column.id) || random_.draw_bool(is_delete ? 0.95 : 0.4)) continue;

@@ -41,6 +41,21 @@ class TableModel {
       outcomes.push_back(stored != nullptr
                              ? change_row(batch.spec, std::span(values).subspan(key_count), *row)
                              : insert_row(batch.spec, values, *row));
+      if (stored == nullptr && batch.spec.checks_locks &&
+          insertion_times_[key] > batch.spec.unchanged_since) {
+        outcomes.back() = RowOutcome::kConflict;
+      }
+      if (stored != nullptr && batch.spec.checks_locks &&
+          lock_times_[key] > batch.spec.unchanged_since) {
+        outcomes.back() = RowOutcome::kConflict;
+      }
+      if (stored != nullptr && batch.spec.inserted_by &&
+          insertion_times_[key] > batch.spec.inserted_by) {
+        outcomes.back() = RowOutcome::kNotFound;
+      }
+      if (outcomes.back() == RowOutcome::kInserted) insertion_times_[key] = timestamp;
+      if (outcomes.back() == RowOutcome::kSkipped && batch.spec.locks_skipped_row)
+        lock_times_[key] = timestamp;
       if (!is_applied(outcomes.back())) continue;
       (*row)[kLastWriteColumnId] = static_cast<int64_t>(timestamp.value);
       if (outcomes.back() == RowOutcome::kDeleted) row.reset();
@@ -75,6 +90,9 @@ class TableModel {
   std::map<std::string, std::vector<Version>> versions;
 
  private:
+  std::map<std::string, Timestamp> insertion_times_;
+  std::map<std::string, Timestamp> lock_times_;
+
   bool has_null_violation(const ModelRow& row) const {
     return std::ranges::any_of(schema.columns, [&](const ColumnSchema& column) {
       return !column.is_nullable && is_null(get_cell(row, column));

@@ -30,6 +30,10 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
                   : std::make_unique<RowEvaluator>(check_ok(decode_row_program(spec.program)))),
       size_bound(layout.get_schema(), spec, program ? &program->get_program() : nullptr) {
   if (spec.unchanged_since) input_columns.push_back(&layout.get_last_write_column());
+  if (spec.checks_locks) input_columns.push_back(&layout.get_last_lock_column());
+  if (spec.inserted_by || spec.kind == OperationKind::kDelete) {
+    input_columns.push_back(&layout.get_insertion_column());
+  }
   for (const ColumnInfo& column : may_insert() ? layout.get_columns() : std::span<ColumnInfo>()) {
     if (!column.is_nullable)
       required_columns.push_back(static_cast<uint32_t>(insert_sources.size()));
@@ -45,7 +49,9 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
 
   live_row_columns = input_columns;
   live_row_columns.push_back(&layout.get_deleted_column());
-  if (!updates.empty()) live_row_columns.push_back(&layout.get_last_write_column());
+  if (spec.locks_skipped_row) live_row_columns.push_back(&layout.get_last_lock_column());
+  if (!updates.empty() || spec.is_rewrite)
+    live_row_columns.push_back(&layout.get_last_write_column());
   for (const Action& update : updates) live_row_columns.push_back(update.column);
   for (auto* columns : {&input_columns, &live_row_columns}) {
     std::ranges::sort(*columns);

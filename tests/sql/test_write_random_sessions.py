@@ -23,7 +23,6 @@ DEFINITIONS = """
 """
 RESET_TABLE = "DELETE FROM t; INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)"
 HISTORY_COUNT = 300
-SKIPPED_UPSERT_RESULT = ("INSERT 0 0", [])
 
 
 @pytest.fixture(scope="module")
@@ -102,11 +101,7 @@ def observe_history(sessions, first_statements, second_statements, position):
 
     sessions[0].execute(RESET_TABLE)
     first_results = observe_statements(sessions[0], ["BEGIN", *first_statements[:position]])
-    second_results = observe_statements(sessions[1], ["BEGIN", *second_statements])
-    if SKIPPED_UPSERT_RESULT in second_results:
-        # Without this query, see known_bugs/test_lock_without_change_is_unnoticed.py.
-        second_results += observe_statements(sessions[1], ["TABLE t"])
-    second_results += observe_statements(sessions[1], ["COMMIT"])
+    second_results = observe_statements(sessions[1], ["BEGIN", *second_statements, "COMMIT"])
     first_results += observe_statements(sessions[0], [*first_statements[position:], "COMMIT"])
     return first_results, second_results, observe_statement(sessions[0], "TABLE t")
 

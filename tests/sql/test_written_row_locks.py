@@ -98,6 +98,64 @@ def test_a_write_that_stems_from_a_read_does_not_overwrite_a_later_one(sessions)
         assert try_commit(sessions, statement, INCREMENT) == "COMMIT", statement
 
 
+def test_a_lock_without_a_change_is_a_conflict(sessions):
+    for skipped_upsert in LOCKING_STATEMENTS[-2:]:
+        for second in (
+            skipped_upsert,
+            f"INSERT INTO log VALUES (1); {skipped_upsert}",
+            f"BEGIN ISOLATION LEVEL REPEATABLE READ; {skipped_upsert}; COMMIT",
+        ):
+            assert try_commit(sessions, f"{LOCK_ROW}; {READ_LOG}", second) == "40001", second
+    insertion = "INSERT INTO keys VALUES (2)"
+    deletion = "DELETE FROM keys WHERE id = 2"
+    for first in (
+        f"{insertion}; {READ_LOG}",
+        f"{insertion}; {READ_LOG}; {deletion}",
+        f"{insertion} ON CONFLICT DO NOTHING; {READ_LOG}",
+    ):
+        assert try_commit(sessions, first, f"{insertion}; {deletion}") == "40001", first
+        other_keys = "INSERT INTO keys VALUES (3); DELETE FROM keys"
+        assert try_commit(sessions, first, other_keys) == "COMMIT", first
+    assert try_commit(sessions, f"{insertion}; {READ_LOG}", insertion) == "23505"
+    first = f"{UPSERT.format(9)} version = 1; {READ_LOG}"
+    second = "INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9"
+    assert try_commit(sessions, first, second) == "40001"
+
+
+def test_an_ended_lock_does_not_fail_repeatable_read(sessions):
+    session, other_session = sessions
+    session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {READ_ROW}")
+    other_session.execute(f"{LOCKING_STATEMENTS[-1]}; {READ_LOG}")
+    session.execute(INCREMENT)
+    assert try_statement(session, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize("suffix", ["", "RETURNING value"])
+@pytest.mark.parametrize("command", ["DELETE FROM t", "UPDATE t SET value = 7"])
+def test_a_row_that_replaces_a_scanned_one_is_not_written(sessions, command, suffix):
+    session, other_session = sessions
+    statement = f"""{command} WHERE id = 1 AND {PAUSE}
+                    AND NOT EXISTS (SELECT FROM log WHERE log.id = t.id) {suffix}"""
+    replacement = (
+        "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 0); INSERT INTO log VALUES (1)"
+    )
+    result = run_with_pause(session, lambda: session.execute(statement), other_session, replacement)
+    assert result.rowcount == 0
+    assert fetch_rows(session, READ_ROW) == [(0,)]
+
+
+def test_a_rewritten_or_own_row_is_not_taken_for_a_replacement(sessions):
+    session, other_session = sessions
+    deletion = f"DELETE FROM keys WHERE id > 0 AND {PAUSE}"
+    rewrite = "UPDATE keys SET id = id"
+    outcome = run_with_pause(
+        session, lambda: try_statement(session, deletion), other_session, rewrite
+    )
+    assert outcome == "DELETE 1"
+    session.execute("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1); UPDATE t SET value = 7")
+    assert fetch_rows(session, "SELECT value FROM t") == [(7,), (7,)]
+
+
 def test_deletion_of_a_locked_row_is_a_conflict(sessions):
     for lock in LOCKING_STATEMENTS:
         assert try_commit(sessions, f"{lock}; {READ_LOG}", "DELETE FROM t") == "40001", lock

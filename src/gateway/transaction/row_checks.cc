@@ -1,7 +1,7 @@
 #include "gateway/transaction/row_checks.h"
 
-#include "common/row_program.h"
 #include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/row_locks.h"
 
 namespace nyala {
 namespace {
@@ -13,6 +13,7 @@ constexpr size_t kMaxBatchBytes = 4 << 20;
 RowChecks::RowChecks(const Schema& schema, const TableHandle& table,
                      std::span<const ColumnId> columns, CheckSink sink)
     : schema_(schema), is_enabled_(table != nullptr), sink_(std::move(sink)) {
+  versions_.spec.checks_locks = are_row_locks_checked();
   for (const ColumnId id : columns) {
     // No other transaction can write a column that this one added.
     if (!is_enabled_ || schema.is_key_column(id) || table->schema.find_column(id) == nullptr) {
@@ -80,16 +81,6 @@ void RowChecks::flush_batch(CheckBatch& batch) {
 
 void RowChecks::flush_checks() {
   for (CheckBatch* batch : {&values_, &absences_, &versions_, &conflicts_}) flush_batch(*batch);
-}
-
-std::vector<WriteBatch> make_row_rewrites(const Schema& schema, const ColumnBatch& keys) {
-  for (const ColumnSchema& column : schema.columns) {
-    if (schema.is_key_column(column.id)) continue;
-    const RowProgram program{
-        .assignments = {{column.id, make_stored_reference(column.id, column.type)}}};
-    return {{{.kind = OperationKind::kUpdate, .program = encode_row_program(program)}, keys}};
-  }
-  return {{{.kind = OperationKind::kDelete}, keys}, {{.kind = OperationKind::kInsert}, keys}};
 }
 
 }  // namespace nyala

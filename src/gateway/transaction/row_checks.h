@@ -20,6 +20,8 @@ class RowChecks {
   RowChecks(const Schema& schema, const TableHandle& table, std::span<const ColumnId> columns,
             CheckSink sink);
 
+  /// Makes check_values lock the rows that exist. See RowLocks.
+  void enable_row_locks() { values_.spec.locks_skipped_row = true; }
   /// False if only the existence of a row is checked.
   bool has_columns() const { return !column_indexes_.empty(); }
   /// Returns bytes that differ for different checks of a row.
@@ -54,9 +56,5 @@ class RowChecks {
   CheckBatch versions_{.allowed_outcomes = {RowOutcome::kSkipped, RowOutcome::kNotFound}};
   CheckBatch conflicts_;
 };
-
-/// Returns the operations that write the existing rows with `keys` and change no value, so that
-/// the version checks of other transactions fail.
-std::vector<WriteBatch> make_row_rewrites(const Schema& schema, const ColumnBatch& keys);
 
 }  // namespace nyala

@@ -24,8 +24,7 @@ struct LockGroup {
   /// The outcome of their operation requires that these rows exist.
   std::vector<std::string> existing_keys;
   std::vector<std::string> upserted_keys;
-  /// The existing rows whose operation changes nothing.
-  std::vector<std::string> unchanged_keys;
+  std::vector<std::string> inserted_keys;
   size_t size_bytes = 0;
 };
 
@@ -86,16 +85,15 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
                             allowed_outcomes, chunk.first_operation);
     check.discarded_by = chunk.discarded_by;
   };
-  const WriteSpec version_check{.kind = OperationKind::kUpdate, .unchanged_since = timestamp};
+  WriteSpec version_check{
+      .kind = OperationKind::kUpdate, .unchanged_since = timestamp, .checks_locks = true};
   append_check({version_check, decode_keys(table->schema, group.existing_keys)},
                {RowOutcome::kSkipped});
   append_check({version_check, decode_keys(table->schema, absent_keys)}, {RowOutcome::kNotFound});
-  if (group.unchanged_keys.empty()) return;
-  // Otherwise two transactions that only lock a row would not notice each other.
-  for (WriteBatch& rewrite :
-       make_row_rewrites(table->schema, decode_keys(table->schema, group.unchanged_keys))) {
-    append_check(std::move(rewrite), kSuccessfulOutcomes);
-  }
+  // The insert itself reports a row that still exists, as a duplicate key.
+  version_check.inserted_by = timestamp;
+  append_check({version_check, decode_keys(table->schema, group.inserted_keys)},
+               {RowOutcome::kNotFound, RowOutcome::kSkipped});
 }
 
 }  // namespace
@@ -123,8 +121,7 @@ void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp)
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const WriteChunk& chunk = buffer_.find_chunk(operation);
     operation = chunk.first_operation + chunk.row_count;
-    // An insert commits only if the row is absent, or an earlier operation has deleted it.
-    if (!chunk.options.has_stored_table || chunk.kind == OperationKind::kInsert) continue;
+    if (!chunk.options.has_stored_table) continue;
     LockGroup& group = groups[chunk.relation_id];
     if (group.chunk != nullptr && (group.chunk->subtransaction_id != chunk.subtransaction_id ||
                                    group.size_bytes >= kMaxGroupBytes)) {
@@ -132,14 +129,16 @@ void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp)
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
     const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
+    std::vector<std::string>& keys = chunk.kind == OperationKind::kInsert ? group.inserted_keys
+                                     : may_insert                         ? group.upserted_keys
+                                                                          : group.existing_keys;
     const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
     for (size_t row = 0; row < chunk.row_count; ++row) {
       if (!buffer_.is_first_operation_of_row(chunk.first_operation + row)) continue;
       std::string key;
       append_row_key(key, batch->rows, chunk.key_column_count, row);
       group.size_bytes += sizeof(std::string) + key.size();
-      if (chunk.options.is_lock_only) group.unchanged_keys.push_back(key);
-      (may_insert ? group.upserted_keys : group.existing_keys).push_back(std::move(key));
+      keys.push_back(std::move(key));
     }
   }
   for (auto& [relation_id, group] : groups)

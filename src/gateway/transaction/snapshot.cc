@@ -416,6 +416,12 @@ void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   if (can_repeat_scan(statement->es_plannedstmt)) take_statement_snapshot(state);
 }
 
+Timestamp find_statement_timestamp(EState* statement) {
+  const StatementState* state = find_statement(statement);
+  return state != nullptr && state->shared->snapshot ? state->shared->snapshot->timestamp
+                                                     : Timestamp();
+}
+
 void set_snapshot_options(EState* statement, ScanOptions& options) {
   options.is_snapshot_leased = get_statement(statement).is_leased;
   options.is_incremental = !scopes.empty() && scopes.back().is_incremental;

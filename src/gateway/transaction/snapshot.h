@@ -52,6 +52,8 @@ void register_updated_rows(EState* statement);
 /// adopt_scan_timestamp before it returns a row.
 std::optional<Snapshot> get_scan_snapshot(EState* statement);
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp);
+/// Returns the timestamp of the statement's scans, or 0 before the first.
+Timestamp find_statement_timestamp(EState* statement);
 
 /// Completes the options of a registered scan, after get_scan_snapshot.
 void set_snapshot_options(EState* statement, ScanOptions& options);

@@ -7,6 +7,7 @@
 #include "gateway/error_bridge.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/range_coverage.h"
 
 namespace nyala {
 namespace {
@@ -97,26 +98,42 @@ void WriteBuffer::append_chunk(Oid relation_id, WriteBatch batch, ChunkOptions o
   chunk.command_id = command_id;
   chunk.subtransaction_id = origin.subtransaction_id;
   relation_chunks_[relation_id].push_back(chunks_.size() - 1);
-  if (!options.has_stored_table || chunk.kind == OperationKind::kInsert) return;
-  constexpr size_t kMaxUpdatedKeyCount = 256;
-  const auto [entry, is_new] = updated_row_plans_.try_emplace(relation_id);
-  auto& keys = entry->second.keys;
-  if (is_new) keys.emplace();
-  if (!keys || keys->size() + chunk.row_count > kMaxUpdatedKeyCount) return keys.reset();
-  const std::shared_ptr<const WriteBatch> stored_batch = load_batch(chunk);
+}
+
+void WriteBuffer::add_written_tablets(const WriteChunk& chunk) {
+  const Table& table = *get_stored_table(chunk.relation_id);
+  const std::vector<Type> key_types = table.schema.get_key_types();
+  const auto ranges = view_ranges(table);
+  WrittenTablets& written = written_tablets_[chunk.relation_id];
+  std::vector<std::string>& keys = *written.plan.keys;
+  const std::shared_ptr<const WriteBatch> batch = load_batch(chunk);
+  std::string key;
   for (size_t row = 0; row < chunk.row_count; ++row) {
-    std::string key;
-    append_row_key(key, stored_batch->rows, chunk.key_column_count, row);
-    const auto position = std::ranges::lower_bound(*keys, key);
-    if (position == keys->end() || *position != key) keys->insert(position, std::move(key));
+    key.clear();
+    append_row_key(key, batch->rows, chunk.key_column_count, row);
+    const auto [bucket, range_value] = get_partition_key(table.partition_schema, key_types, key);
+    const auto next = std::ranges::upper_bound(ranges, range_value, {}, &KeyRange::lower);
+    // A gap may have a range that this version of the table lacks.
+    std::string_view lower_bound;
+    if (next != ranges.begin())
+      lower_bound = next[-1].contains_key(range_value) ? next[-1].lower : next[-1].upper;
+    if (written.partitions.emplace(bucket, lower_bound).second) {
+      const auto position = std::ranges::lower_bound(keys, key);
+      if (position == keys.end() || *position != key) keys.insert(position, key);
+    }
   }
 }
 
-std::vector<SnapshotTarget> WriteBuffer::list_updated_targets() const {
+std::vector<SnapshotTarget> WriteBuffer::list_updated_targets() {
+  for (; targeted_chunk_count_ < chunks_.size(); ++targeted_chunk_count_) {
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+    const WriteChunk& chunk = chunks_[targeted_chunk_count_];
+    if (chunk.options.has_stored_table) add_written_tablets(chunk);
+  }
   std::vector<SnapshotTarget> targets;
-  targets.reserve(updated_row_plans_.size());
-  for (const auto& [id, plan] : updated_row_plans_)
-    targets.push_back({get_stored_table(id), &plan});
+  targets.reserve(written_tablets_.size());
+  for (const auto& [id, written] : written_tablets_)
+    targets.push_back({get_stored_table(id), &written.plan});
   return targets;
 }
 
@@ -259,6 +276,7 @@ void WriteBuffer::remove_last_chunk() {
   release_chunk(chunk);
   relation_chunks_[chunk.relation_id].pop_back();
   chunks_.pop_back();
+  targeted_chunk_count_ = std::min(targeted_chunk_count_, chunks_.size());
 }
 
 void WriteBuffer::discard_subtransaction(SubTransactionId subtransaction_id) {
@@ -300,7 +318,8 @@ void WriteBuffer::clear_writes() {
   checks_.clear();
   relation_chunks_.clear();
   stored_tables_.clear();
-  updated_row_plans_.clear();
+  written_tablets_.clear();
+  targeted_chunk_count_ = 0;
   last_discarded_by_ = InvalidSubTransactionId;
   row_count_ = size_bytes_ = memory_bytes_ = 0;
   memory_batches_.clear();

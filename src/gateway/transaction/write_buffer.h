@@ -95,9 +95,9 @@ class WriteBuffer {
     return stored_tables_.at(relation_id);
   }
 
-  /// Returns targets that cover the stored rows that have had an operation other than an insert.
-  /// They are valid until the buffer changes.
-  std::vector<SnapshotTarget> list_updated_targets() const;
+  /// Returns targets that cover the tablets of all operations. They are valid until the buffer
+  /// changes.
+  std::vector<SnapshotTarget> list_updated_targets();
 
   bool is_empty() const { return chunks_.empty() && checks_.empty(); }
   std::span<const WriteChunk> get_chunks() const { return chunks_; }
@@ -128,6 +128,14 @@ class WriteBuffer {
   void clear_writes();
 
  private:
+  struct WrittenTablets {
+    /// Has one key of each.
+    ScanPlan plan{.keys = std::vector<std::string>()};
+    /// The bucket and the lower bound of each.
+    absl::flat_hash_set<std::pair<uint32_t, std::string>> partitions;
+  };
+
+  void add_written_tablets(const WriteChunk& chunk);
   WriteChunk store_batch(Oid relation_id, WriteBatch batch);
   void release_chunk(const WriteChunk& chunk);
   void remove_last_chunk();
@@ -142,8 +150,9 @@ class WriteBuffer {
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
   absl::flat_hash_map<Oid, SpillVector<size_t>> relation_chunks_;
   absl::flat_hash_map<Oid, TableHandle> stored_tables_;
-  /// For each relation, a plan of the updated keys, or of all rows if they are many.
-  std::map<Oid, ScanPlan> updated_row_plans_;
+  /// Of the first targeted_chunk_count_ chunks, by relation.
+  std::map<Oid, WrittenTablets> written_tablets_;
+  size_t targeted_chunk_count_ = 0;
   /// At least the greatest discarded_by.
   SubTransactionId last_discarded_by_ = InvalidSubTransactionId;
   uint64_t row_count_ = 0;

@@ -74,6 +74,7 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
                                                             list_evaluated_assignments(plan, spec));
     updated_row_ = create_row_slot(writes.get_relation(), executor);
   });
+  spec.locks_skipped_row = spec.kind == OperationKind::kUpsert && has_version_guard_;
   values_.resize(writes.get_schema().key_columns.size() + sources_.size());
   builder_.emplace(writes.get_schema(), std::move(spec),
                    ChunkOptions{.is_plain_insert = plan.command == WriteCommand::kInsert});

@@ -311,6 +311,7 @@ void EvaluatedWriter::flush_rows() {
   if (queue_.empty()) return;
   checks_.emplace(writes_.create_checks(read_columns_), writes_.create_checks(condition_columns_),
                   get_transaction_snapshot());
+  if (plan_.command == WriteCommand::kUpsert) checks_->skipped.enable_row_locks();
   checks_->operation_count = get_transaction().get_writes().get_operation_count();
   std::vector<std::string> keys;
   keys.reserve(queue_.size());

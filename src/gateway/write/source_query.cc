@@ -366,6 +366,7 @@ class StatementSplitter {
   /// The source query finds the rows. The write node reads each again and repeats the conjuncts
   /// that a concurrent write could have changed, as PostgreSQL does under READ COMMITTED.
   void split_by_scan(List* conjuncts) {
+    plan_.scans_target = true;
     foreach_int(attribute, key_attributes_) add_source_column(make_target_variable(attribute));
     Bitmapset* assumed_attributes = find_subquery_attributes(query_->targetList);
     List* repeated_conjuncts = NIL;

@@ -268,6 +268,27 @@ void StatementWrites::remove_skipped_rows(WriteBatch& batch,
 }
 
 void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
+  if (!scan_timestamp_ || table_ == nullptr) return append_chunk(std::move(batch), options);
+  WriteBuffer& buffer = get_transaction().get_writes();
+  const Oid relation_id = RelationGetRelid(relation_);
+  if (has_nested_operations() || buffer.has_operations(relation_id, first_operation_)) {
+    // A row that this transaction inserts gets the commit's timestamp.
+    std::vector<uint32_t> written_rows;
+    std::vector<uint32_t> stored_rows;
+    const auto keys = encode_keys(batch.rows, get_schema().key_columns.size());
+    for (uint32_t row = 0; row < keys.size(); ++row) {
+      const auto operation =
+          buffer.find_last_operation(relation_id, keys[row], buffer.get_operation_count());
+      (operation ? written_rows : stored_rows).push_back(row);
+    }
+    append_chunk({batch.spec, select_rows(batch.rows, written_rows)}, options);
+    batch.rows = select_rows(batch.rows, stored_rows);
+  }
+  batch.spec.inserted_by = scan_timestamp_;
+  append_chunk(std::move(batch), options);
+}
+
+void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
   const size_t row_count = batch.rows.row_count;
   if (row_count == 0) return;
   options.has_stored_table = table_ != nullptr;
@@ -308,15 +329,10 @@ void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder) {
   WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
   validate_rows(batch);
   row_count_ += batch.rows.row_count;
-  const auto append_batch = [&](WriteBatch operations) {
-    const OutcomeSet outcomes = get_applied_outcomes(operations.spec.kind);
-    append_operations(std::move(operations), {.is_predicted = true, .allowed_outcomes = outcomes});
-  };
-  if (batch.spec.kind != OperationKind::kUpdate || !batch.spec.assignments.empty()) {
-    return append_batch(std::move(batch));
-  }
-  for (WriteBatch& rewrite : make_row_rewrites(get_schema(), batch.rows))
-    append_batch(std::move(rewrite));
+  batch.spec.is_rewrite =
+      batch.spec.kind == OperationKind::kUpdate && batch.spec.assignments.empty();
+  const OutcomeSet outcomes = get_applied_outcomes(batch.spec.kind);
+  append_operations(std::move(batch), {.is_predicted = true, .allowed_outcomes = outcomes});
 }
 
 void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {

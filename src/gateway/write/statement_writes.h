@@ -54,6 +54,10 @@ class StatementWrites {
   /// The timestamp of the statement's own snapshot, or kMaxTimestamp if it has read none.
   Timestamp get_source_timestamp() const { return source_timestamp_; }
 
+  /// Declares that the rows were found at `timestamp`, so that no later row with one of their keys
+  /// is written.
+  void set_scan_timestamp(Timestamp timestamp) { scan_timestamp_ = timestamp; }
+  bool has_scan_timestamp() const { return static_cast<bool>(scan_timestamp_); }
   /// True if another transaction can write the rows after the statement has returned, where
   /// PostgreSQL would make it wait, and no check of the whole row detects that.
   bool allows_later_writes() const { return !is_immediate_ && are_row_locks_checked(); }
@@ -83,6 +87,7 @@ class StatementWrites {
   std::vector<bool> predict_outcomes(const BatchBuilder& builder);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
   void append_operations(WriteBatch batch, ChunkOptions options);
+  void append_chunk(WriteBatch batch, ChunkOptions options);
   void append_checks(WriteBatch batch, OutcomeSet allowed_outcomes);
 
   Relation relation_;
@@ -98,6 +103,7 @@ class StatementWrites {
   uint64_t own_operation_count_ = 0;
   bool has_nested_read_ = false;
   Timestamp source_timestamp_ = kMaxTimestamp;
+  Timestamp scan_timestamp_;
   /// Of a plain insert.
   KeyIndex inserted_keys_;
   uint64_t row_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
 
 namespace nyala {
@@ -134,6 +135,9 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
     return true;
   });
   if (!has_valid_key) return;
+  if (plan_.scans_target && !writes_.has_scan_timestamp() && !has_requested_timestamp()) {
+    writes_.set_scan_timestamp(find_statement_timestamp(executor_));
+  }
   if (blind_writer_ && !register_key()) {
     // A statement writes each row once. Whether it has written this one can take a read to tell.
     if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard() &&
