@@ -90,9 +90,31 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
       peer.unreachable_ids.insert(server.server_id);
     }
   }
+  mark_provisional_servers(catalog);
   if (scope == Scope::kServers) return;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+  }
+}
+
+void ClusterLoad::mark_provisional_servers(const Catalog& catalog) {
+  const auto may_return = [](const ServerLoad* server) {
+    return server->record->is_replaced() && !is_server_abandoned(*server->record);
+  };
+  if (std::ranges::none_of(servers_,
+                           [&](const ServerLoad& server) { return may_return(&server); })) {
+    return;
+  }
+  std::set<std::string_view> addresses;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    const ServerList voters = list_voters(tablet.membership());
+    if (2 * std::ranges::count_if(voters, may_return) < std::ssize(voters)) continue;
+    for (const ServerLoad* voter : voters) {
+      if (may_return(voter)) addresses.insert(voter->record->address());
+    }
+  }
+  for (ServerLoad& server : servers_) {
+    server.is_provisional = addresses.contains(server.record->address());
   }
 }
 

@@ -39,6 +39,9 @@ struct ServerLoad {
   bool is_disk_full = false;
   /// It is live, and its disk is too full to create a replica.
   bool refuses_replicas = false;
+  /// It has the address of a replaced server that a tablet needs for its majority. It may run on an
+  /// empty mount point, whose replicas disappear when the disk is mounted.
+  bool is_provisional = false;
   ReplicaCounts total;
   absl::btree_map<TableId, ReplicaCounts> tables;
   uint32_t incoming_copy_count = 0;
@@ -71,7 +74,8 @@ using ServerList = absl::InlinedVector<ServerLoad*, 4>;
 
 class ClusterLoad {
  public:
-  /// kServers leaves every count at zero, and so costs nothing per tablet.
+  /// kServers leaves every count at zero, and costs nothing per tablet unless a server was
+  /// replaced.
   enum class Scope : uint8_t { kServers, kServersAndTablets };
 
   /// Refers to `catalog`, and is invalid once that changes.
@@ -91,6 +95,8 @@ class ClusterLoad {
   void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
 
  private:
+  void mark_provisional_servers(const Catalog& catalog);
+
   std::vector<ServerLoad> servers_;
   absl::flat_hash_map<ServerId, size_t> indexes_;
   ServerLoad unknown_server_;

@@ -272,7 +272,7 @@ bool MembershipPlanner::should_balance() {
       moves_.replicas, [](const auto& entry) { return !entry.second.source_id; });
   // The load of a server that may still return is not redistributed.
   const bool awaits_server = std::ranges::any_of(load_.get_servers(), [](const ServerLoad& server) {
-    return server.is_active() && !server.is_live;
+    return (server.is_active() && !server.is_live) || server.is_provisional;
   });
   return !is_repairing && !awaits_server && view_.get_stable_duration() >= options_.balance_delay;
 }

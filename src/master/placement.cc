@@ -6,11 +6,12 @@
 namespace nyala {
 namespace {
 
-/// Returns the assignable servers. If they are too few, it adds servers in maintenance, full ones,
-/// those that are down and those that have failed, in that order, so that a small cluster can
-/// create tables during an outage.
+/// Returns the assignable servers. If they are too few, it adds servers in maintenance, provisional
+/// and full ones, those that are down and those that have failed, in that order, so that a small
+/// cluster can create tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
+  std::erase_if(candidates, [](const ServerLoad* server) { return server->is_provisional; });
   // After a server's disk has been exchanged twice, one of its former identities is not replaced.
   const auto shares_address = [&](const ServerLoad& server) {
     return std::ranges::any_of(candidates, [&](const ServerLoad* candidate) {
@@ -19,13 +20,14 @@ std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication
   };
   std::vector<ServerLoad*> others;
   for (ServerLoad& server : load.get_servers()) {
-    if (!server.is_assignable() && !server.has_successor() &&
+    if ((!server.is_assignable() || server.is_provisional) && !server.has_successor() &&
         server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
       others.push_back(&server);
     }
   }
   std::ranges::stable_sort(others, {}, [](const ServerLoad* server) {
-    return std::tuple(server->has_failed, !server->is_live, server->refuses_replicas);
+    return std::tuple(server->has_failed, !server->is_live, server->refuses_replicas,
+                      server->is_provisional);
   });
   for (ServerLoad* server : others) {
     if (candidates.size() < replication_factor && !shares_address(*server)) {
@@ -177,7 +179,7 @@ ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
   const auto is_busy = load.make_copy_limit_test(max_copies_per_server);
   // Repair waits for a busy server rather than share a rack, but not to preserve a copyset.
   ServerLoad* target = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
-    return std::tuple(count_domain_conflicts(*server, staying),
+    return std::tuple(server->is_provisional, count_domain_conflicts(*server, staying),
                       count_broken_links(*server, staying), is_busy(server),
                       server->total.replica_count > overload_count,
                       count_new_peers(*server, staying), server->total.replica_count);
