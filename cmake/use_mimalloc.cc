@@ -60,7 +60,12 @@ void free_object(void* object) {
 
 void nyala::use_one_malloc_arena() { mallopt(M_ARENA_MAX, 1); }
 
-void nyala::share_large_object_heap(size_t min_bytes) { max_mimalloc_bytes = min_bytes; }
+void nyala::share_large_object_heap(size_t min_bytes) {
+  // glibc would raise these to 32 and 64 MiB, and then keep the largest buffers after their use.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  max_mimalloc_bytes = min_bytes;
+}
 
 size_t nyala::read_heap_bytes() {
   return static_cast<size_t>(std::max<int64_t>(heap_bytes.load(std::memory_order_relaxed), 0));

@@ -170,11 +170,15 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
       char bytes[kDiskBlockBytes];
     };
     thread_local std::vector<DiskBlock> blocks;
-    if (const size_t block_count = bytes.size() / kDiskBlockBytes; block_count > blocks.size()) {
-      blocks = std::vector<DiskBlock>(block_count);
-    }
+    constexpr size_t kMaxCopyBytes = 4 << 20;
+    const size_t block_count = std::min(bytes.size(), kMaxCopyBytes) / kDiskBlockBytes;
+    if (block_count > blocks.size()) blocks = std::vector<DiskBlock>(block_count);
     char* const aligned = reinterpret_cast<char*>(blocks.data());
-    return write_all(direct_descriptor_, offset, {aligned, bytes.copy(aligned, bytes.size())});
+    for (size_t position = 0; position < bytes.size(); position += kMaxCopyBytes) {
+      RETURN_IF_ERROR(write_all(direct_descriptor_, offset + position,
+                                {aligned, bytes.copy(aligned, kMaxCopyBytes, position)}));
+    }
+    return {};
   }
 
   const std::string path_;

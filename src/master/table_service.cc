@@ -4,6 +4,7 @@
 
 #include "master/cluster_report.h"
 #include "master/placement.h"
+#include "master/server_memory.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -146,6 +147,11 @@ void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
       change_tables.add_reused_table_names(change.table_name());
       follows_rename |= last_change->has_rename_table();
     }
+  }
+  if (const auto checked = check_server_memory(replica_.get_catalog(), coordinator_.get_view(),
+                                               change_tables.request());
+      !checked) {
+    return reply(std::unexpected(checked.error()));
   }
   if (!follows_rename) return propose_change(std::move(entry), std::move(reply));
   // Unlike a drop, a rename does not tell the masters the time of the last write under the name.

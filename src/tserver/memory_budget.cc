@@ -4,11 +4,15 @@
 #include <numeric>
 #include <utility>
 
+#include "common/machine_resources.h"
+
 namespace nyala {
 namespace {
 
 /// Memory use rises and falls with each flush, so the shares grow only by what the peaks leave.
 constexpr Duration kPeakHoldTime = std::chrono::seconds(3);
+/// The temporary objects of a flush or of a large request count as pinned too.
+constexpr Duration kMinExcessDuration = std::chrono::milliseconds(500);
 /// At their initial speed, the shares would take up the free memory in this time.
 constexpr std::chrono::duration<double> kGrowthTime{4};
 /// A merge holds one column of up to 8 rowsets, so under a small limit rowsets shrink in
@@ -64,6 +68,26 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
   usable_bytes_ = std::clamp(usable_bytes_, min_usable_bytes, max_usable_bytes_);
 }
 
+void MemoryBudget::observe_heap_bytes(size_t heap_bytes, const MemoryUsage& usage,
+                                      MonotonicTime now) {
+  unaccounted_bytes_ = subtract_saturating(heap_bytes, usage.get_total_bytes());
+  pinned_bytes_ = usage.storage.metadata_bytes + usage.tablet_state_bytes + unaccounted_bytes_;
+  if (pinned_bytes_ <= get_max_pinned_bytes(limit_bytes_)) {
+    excess_time_.reset();
+  } else if (!excess_time_) {
+    excess_time_ = now;
+  }
+  is_full_ = excess_time_ && now >= *excess_time_ + kMinExcessDuration;
+}
+
+Result<void> MemoryBudget::check_pinned_bytes() const {
+  if (!is_full_) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the tablet server's memory is full: pinned_bytes={} max_pinned_bytes={}; "
+                    "delete data, add servers or raise --memory-limit",
+                    pinned_bytes_, get_max_pinned_bytes(limit_bytes_));
+}
+
 StorageOptions MemoryBudget::fit_storage_options(StorageOptions options) const {
   options.block_cache_bytes = get_block_cache_bytes({});
   options.dirty_page_limit_bytes = get_dirty_page_bytes({});
@@ -97,11 +121,15 @@ size_t MemoryBudget::get_unapplied_log_bytes() const {
   return std::min(limit_bytes_ / 24, size_t{256} << 20);
 }
 
+size_t MemoryBudget::get_accountable_bytes() const {
+  return std::min(usable_bytes_, subtract_saturating(max_usable_bytes_, unaccounted_bytes_));
+}
+
 size_t MemoryBudget::get_buffer_share_bytes(const StorageMemoryUsage& storage,
                                             size_t tablet_state_bytes) const {
-  return std::max(
-      limit_bytes_ / 8,
-      subtract_saturating(usable_bytes_ / 5 * 3, storage.metadata_bytes + tablet_state_bytes));
+  return std::max(limit_bytes_ / 8,
+                  subtract_saturating(get_accountable_bytes() / 5 * 3,
+                                      storage.metadata_bytes + tablet_state_bytes));
 }
 
 double MemoryBudget::get_write_pressure(const StorageMemoryUsage& storage,
@@ -118,7 +146,7 @@ size_t MemoryBudget::get_dirty_page_bytes(const MemoryUsage& usage) const {
 
 size_t MemoryBudget::get_block_cache_bytes(const MemoryUsage& usage) const {
   const size_t other_bytes = usage.get_total_bytes() - usage.storage.block_cache_bytes;
-  return std::max(limit_bytes_ / 16, subtract_saturating(usable_bytes_, other_bytes));
+  return std::max(limit_bytes_ / 16, subtract_saturating(get_accountable_bytes(), other_bytes));
 }
 
 }  // namespace nyala

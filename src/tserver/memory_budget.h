@@ -54,6 +54,13 @@ class MemoryBudget {
   /// Call it a few times a second, and while memory use grows quickly.
   void observe_resident_bytes(size_t resident_bytes, size_t used_bytes, MonotonicTime now);
 
+  /// Takes the size of all objects, which includes the consumers that have no account.
+  void observe_heap_bytes(size_t heap_bytes, const MemoryUsage& usage, MonotonicTime now);
+  /// See get_max_pinned_bytes.
+  size_t get_pinned_bytes() const { return pinned_bytes_; }
+  /// Returns kResourceExhausted while so much is pinned that writes must not add to it.
+  Result<void> check_pinned_bytes() const;
+
   /// True while observe_resident_bytes holds the shares below their maxima.
   bool is_reduced() const { return usable_bytes_ < max_usable_bytes_; }
 
@@ -84,6 +91,8 @@ class MemoryBudget {
   size_t get_block_cache_bytes(const MemoryUsage& usage) const;
 
  private:
+  /// Returns usable_bytes_, or less if the unaccounted objects leave less of the heap.
+  size_t get_accountable_bytes() const;
   size_t get_buffer_share_bytes(const StorageMemoryUsage& storage, size_t tablet_state_bytes) const;
 
   size_t limit_bytes_;
@@ -95,6 +104,11 @@ class MemoryBudget {
   size_t peak_resident_bytes_ = 0;
   MonotonicTime peak_time_;
   std::optional<MonotonicTime> observation_time_;
+  size_t unaccounted_bytes_ = 0;
+  size_t pinned_bytes_ = 0;
+  /// The first of the consecutive observations at which too much was pinned.
+  std::optional<MonotonicTime> excess_time_;
+  bool is_full_ = false;
 };
 
 }  // namespace nyala

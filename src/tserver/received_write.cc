@@ -52,6 +52,21 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
   return {};
 }
 
+bool has_stored_values(std::string_view operations) {
+  OperationReader reader;
+  for (reader.reset_input(operations); reader.advance_run();) {
+    const WriteSpec& spec = reader.get_spec();
+    const bool is_check = spec.kind == OperationKind::kUpdate && spec.program.empty() &&
+                          std::ranges::all_of(spec.assignments, [](const Assignment& assignment) {
+                            return assignment.update_action == UpdateAction::kKeep;
+                          });
+    if (spec.kind != OperationKind::kDelete && !is_check) return true;
+    while (reader.advance_row()) {
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 size_t ReceivedWrite::get_command_count() const {
@@ -71,6 +86,20 @@ std::string_view ReceivedWrite::get_operations(size_t index) const {
   return writes != nullptr
              ? writes->writes[index].operations.get_view()
              : std::get<TransactionRequest>(request).steps[index].operations.get_view();
+}
+
+bool ReceivedWrite::stores_values() const {
+  if (const auto* writes = std::get_if<WriteRequest>(&request)) {
+    return std::ranges::any_of(writes->writes, [](const TabletWrite& write) {
+      return has_stored_values(write.operations.get_view());
+    });
+  }
+  for (const TabletStep& step : std::get<TransactionRequest>(request).steps) {
+    for (ByteReader reader(step.operations.get_view()); !reader.is_at_end();) {
+      if (has_stored_values(read_group(reader).operations) || reader.has_failed()) return true;
+    }
+  }
+  return false;
 }
 
 Result<void> ReceivedWrite::append_payload(std::string& output, size_t index,

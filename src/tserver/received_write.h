@@ -16,6 +16,8 @@ struct ReceivedWrite {
   size_t get_command_count() const;
   TabletId get_tablet_id(size_t index) const;
   std::string_view get_operations(size_t index) const;
+  /// False if every operation is a deletion or only checks its row.
+  bool stores_values() const;
   /// Validates a command and appends the payload of its log entry. `schema` equals the
   /// descriptor's.
   Result<void> append_payload(std::string& output, size_t index, const TabletDescriptor& descriptor,

@@ -50,6 +50,7 @@ class TabletServer final : public Server, public TabletService {
       : environment_(environment),
         poll_interval_(options.maintenance.poll_interval),
         read_resident_bytes_(options.read_resident_bytes),
+        read_heap_bytes_(options.storage.read_heap_bytes),
         release_free_memory_(options.release_free_memory),
         on_memory_shortage_(options.on_memory_shortage),
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
@@ -203,6 +204,8 @@ class TabletServer final : public Server, public TabletService {
                             .socket_bytes = network.total_bytes,
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
     if (read_resident_bytes_) {
+      budget_.observe_heap_bytes(read_heap_bytes_(), usage,
+                                 environment_.get_loop().get_monotonic_time());
       budget_.observe_resident_bytes(read_resident_bytes_(), usage.get_total_bytes(),
                                      environment_.get_loop().get_monotonic_time());
       if (on_memory_shortage_ && budget_.has_shortage()) std::exchange(on_memory_shortage_, {})();
@@ -230,6 +233,7 @@ class TabletServer final : public Server, public TabletService {
     } else {
       resize_cache();
     }
+    metrics_.pinned_memory_bytes.Set(static_cast<double>(budget_.get_pinned_bytes()));
     metrics_.memory_bytes.Set(static_cast<double>(usage.get_total_bytes()));
     metrics_.retry_record_bytes.Set(static_cast<double>(registry_.get_retry_record_bytes()));
     metrics_.scan_memory_bytes.Set(static_cast<double>(usage.scan_bytes));
@@ -274,6 +278,7 @@ class TabletServer final : public Server, public TabletService {
   Environment& environment_;
   const Duration poll_interval_;
   const std::function<size_t()> read_resident_bytes_;
+  const std::function<size_t()> read_heap_bytes_;
   const std::function<void()> release_free_memory_;
   std::function<void()> on_memory_shortage_;
   MemoryBudget budget_;

@@ -61,6 +61,8 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                 "Size of the applied writes that no flush has saved")),
       memory_limit_bytes(get_gauge(registry, "nyala_memory_limit_bytes", "The memory limit")),
       memory_bytes(get_gauge(registry, "nyala_memory_bytes", "Memory counted toward the limit")),
+      pinned_memory_bytes(get_gauge(registry, "nyala_pinned_memory_bytes",
+                                    "Memory that no flush and no eviction releases")),
       retry_record_bytes(
           get_gauge(registry, "nyala_retry_record_bytes", "Memory of exactly-once retry records")),
       scan_memory_bytes(get_gauge(registry, "nyala_scan_memory_bytes", "Memory of running reads")),

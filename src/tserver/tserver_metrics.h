@@ -47,6 +47,7 @@ struct TabletServerMetrics {
 
   prometheus::Gauge& memory_limit_bytes;
   prometheus::Gauge& memory_bytes;
+  prometheus::Gauge& pinned_memory_bytes;
   prometheus::Gauge& retry_record_bytes;
   prometheus::Gauge& scan_memory_bytes;
   prometheus::Gauge& scan_cache_bytes;

@@ -71,6 +71,10 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
       !observed) {
     return reject_write(write, {ErrorCode::kReplicaLagging, observed.error().message});
   }
+  if (const Result<void> capacity = budget_.check_pinned_bytes();
+      !capacity && write.stores_values()) {
+    return reject_write(write, capacity.error());
+  }
   FlowState state = get_flow_state();
   if (environment_.should_inject_fault("tserver.write_pressure")) {
     state.buffer_pressure = 0.8 + environment_.get_random().draw_fraction() / 4;
