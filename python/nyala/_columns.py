@@ -29,6 +29,16 @@ def _remove_unit_multiple(values: Any) -> Any:
     return values if multiple == 1 else values.astype(f"{values.dtype.kind}8[{unit}]")
 
 
+def _convert_numpy_times(values: Any) -> pa.Array:
+    values = _remove_unit_multiple(values)
+    if is_instance_of(values, "numpy.ma", "MaskedArray"):  # With a mask, pyarrow ignores NaT.
+        values = values.filled(sys.modules["numpy"].array("NaT", values.dtype))
+    if values.dtype == "M8[D]":  # pyarrow keeps only 32 bits of the day.
+        days = pa.array(values.view("int64"), mask=sys.modules["numpy"].isnat(values))
+        return days.cast(pa.int32()).cast(pa.date32())
+    return pa.array(values)
+
+
 def _convert_object(value: Any, column_type: pa.DataType | None) -> Any:
     if is_instance_of(value, "numpy", "generic"):
         return _remove_unit_multiple(value) if value.dtype.kind in "mM" else value.item()
@@ -110,11 +120,13 @@ def _convert_column(values: Any, column_type: pa.DataType | None) -> ArrowColumn
         # pyarrow ends a string of fixed width at its first zero.
         if values.dtype.kind in "OSU":
             return _convert_objects(values.tolist(), column_type)
-        return pa.array(_remove_unit_multiple(values) if values.dtype.kind in "mM" else values)
+        return _convert_numpy_times(values) if values.dtype.kind in "mM" else pa.array(values)
     if not hasattr(values, "dtype"):
         is_arrow = hasattr(values, "__arrow_c_array__") or hasattr(values, "__arrow_array__")
         return pa.array(values) if is_arrow else _convert_objects(list(values), column_type)
     value_dtype = getattr(values.dtype, "categories", values).dtype
+    if getattr(value_dtype, "tz", None) is not None:
+        values = values.astype(value_dtype)  # pyarrow drops the zone of categories.
     if not str(value_dtype).startswith(("object", "period", "|S")):
         return pa.array(values)
     if hasattr(values, "isna"):
