@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from sql.statements import try_statement
 from sql.test_write_functions import FUNCTIONS, compare_statements
 
 
@@ -12,6 +13,19 @@ def tables(comparison):
     comparison.connection.execute(f"{FUNCTIONS}; CREATE SEQUENCE numbers")
     comparison.reference_connection.execute("CREATE TEMPORARY SEQUENCE numbers")
     return comparison
+
+
+def test_a_function_that_is_compared_with_a_subquery_runs_only_if_reached(session):
+    session.execute("""
+        CREATE TABLE flags (id int PRIMARY KEY, flag bool); INSERT INTO flags VALUES (1), (2);
+        CREATE TABLE tests (id serial PRIMARY KEY);
+        CREATE FUNCTION log_test() RETURNS int LANGUAGE sql
+        AS 'INSERT INTO tests DEFAULT VALUES RETURNING id'""")
+    test = "log_test() IN (SELECT id FROM flags)"
+    session.execute(f"UPDATE flags SET flag = CASE WHEN id = 1 THEN {test} END")
+    assert session.execute("TABLE tests").fetchall() == [(1,)]
+    upsert = f"INSERT INTO flags VALUES (3) ON CONFLICT (id) DO UPDATE SET flag = {test}"
+    assert try_statement(session, upsert) == "0A000"
 
 
 def test_function_that_first_uses_a_table_at_a_later_row(tables):

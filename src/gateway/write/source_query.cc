@@ -25,11 +25,18 @@ bool has_correlated_subquery(Node* node, void* = nullptr) {
   return expression_tree_walker(node, has_correlated_subquery, nullptr);
 }
 
-/// True for a subquery, and for a conditional expression that decides whether a correlated one
-/// runs.
+/// True if `node` has a test such as `f() IN (subquery)` whose function can write.
+bool has_volatile_test(Node* node, void* = nullptr) {
+  if (node == nullptr) return false;
+  if (IsA(node, SubLink)) return calls_volatile_user_function(castNode(SubLink, node)->testexpr);
+  return expression_tree_walker(node, has_volatile_test, nullptr);
+}
+
+/// True for a subquery, and for a conditional expression that decides whether one runs for a row.
 bool needs_source_query(Node* node) {
   const bool is_conditional = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || IsA(node, BoolExpr);
-  return IsA(node, SubLink) || (is_conditional && has_correlated_subquery(node));
+  return IsA(node, SubLink) ||
+         (is_conditional && (has_correlated_subquery(node) || has_volatile_test(node)));
 }
 
 bool collect_sublinks(Node* node, void* sublinks) {
@@ -294,6 +301,13 @@ class StatementSplitter {
     if (find_subquery_attributes(clause->onConflictSet) != nullptr ||
         find_subquery_attributes(clause->onConflictWhere) != nullptr) {
       raise_unsupported_subquery("ON CONFLICT");
+    }
+    // The source query would call the function for the inserted rows too.
+    if (has_volatile_test(reinterpret_cast<Node*>(clause->onConflictSet)) ||
+        has_volatile_test(clause->onConflictWhere)) {
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("ON CONFLICT cannot compare a VOLATILE function with the rows of a subquery"),
+              errhint("Write f() = ANY (ARRAY(subquery))."));
     }
     add_assignments(clause->onConflictSet);
     plan_.conditions = translate_list(flatten_boolean(clause->onConflictWhere, AND_EXPR));
