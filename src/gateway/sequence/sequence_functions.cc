@@ -51,6 +51,18 @@ absl::flat_hash_map<Oid, int64_t> current_values;
 /// The sequence of lastval, unless that is temporary.
 Oid last_sequence_id = InvalidOid;
 
+/// See save_current_values. Only PostgreSQL has the values of temporary sequences.
+struct SavedValues {
+  absl::flat_hash_map<Oid, int64_t> current_values;
+  Oid last_sequence_id = InvalidOid;
+  bool has_advanced_temporary_sequence = false;
+  bool has_read_earlier_temporary_value = false;
+} saved_values;
+
+void record_temporary_read() {
+  saved_values.has_read_earlier_temporary_value |= !saved_values.has_advanced_temporary_sequence;
+}
+
 /// Runs ALTER SEQUENCE ... RESTART as the owner, so the caller checks privileges. Requires C++
 /// mode.
 void restart_sequence(Oid sequence_id, int64_t value) {
@@ -115,6 +127,7 @@ int64_t get_current_value(Oid sequence_id) {
   const auto current = current_values.find(sequence_id);
   // The original also raises the error for a sequence that has no current value.
   if (current == current_values.end() || !is_permanent_sequence(sequence_id)) {
+    record_temporary_read();
     return DatumGetInt64(DirectFunctionCall1(currval_oid, ObjectIdGetDatum(sequence_id)));
   }
   require_any_privilege(sequence_id, ACL_SELECT | ACL_USAGE);
@@ -156,6 +169,16 @@ void discard_sequence_state() {
   last_sequence_id = InvalidOid;
 }
 
+void save_current_values() { saved_values = {current_values, last_sequence_id}; }
+
+bool restore_current_values() {
+  if (saved_values.has_read_earlier_temporary_value && saved_values.has_advanced_temporary_sequence)
+    return false;
+  current_values = saved_values.current_values;
+  last_sequence_id = saved_values.last_sequence_id;
+  return true;
+}
+
 extern "C" {
 
 PG_FUNCTION_INFO_V1(nyala_replace_function_call);
@@ -169,6 +192,7 @@ Datum nyala_nextval(PG_FUNCTION_ARGS) {
   if (!is_permanent_sequence(sequence_id)) {
     const Datum value = nextval_oid(fcinfo);
     last_sequence_id = InvalidOid;
+    saved_values.has_advanced_temporary_sequence = true;
     return value;
   }
   require_any_privilege(sequence_id, ACL_USAGE | ACL_UPDATE);
@@ -185,7 +209,10 @@ Datum nyala_currval(PG_FUNCTION_ARGS) { PG_RETURN_INT64(get_current_value(PG_GET
 
 PG_FUNCTION_INFO_V1(nyala_lastval);
 Datum nyala_lastval(PG_FUNCTION_ARGS) {
-  if (!is_permanent_sequence(last_sequence_id)) return lastval(fcinfo);
+  if (!is_permanent_sequence(last_sequence_id)) {
+    record_temporary_read();
+    return lastval(fcinfo);
+  }
   PG_RETURN_INT64(get_current_value(last_sequence_id));
 }
 

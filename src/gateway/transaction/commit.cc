@@ -8,6 +8,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
 #include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
@@ -116,6 +117,9 @@ CommitResult get_commit_result(Result<CommitResult> result) {
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         std::optional<Duration> attempt_duration) {
+  if (cluster_transaction == nullptr) {
+    cluster_transaction = get_backend_client().create_transaction().release();
+  }
   const Duration reservation_duration =
       std::clamp(kMaxReservationDuration, kMinReservationFactor * attempt_duration.value_or(0s),
                  kReservationFactor * attempt_duration.value_or(0s));
@@ -171,10 +175,7 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
                                           std::optional<Duration> attempt_duration) {
-  if (cluster_transaction == nullptr) {
-    cluster_transaction = get_backend_client().create_transaction().release();
-  }
-  absl::Cleanup clear_after_error = [] { cluster_transaction->clear_writes(); };
+  absl::Cleanup clear_after_error = release_reserved_keys;
   const SpillVector<const WriteChunk*> chunks = order_chunks(buffer);
   const std::optional<CommitResult> result =
       send_commit(buffer, chunks, std::move(ddl), attempt_duration);
@@ -182,6 +183,13 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   const std::optional<RejectedRow>& rejected = result->rejected_row;
   if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome,
                                attempt_duration.has_value())) {
+    // Only the first refusal is reported. Another tablet may have refused the write that locks the
+    // key.
+    if (rejected->outcome == RowOutcome::kDuplicateKey &&
+        chunks[rejected->batch_index]->options.is_predicted &&
+        get_transaction().detect_concurrent_writes()) {
+      return std::nullopt;
+    }
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);
     throw make_row_error(relation.get_relation(), rejected->outcome, rejected->key,
                          rejected->cause);
@@ -193,6 +201,14 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   }
   record_commit_timestamp(result->commit_timestamp);
   return result->outcome_counts.get_applied_count();
+}
+
+bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration) {
+  absl::Cleanup clear_after_error = release_reserved_keys;
+  const auto result = send_commit(checks, order_chunks(checks), {}, attempt_duration);
+  if (!result) return false;
+  std::move(clear_after_error).Cancel();
+  return !result->rejected_row;
 }
 
 void release_reserved_keys() {

@@ -59,6 +59,21 @@ void GatewayTransaction::end_attempts() {
   if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
 
+std::optional<Duration> GatewayTransaction::get_attempt_duration() const {
+  if (!is_retriable_) return std::nullopt;
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
+                                              attempt_start_time_);
+}
+
+bool GatewayTransaction::detect_concurrent_writes() {
+  if (ddl_.has_changes()) return false;
+  WriteBuffer checks;
+  row_locks_.append_checks_of_all_rows(checks);
+  if (checks.is_empty() || evaluate_checks(checks, get_attempt_duration())) return false;
+  has_reserved_keys_ = is_retriable_;
+  return true;
+}
+
 std::optional<uint64_t> GatewayTransaction::send_changes() {
   pg_call([] {
     CHECK_FOR_INTERRUPTS();
@@ -81,11 +96,8 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     has_conflict_ = is_retriable_ && !applied_count;
     return applied_count;
   }
-  std::optional<Duration> attempt_duration;
-  if (is_retriable_)
-    attempt_duration = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
-                                                            attempt_start_time_);
-  const std::optional<uint64_t> applied_count = commit_atomically(writes_, {}, attempt_duration);
+  const std::optional<uint64_t> applied_count =
+      commit_atomically(writes_, {}, get_attempt_duration());
   has_conflict_ = has_reserved_keys_ = is_retriable_ && !applied_count;
   return applied_count;
 }

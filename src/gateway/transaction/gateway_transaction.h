@@ -68,6 +68,10 @@ class GatewayTransaction {
   /// True from the cluster's commit until the end of the local transaction.
   bool is_committed() const { return guard_.is_active(); }
 
+  /// True if others have written rows that PostgreSQL would have locked for this transaction. Its
+  /// reads may then disagree with each other. An attempt reserves those keys. Requires C++ mode.
+  bool detect_concurrent_writes();
+
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
   /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
   std::optional<uint64_t> commit_statement();
@@ -81,6 +85,8 @@ class GatewayTransaction {
   void end_transaction(bool is_committed);
 
  private:
+  /// Returns nothing unless the transaction is retriable.
+  std::optional<Duration> get_attempt_duration() const;
   /// Returns the number of operations that changed a row, or nothing after a conflict.
   std::optional<uint64_t> send_changes();
   /// The same, but an outdated plan of a retriable statement counts as a conflict.

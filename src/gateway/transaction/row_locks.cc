@@ -40,34 +40,6 @@ ColumnBatch decode_keys(const Schema& schema, std::span<const std::string> keys)
   return rows;
 }
 
-absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
-                                                    std::vector<std::string> keys,
-                                                    Timestamp timestamp) {
-  if (keys.empty()) return {};
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  ScanPlan plan{.keys = std::move(keys)};
-  for (const ColumnId id : table->schema.key_columns) {
-    plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
-  }
-  Result<ScanResult> result =
-      get_backend_client().collect_rows(table, plan, {.snapshot = Snapshot{timestamp}});
-  // Any of the rows may have existed. One that is absent at the commit is then a conflict.
-  if (!result && result.error().code == ErrorCode::kSnapshotTooOld) {
-    return {plan.keys->begin(), plan.keys->end()};
-  }
-  absl::flat_hash_set<std::string> existing_keys;
-  const ScanResult rows = get_or_throw(std::move(result));
-  for (const ColumnBatch& batch : rows.batches) {
-    for (size_t row = 0; row < batch.row_count; ++row) {
-      std::string key;
-      append_row_key(key, batch, batch.columns.size(), row);
-      existing_keys.insert(std::move(key));
-    }
-  }
-  return existing_keys;
-}
-
 void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestamp) {
   if (group.chunk == nullptr) return;
   const WriteChunk& chunk = *group.chunk;
@@ -100,6 +72,34 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
 
 bool are_row_locks_checked() { return !IsolationUsesXactSnapshot() && is_atomic_commit_enabled(); }
 
+absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
+                                                    std::vector<std::string> keys,
+                                                    Timestamp timestamp) {
+  if (keys.empty()) return {};
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  ScanPlan plan{.keys = std::move(keys)};
+  for (const ColumnId id : table->schema.key_columns) {
+    plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
+  }
+  Result<ScanResult> result =
+      get_backend_client().collect_rows(table, plan, {.snapshot = Snapshot{timestamp}});
+  // Any of the rows may have existed. One that is absent at the commit is then a conflict.
+  if (!result && result.error().code == ErrorCode::kSnapshotTooOld) {
+    return {plan.keys->begin(), plan.keys->end()};
+  }
+  absl::flat_hash_set<std::string> existing_keys;
+  const ScanResult rows = get_or_throw(std::move(result));
+  for (const ColumnBatch& batch : rows.batches) {
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      std::string key;
+      append_row_key(key, batch, batch.columns.size(), row);
+      existing_keys.insert(std::move(key));
+    }
+  }
+  return existing_keys;
+}
+
 OperationIndex RowLocks::add_read(SpillVector<Read>& reads, Read read) {
   const auto first_later = std::ranges::upper_bound(reads, read.timestamp, {}, &Read::timestamp);
   const OperationIndex covered_count =
@@ -111,21 +111,19 @@ OperationIndex RowLocks::add_read(SpillVector<Read>& reads, Read read) {
   return covered_count;
 }
 
-void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp) {
-  if (!are_row_locks_checked()) return;
-  OperationIndex operation = add_read(protected_reads_, {operation_count, timestamp});
-  // A handler can catch an error, and the next read must then add the missing checks.
-  absl::Cleanup forget_after_error = [this] { protected_reads_.clear(); };
+void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_count,
+                             Timestamp timestamp, WriteBuffer& checks) {
   std::map<Oid, LockGroup> groups;
   while (operation < operation_count) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const WriteChunk& chunk = buffer_.find_chunk(operation);
     operation = chunk.first_operation + chunk.row_count;
     if (!chunk.options.has_stored_table) continue;
+    checks.set_stored_table(chunk.relation_id, buffer_.get_stored_table(chunk.relation_id));
     LockGroup& group = groups[chunk.relation_id];
     if (group.chunk != nullptr && (group.chunk->subtransaction_id != chunk.subtransaction_id ||
                                    group.size_bytes >= kMaxGroupBytes)) {
-      append_lock_checks(buffer_, std::exchange(group, {}), timestamp);
+      append_lock_checks(checks, std::exchange(group, {}), timestamp);
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
     const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
@@ -141,12 +139,27 @@ void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp)
       keys.push_back(std::move(key));
     }
   }
-  for (auto& [relation_id, group] : groups)
-    append_lock_checks(buffer_, std::move(group), timestamp);
+  for (auto& [relation_id, group] : groups) append_lock_checks(checks, std::move(group), timestamp);
+}
+
+void RowLocks::append_checks_of_all_rows(WriteBuffer& checks) {
+  if (!are_row_locks_checked() || first_read_time_ == kMaxTimestamp) return;
+  append_checks(0, buffer_.get_operation_count(), first_read_time_, checks);
+}
+
+void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp) {
+  if (!are_row_locks_checked()) return;
+  first_read_time_ = std::min(first_read_time_, timestamp);
+  const OperationIndex operation = add_read(protected_reads_, {operation_count, timestamp});
+  // A handler can catch an error, and the next read must then add the missing checks.
+  absl::Cleanup forget_after_error = [this] { protected_reads_.clear(); };
+  append_checks(operation, operation_count, timestamp, buffer_);
   std::move(forget_after_error).Cancel();
 }
 
 void RowLocks::record_checked_read(SubTransactionId subtransaction_id, Timestamp timestamp) {
+  // What preceded the read for the first write involves no lock.
+  first_read_time_ = buffer_.is_empty() ? timestamp : std::min(first_read_time_, timestamp);
   if (subtransaction_id <= TopSubTransactionId || buffer_.get_operation_count() == 0) return;
   Timestamp& least_timestamp =
       checked_reads_.try_emplace(subtransaction_id, timestamp).first->second;
@@ -175,6 +188,7 @@ void RowLocks::clear_locks() {
   protected_reads_.clear();
   unchecked_reads_.clear();
   checked_reads_.clear();
+  first_read_time_ = kMaxTimestamp;
 }
 
 }  // namespace nyala

@@ -17,6 +17,11 @@ namespace nyala {
 /// nyala.atomic_commit. Raises no error.
 bool are_row_locks_checked();
 
+/// Returns those of `keys` that have a row at `timestamp`, or all if that history is discarded.
+absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
+                                                    std::vector<std::string> keys,
+                                                    Timestamp timestamp);
+
 /// Methods require C++ mode, except that discard_subtransaction and clear_locks raise no error.
 class RowLocks {
  public:
@@ -28,6 +33,13 @@ class RowLocks {
   void record_checked_read(SubTransactionId subtransaction_id, Timestamp timestamp);
   /// Protects the reads whose checks were rolled back. Call it before the commit.
   void protect_unchecked_reads();
+
+  /// The timestamp from which the written rows count as locked, or kMaxTimestamp without a read.
+  Timestamp get_first_read_time() const { return first_read_time_; }
+  /// Adds to `checks` those that no written row was written or locked by others since that time.
+  void append_checks_of_all_rows(WriteBuffer& checks);
+  /// Declares that those checks have passed after `timestamp`.
+  void advance_first_read_time(Timestamp timestamp) { first_read_time_ = timestamp; }
 
   /// Call it after the buffer's method of the same name.
   void discard_subtransaction(SubTransactionId subtransaction_id);
@@ -42,8 +54,12 @@ class RowLocks {
   /// Adds `read` to `reads`, in which both fields ascend. Returns the number of operations that a
   /// read at the same or an earlier timestamp had covered.
   static OperationIndex add_read(SpillVector<Read>& reads, Read read);
+  /// Covers the rows whose first operation is in [operation, operation_count).
+  void append_checks(OperationIndex operation, OperationIndex operation_count, Timestamp timestamp,
+                     WriteBuffer& checks);
 
   WriteBuffer& buffer_;
+  Timestamp first_read_time_ = kMaxTimestamp;
   SpillVector<Read> protected_reads_;
   SpillVector<Read> unchecked_reads_;
   /// The least timestamp of each subtransaction.

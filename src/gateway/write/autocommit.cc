@@ -2,17 +2,21 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <utility>
 
 #include "gateway/error_bridge.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
 #include "gateway/write/client_protocol.h"
 #include "gateway/write/function_calls.h"
 #include "gateway/write/replanning.h"
 #include "gateway/write/session_locks.h"
+#include "gateway/write/session_state.h"
 #include "gateway/write/write_node.h"
 
 extern "C" {
@@ -35,6 +39,11 @@ constexpr int kMinAttemptCount = 8;
 /// The first retry has the keys that its conflict reserved, and does not wait.
 constexpr int kBackoffMicrosecondsPerRetry = 250;
 constexpr int kMaxBackoffMicroseconds = 8000;
+/// An error that this many attempts have raised is not the result of a conflict.
+constexpr int kMaxFailedAttemptCount = 4;
+/// The classes of SQLSTATE that the values of rows cannot cause.
+constexpr std::array<std::string_view, 12> kDataIndependentClasses = {
+    "08", "0A", "25", "2D", "3F", "40", "42", "53", "55", "57", "58", "XX"};
 /// Identifies the mark of mark_side_effects among the dependencies of a plan.
 constexpr int kSideEffectsCacheId = -1;
 
@@ -42,6 +51,8 @@ ExecutorRun_hook_type next_run_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
 /// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
 bool has_declared_holdable_cursor = false;
+/// Of the current statement: the attempts that have raised an error.
+int failed_attempt_count = 0;
 
 bool has_side_effects(const PlannedStmt* planned) {
   return planned->invalItems != NIL &&
@@ -68,13 +79,14 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
 /// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
 void retry_conflicts(const QueryDesc* sole_write, absl::FunctionRef<bool()> run_attempt) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
-  start_tracking_session_locks();
+  failed_attempt_count = 0;
+  start_tracking_session_state();
   PG_TRY();
   {
     for (int retry_count = 0;; ++retry_count) {
       get_transaction().begin_attempt(sole_write == nullptr ? nullptr : sole_write->plannedstmt);
       if (run_attempt()) break;
-      restore_session_locks();
+      if (!restore_session_state()) cpp_call([] { throw make_conflict_error(); });
       if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
         ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
                 errmsg("concurrent writes changed the statement's rows during %d attempts",
@@ -89,7 +101,7 @@ void retry_conflicts(const QueryDesc* sole_write, absl::FunctionRef<bool()> run_
   PG_FINALLY();
   {
     get_transaction().end_attempts();
-    stop_tracking_session_locks();
+    stop_tracking_session_state();
   }
   PG_END_TRY();
 }
@@ -143,18 +155,9 @@ void run_sole_write(QueryDesc* query) {
 
 /// Closes the cursors that the transaction has left open, as its commit does.
 void close_open_cursors() {
-  if (ThereAreNoReadyPortals()) return;
-  SPI_connect();
-  SPI_execute("SELECT name FROM pg_catalog.pg_cursor()", true, 0);
-  const SPITupleTable* names = SPI_tuptable;
-  for (uint64 row = 0; row < names->numvals; ++row) {
-    const Portal portal = GetPortalByName(SPI_getvalue(names->vals[row], names->tupdesc, 1));
-    if (portal != nullptr && portal->status == PORTAL_READY &&
-        portal->createSubid != InvalidSubTransactionId) {
-      PortalDrop(portal, false);
-    }
+  foreach_ptr(PortalData, cursor, list_open_cursors()) {
+    if (cursor->createSubid != InvalidSubTransactionId) PortalDrop(cursor, false);
   }
-  SPI_finish();
 }
 
 /// Returns false after a conflict. It may leave the changes to PostgreSQL's commit.
@@ -167,6 +170,35 @@ bool commit_function_writes(Tuplestorestate* results) {
   close_open_cursors();
   PreCommit_on_commit_actions();
   return commit_attempt(results).has_value();
+}
+
+/// Returns false if `run_statement` raises an error that may stem from concurrent writes of its
+/// rows, for which PostgreSQL's locks leave no room. The caller must then roll the attempt back.
+bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  volatile bool has_conflict = false;
+  PG_TRY();
+  {
+    run_statement();
+  }
+  PG_CATCH();
+  {
+    GatewayTransaction& transaction = get_transaction();
+    if (!transaction.is_retriable() || !transaction.has_changes() ||
+        ++failed_attempt_count == kMaxFailedAttemptCount ||
+        std::ranges::contains(kDataIndependentClasses,
+                              std::string_view(unpack_sql_state(geterrcode()), 2))) {
+      PG_RE_THROW();
+    }
+    MemoryContextSwitchTo(caller_memory);
+    ErrorData* error = CopyErrorData();
+    FlushErrorState();
+    has_conflict = cpp_call([&] { return transaction.detect_concurrent_writes(); });
+    if (!has_conflict) ReThrowError(error);
+    record_conflict();
+  }
+  PG_END_TRY();
+  return !has_conflict;
 }
 
 /// Keeps the effects of `run_attempt` only if it returns true.
@@ -218,8 +250,10 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
   retry_conflicts(nullptr, [&] {
     has_declared_holdable_cursor = false;
     return run_in_subtransaction([&] {
-      query->estate->es_processed = run_plan_again(query, destination, row_limit);
-      return commit_function_writes(results);
+      return run_until_conflict([&] {
+               query->estate->es_processed = run_plan_again(query, destination, row_limit);
+             }) &&
+             commit_function_writes(results);
     });
   });
   if (!is_streaming) return;
@@ -262,6 +296,15 @@ bool commit_as_procedure() {
   return !has_conflict;
 }
 
+/// Recovers from an error as a procedure's ROLLBACK would, which keeps the active portal.
+void restart_transaction() {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  ActivePortal->portalSnapshot = nullptr;
+  AbortCurrentTransaction();
+  StartTransactionCommand();
+  MemoryContextSwitchTo(caller_memory);
+}
+
 bool can_run_plans(const Node* statement) {
   return IsA(statement, DoStmt) || IsA(statement, CallStmt) || IsA(statement, ExecuteStmt) ||
          IsA(statement, ExplainStmt) || IsA(statement, CreateTableAsStmt);
@@ -294,6 +337,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
   };
   intercept_replies();
   Node* statement = planned->utilityStmt;
+  report_utility_statement(statement);
   has_declared_holdable_cursor |=
       IsA(statement, DeclareCursorStmt) &&
       (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
@@ -301,8 +345,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
       is_autocommit_statement(planned)) {
     const auto run_copy = [&] {
       has_declared_holdable_cursor = false;
-      run_statement(true);
-      return commit_function_writes(nullptr);
+      return run_until_conflict([&] { run_statement(true); }) && commit_function_writes(nullptr);
     };
     return retry_conflicts(
         nullptr, [&] { return hold_copy_output([&] { return run_in_subtransaction(run_copy); }); });
@@ -320,11 +363,14 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
   }
   retry_conflicts(nullptr, [&] {
     EnsurePortalSnapshotExists();
-    run_statement(true);
-    // A procedure that has ended a transaction cannot be repeated.
-    if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
-    check_output_conversion(ActivePortal, ActivePortal->holdStore);
-    if (commit_as_procedure()) return true;
+    if (run_until_conflict([&] { run_statement(true); })) {
+      // A procedure that has ended a transaction cannot be repeated.
+      if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
+      check_output_conversion(ActivePortal, ActivePortal->holdStore);
+      if (commit_as_procedure()) return true;
+    } else {
+      restart_transaction();
+    }
     cpp_call(wait_for_visible_ddl);
     if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
     return false;

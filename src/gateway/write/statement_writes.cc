@@ -202,6 +202,18 @@ void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
   }
 }
 
+bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp) {
+  GatewayTransaction& transaction = get_transaction();
+  RowLocks& locks = transaction.get_row_locks();
+  if (!are_row_locks_checked() || locks.get_first_read_time() >= read_timestamp ||
+      !find_existing_keys(table_, {key}, locks.get_first_read_time()).empty()) {
+    return false;
+  }
+  if (transaction.detect_concurrent_writes()) return true;
+  locks.advance_first_read_time(read_timestamp);
+  return false;
+}
+
 std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
@@ -226,7 +238,8 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
         get_or_throw(decode_row_program(batch.spec.program))->stored_columns);
   }
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
-  auto pending_rows = read_pending_rows(relation_, std::move(request));
+  Timestamp read_timestamp;
+  auto pending_rows = read_pending_rows(relation_, std::move(request), &read_timestamp);
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
   if (has_distinct_keys && pending_rows.empty()) return is_row_applied;
 
@@ -238,6 +251,12 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
     const RowOutcome outcome =
         apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
     if (!builder.options.allowed_outcomes.has_outcome(outcome)) {
+      if (outcome == RowOutcome::kDuplicateKey && !pending_rows[key].last_operation &&
+          is_duplicate_of_conflict(key, read_timestamp)) {
+        if (!get_transaction().is_retriable()) throw make_conflict_error();
+        // No handler sees an error. The commit refuses the row, and the statement is repeated.
+        return std::vector(batch.rows.row_count, true);
+      }
       throw make_row_error(relation_, outcome, key, cause, user_id_);
     }
     is_row_applied[row] = is_applied(outcome);

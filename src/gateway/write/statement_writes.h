@@ -83,6 +83,9 @@ class StatementWrites {
   void check_range_partitions(WriteBatch& batch);
   bool needs_prediction(const WriteBatch& batch) const;
   void check_distinct_keys(std::span<const std::string> keys);
+  /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
+  /// wait for this one.
+  bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
   /// Returns for each row whether it would be applied now.
   std::vector<bool> predict_outcomes(const BatchBuilder& builder);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);

@@ -1,0 +1,22 @@
+// The state of a session that an aborted attempt of a statement can change, and that no rollback
+// restores: advisory locks, currval, held cursors and prepared statements. Requires PostgreSQL
+// mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Call it before each utility statement, nested or not.
+void report_utility_statement(Node* statement);
+
+/// Call them before the first attempt and after the last. The second raises no error.
+void start_tracking_session_state();
+void stop_tracking_session_state();
+/// Restores the state from before the first attempt, or returns false if that is not possible.
+bool restore_session_state();
+
+/// Returns the Portal of each open cursor.
+List* list_open_cursors();
+
+}  // namespace nyala

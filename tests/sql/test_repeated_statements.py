@@ -1,0 +1,97 @@
+"""A conflict shows as a retry or as 40001, and a retry starts from the first attempt's state."""
+
+import pytest
+from sql.paused_statement import PAUSE, run_with_pause
+from sql.statements import try_statement
+
+TAKE_NUMBER = "UPDATE counters SET n = n + 1 WHERE id = 1 RETURNING n"
+ADD_FIRST_INVOICE = f"{TAKE_NUMBER}; INSERT INTO invoices VALUES (1)"
+CONFLICT = f"{TAKE_NUMBER} INTO number; PERFORM {PAUSE};"
+
+
+@pytest.fixture
+def other_session(session, open_session):
+    session.execute("""
+        CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0);
+        CREATE TABLE invoices (id bigint PRIMARY KEY)""")
+    return open_session()
+
+
+@pytest.fixture(params=["SELECT run_body()", "DO 'BEGIN PERFORM run_body(); END'"])
+def run_body(request, session, other_session):
+    """Returns the SQLSTATE of PL/pgSQL whose PAUSE lets the first invoice in, or the invoices."""
+
+    def run_function(body):
+        session.execute(f"""CREATE FUNCTION run_body() RETURNS void LANGUAGE plpgsql
+                            AS $$DECLARE number int; value bigint; BEGIN {body} END$$""")
+        outcome = run_with_pause(
+            session, lambda: try_statement(session, request.param), other_session, ADD_FIRST_INVOICE
+        )
+        if outcome not in ("DO", [("",)]):
+            return outcome
+        return sorted(key for (key,) in session.execute("TABLE invoices"))
+
+    return run_function
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "INSERT INTO invoices VALUES (number);",
+        "INSERT INTO invoices VALUES (number); EXCEPTION WHEN unique_violation THEN",
+        "ASSERT number > (SELECT max(id) FROM invoices); INSERT INTO invoices VALUES (number);",
+    ],
+)
+def test_an_error_of_a_conflict_is_retried(run_body, body):
+    assert run_body(f"{CONFLICT} {body}") == [1, 2]
+
+
+def test_a_lasting_error_is_reported(run_body):
+    assert run_body(f"{CONFLICT} INSERT INTO invoices VALUES (1);") == "23505"
+
+
+def test_a_function_sees_its_update_or_is_retried(run_body):
+    assert run_body(f"""
+        UPDATE counters SET n = 7 WHERE id = 1 AND n = 0;
+        IF NOT FOUND THEN RETURN; END IF;
+        PERFORM {PAUSE};
+        SELECT n INTO STRICT number FROM counters WHERE id = 1 AND n = 7;""") == [1]
+
+
+@pytest.mark.parametrize("position", [1, 2])
+@pytest.mark.parametrize(
+    ("concurrent_statement", "expected"),
+    [(ADD_FIRST_INVOICE, "40001"), ("INSERT INTO invoices VALUES (1)", "23505")],
+)
+def test_a_duplicate_in_a_block(session, other_session, position, concurrent_statement, expected):
+    statements = [f"BEGIN; {TAKE_NUMBER}", "INSERT INTO invoices VALUES (1)", "COMMIT"]
+    # The tablets answer a commit in any order.
+    for _ in range(10):
+        session.execute("; ".join(statements[:position]))
+        other_session.execute(concurrent_statement)
+        assert try_statement(session, statements[position]) == expected
+        session.execute("ROLLBACK")
+        session.execute("DELETE FROM invoices")
+
+
+@pytest.mark.parametrize("call", ["currval('numbers')", "lastval()"])
+@pytest.mark.parametrize(("kind", "expected"), [("", [1, 50]), ("TEMPORARY", "40001")])
+def test_a_retry_has_the_first_current_value(session, run_body, call, kind, expected):
+    session.execute(f"CREATE {kind} SEQUENCE numbers START 50")
+    session.execute("SELECT nextval('numbers')")
+    body = f"INSERT INTO invoices VALUES ({call}); PERFORM nextval('numbers'); {CONFLICT}"
+    assert run_body(body) == expected
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("FETCH held", "40001"),
+        ("CLOSE held", "40001"),
+        ("DEALLOCATE earlier", "40001"),
+        ("PREPARE later AS SELECT", [1]),
+    ],
+)
+def test_cursors_and_prepared_statements(session, run_body, command, expected):
+    session.execute("DECLARE held CURSOR WITH HOLD FOR VALUES (1), (2); PREPARE earlier AS SELECT")
+    assert run_body(f"EXECUTE '{command}'; {CONFLICT}") == expected
