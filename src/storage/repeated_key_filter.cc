@@ -22,6 +22,9 @@ void RepeatedKeyFilter::add_key(const HashedKey& key, size_t max_key_count) {
     const HashRange kept{result_start_, pass_range_.last};
     absl::erase_if(seen_hashes_, [&](uint64_t hash) { return !kept.has_hash(hash); });
     absl::erase_if(repeat_counts_, [&](const auto& entry) { return !kept.has_hash(entry.first); });
+    // Otherwise the erased slots could make the tables grow.
+    seen_hashes_.rehash(0);
+    repeat_counts_.rehash(0);
   }
 }
 

@@ -40,6 +40,9 @@ class HookedEnvironment final : public Environment, private FileSystem {
     before_file_operation();
     return files_.rename_file(source, target);
   }
+  Result<void> link_file(const std::string& source, const std::string& target) override {
+    return files_.link_file(source, target);
+  }
   Result<void> sync_directory(const std::string& path) override {
     before_file_operation();
     return files_.sync_directory(path);
