@@ -10,11 +10,13 @@ namespace {
 
 constexpr double kMaxBytesPerSecond = 512e6;
 constexpr double kMinBytesPerSecond = 512e3;
-/// A Backlog::merge_backlog of this size has a pressure of 1. Random keys alone keep it below 20.
+/// A merge backlog of this size has a pressure of 1. Random keys alone keep it below 20.
 constexpr size_t kMaxMergeBacklog = 48;
 /// The limit for merges, slow applies and peers. A leader still admits 1 MB/s, so that neither one
 /// tablet nor a minority of servers can stop all writes.
 constexpr double kMaxIndirectPressure = 0.97;
+/// A throttled tablet may be this far ahead of its rate, which covers a client's retry delay.
+constexpr Duration kMaxTabletBurst = std::chrono::milliseconds(250);
 /// One step changes the admitted rate by about 12%.
 constexpr double kApplyPressureStep = 0.005;
 /// Overdue entries that shrink at least to this share per poll need no help from the throttle.
@@ -45,10 +47,36 @@ void FlowController::observe_backlog(const Backlog& backlog) {
     apply_pressure_ =
         apply_pressure_ > kThrottlePressure ? apply_pressure_ - kApplyPressureStep : 0;
   }
-  const double merge_pressure =
-      std::min(static_cast<double>(backlog.merge_backlog) / kMaxMergeBacklog, kMaxIndirectPressure);
+  observe_merge_backlogs(backlog.merge_backlogs);
   const double flush_pressure = static_cast<double>(backlog.unflushed_bytes) / kMaxUnflushedBytes;
-  backlog_pressure_ = std::max({apply_pressure_, merge_pressure, flush_pressure});
+  backlog_pressure_ = std::max(apply_pressure_, flush_pressure);
+}
+
+void FlowController::observe_merge_backlogs(const std::map<TabletId, size_t>& merge_backlogs) {
+  auto previous_tablets = std::exchange(throttled_tablets_, {});
+  for (const auto& [tablet_id, merge_backlog] : merge_backlogs) {
+    const double pressure =
+        std::min(static_cast<double>(merge_backlog) / kMaxMergeBacklog, kMaxIndirectPressure);
+    if (pressure < kThrottlePressure) continue;
+    throttled_tablets_[tablet_id] = {pressure, previous_tablets[tablet_id].next_admission_time};
+  }
+}
+
+Result<void> FlowController::admit_tablet_write(TabletId tablet_id, size_t size_bytes,
+                                                MonotonicTime now) {
+  const auto entry = throttled_tablets_.find(tablet_id);
+  if (entry == throttled_tablets_.end()) return {};
+  auto& [merge_pressure, next_admission_time] = entry->second;
+  if (next_admission_time - now > kMaxTabletBurst) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "writes exceed the merge rate: tablet_id={} merge_pressure={:.2f}", tablet_id,
+                      merge_pressure);
+  }
+  // The throttled tablets share the merge threads, and therefore the rate.
+  next_admission_time =
+      std::max(now, next_admission_time) +
+      get_admission_interval(size_bytes * throttled_tablets_.size(), merge_pressure);
+  return {};
 }
 
 double FlowController::get_own_pressure(const FlowState& state) const {

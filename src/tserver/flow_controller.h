@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 
 #include "common/ids.h"
 #include "common/result.h"
@@ -13,8 +14,8 @@ namespace nyala {
 struct Backlog {
   /// Applied writes that no flush has saved, over all tablets.
   uint64_t unflushed_bytes = 0;
-  /// The greatest StoreStatus::merge_backlog of a tablet.
-  size_t merge_backlog = 0;
+  /// Each StoreStatus::merge_backlog that is not 0.
+  std::map<TabletId, size_t> merge_backlogs;
   /// Entries that were committed several polls ago and are still not applied.
   uint64_t overdue_entry_count = 0;
 };
@@ -57,8 +58,20 @@ class FlowController {
   /// the rate. Errors: kDiskFull, kResourceExhausted.
   Result<MonotonicTime> admit_request(size_t size_bytes, Duration max_delay, const FlowState& state,
                                       MonotonicTime now);
+  /// Paces the writes of a tablet by its merge backlog, on the same scale. It refuses instead of
+  /// delaying, because a delay would hold up the later requests for other tablets.
+  /// Errors: kResourceExhausted.
+  Result<void> admit_tablet_write(TabletId tablet_id, size_t size_bytes, MonotonicTime now);
 
  private:
+  struct ThrottledTablet {
+    double merge_pressure = 0;
+    MonotonicTime next_admission_time;
+  };
+
+  void observe_merge_backlogs(const std::map<TabletId, size_t>& merge_backlogs);
+
+  std::map<TabletId, ThrottledTablet> throttled_tablets_;
   double backlog_pressure_ = 0;
   double apply_pressure_ = 0;
   uint64_t overdue_entry_count_ = 0;

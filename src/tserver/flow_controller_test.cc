@@ -74,16 +74,25 @@ TEST(FlowController, settles_at_the_flush_rate_without_rejecting) {
   }
 }
 
-TEST(FlowController, rejects_for_unflushed_writes_but_only_delays_for_merges) {
+TEST(FlowController, rejects_for_unflushed_writes) {
   FlowController controller;
-  controller.observe_backlog(
-      {.unflushed_bytes = 2 * MaintenanceOptions().max_unflushed_bytes, .merge_backlog = 20});
+  controller.observe_backlog({.unflushed_bytes = 2 * MaintenanceOptions().max_unflushed_bytes});
   EXPECT_LT(controller.get_own_pressure({}), kThrottlePressure);
   controller.observe_backlog({.unflushed_bytes = FlowController::kMaxUnflushedBytes});
   EXPECT_GE(controller.get_own_pressure({}), kRejectPressure);
-  controller.observe_backlog({.merge_backlog = 1000});
-  EXPECT_GT(controller.get_own_pressure({}), kThrottlePressure);
-  EXPECT_LT(controller.get_own_pressure({}), kRejectPressure);
+}
+
+TEST(FlowController, slows_only_the_tablet_with_a_merge_backlog_and_does_not_stop_it) {
+  FlowController controller;
+  size_t admitted_bytes = 0;
+  for (MonotonicTime now; now < MonotonicTime(10s); now += 10ms) {
+    controller.observe_backlog({.merge_backlogs = {{TabletId{2}, 1000}, {TabletId{3}, 20}}});
+    ASSERT_EQ(check_ok(controller.admit_request(100'000, {}, {}, now)), now);
+    ASSERT_TRUE(controller.admit_tablet_write(TabletId{3}, 100'000, now));
+    if (controller.admit_tablet_write(TabletId{2}, 100'000, now)) admitted_bytes += 100'000;
+  }
+  EXPECT_NEAR(static_cast<double>(admitted_bytes), 10e6, 1e6);
+  EXPECT_EQ(controller.get_reported_percent({}), 0);
 }
 
 TEST(FlowController, does_not_slow_writers_while_a_server_catches_up) {

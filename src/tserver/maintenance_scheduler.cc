@@ -68,13 +68,15 @@ Backlog MaintenanceScheduler::poll_tablets(Timestamp now) {
                    [&](const auto& entry) { return !registry_.find_tablet(entry.first); });
   }
   Backlog backlog;
+  size_t max_merge_backlog = 0;
   for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
     const StoreStatus status = tablet->get_store()->get_status();
     add_to_backlog(*tablet, status, backlog);
+    max_merge_backlog = std::max(max_merge_backlog, status.merge_backlog);
     if (status.needs_split) tablet->resume_apply();
     if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, status, now);
   }
-  metrics_.merge_backlog.Set(static_cast<double>(backlog.merge_backlog));
+  metrics_.merge_backlog.Set(static_cast<double>(max_merge_backlog));
   metrics_.unflushed_bytes.Set(static_cast<double>(backlog.unflushed_bytes));
   backlog.unflushed_bytes += static_cast<uint64_t>(
       get_withheld_share() * static_cast<double>(last_release_.unflushed_bytes));
@@ -89,7 +91,8 @@ void MaintenanceScheduler::add_to_backlog(const Tablet& tablet, const StoreStatu
   auto& commit_indexes = get_schedule(tablet.get_tablet_id()).commit_indexes;
   // Fewer writes to other tablets would not end that work sooner.
   if (tablet.has_long_work()) return commit_indexes.fill({});
-  backlog.merge_backlog = std::max(backlog.merge_backlog, status.merge_backlog);
+  if (status.merge_backlog != 0)
+    backlog.merge_backlogs[tablet.get_tablet_id()] = status.merge_backlog;
   const LogIndex applied_index = tablet.get_summary().applied_index;
   backlog.overdue_entry_count += std::max(commit_indexes.front(), applied_index) - applied_index;
   std::shift_left(commit_indexes.begin(), commit_indexes.end(), 1);

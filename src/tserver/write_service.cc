@@ -204,6 +204,8 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
             "required_bytes={}",
             tablet.get_tablet_id(), required_disk_bytes);
       }
+      RETURN_IF_ERROR(flow_.admit_tablet_write(
+          tablet.get_tablet_id(), write.get_operations(index).size(), write.admission_time));
       return payloads.make_payload(index, *tablet.get_descriptor());
     };
     batch.propose_command(write.get_tablet_id(index), make_payload);
