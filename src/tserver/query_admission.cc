@@ -48,7 +48,7 @@ bool QueryAdmission::must_wait() {
          environment_.should_inject_fault("tserver.query_overload");
 }
 
-void QueryAdmission::admit_query(Task start_query) {
+void QueryAdmission::admit_query(std::weak_ptr<void> call_token, Task start_query) {
   if (!must_wait()) return start_query();
   metrics_.delayed_queries.Increment();
   if (waiting_queries_.empty()) {
@@ -56,12 +56,12 @@ void QueryAdmission::admit_query(Task start_query) {
     admission_credit_ = 0;
     schedule_admission();
   }
-  waiting_queries_.push_back(std::move(start_query));
+  waiting_queries_.push_back({std::move(call_token), std::move(start_query)});
   if (waiting_queries_.size() > kMaxWaitingCount) admit_oldest_query();
 }
 
 void QueryAdmission::admit_oldest_query() {
-  Task start_query = std::move(waiting_queries_.front());
+  Task start_query = std::move(waiting_queries_.front().start_query);
   waiting_queries_.pop_front();
   start_query();
 }
@@ -71,6 +71,7 @@ void QueryAdmission::schedule_admission() {
 }
 
 void QueryAdmission::admit_waiting_queries() {
+  std::erase_if(waiting_queries_, [](const auto& query) { return query.call_token.expired(); });
   const bool is_overloaded = count_slow_jobs() == kOverloadJobCount;
   queries_per_second_ = is_overloaded
                             ? std::max(kMinQueriesPerSecond, queries_per_second_ * kDecreaseFactor)

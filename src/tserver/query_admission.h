@@ -29,12 +29,18 @@ class QueryAdmission {
   /// True if a new query has to wait.
   bool must_wait();
   /// Runs `start_query` at once unless must_wait, and otherwise later, in order of arrival.
-  void admit_query(Task start_query);
+  /// Drops it if `call_token` expires first.
+  void admit_query(std::weak_ptr<void> call_token, Task start_query);
 
  private:
   struct TrackedJob {
     MonotonicTime start_time;
     std::weak_ptr<const ReadJob> job;
+  };
+
+  struct WaitingQuery {
+    std::weak_ptr<void> call_token;
+    Task start_query;
   };
 
   /// Stops at kOverloadJobCount. Forgets the older jobs that have ended, been cancelled or become
@@ -48,7 +54,7 @@ class QueryAdmission {
   TabletServerMetrics& metrics_;
   /// Both are ordered by time.
   std::list<TrackedJob> jobs_;
-  std::deque<Task> waiting_queries_;
+  std::deque<WaitingQuery> waiting_queries_;
   /// Falls during overload and rises otherwise, while queries wait.
   double queries_per_second_ = 0;
   /// The fraction of a query that the previous intervals have left over.

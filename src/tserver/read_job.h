@@ -64,6 +64,8 @@ struct ReadInput {
   /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
   /// it only looks up a few cached rows.
   bool runs_on_event_loop = false;
+  /// The job runs with TaskPriority::kLongScan from its start.
+  bool has_low_priority = false;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
   Duration snapshot_wait{};
@@ -103,7 +105,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
       : resources_(resources),
         call_token_(input.call_token),
         input_(std::move(input)),
-        initial_priority_(initial_priority),
+        initial_priority_(input_.has_low_priority ? TaskPriority::kLongScan : initial_priority),
         start_time_(resources.environment.get_loop().get_monotonic_time()) {}
   virtual ~ReadJob() = default;
 

@@ -15,6 +15,9 @@ namespace {
 
 /// A replica that needs longer to make a snapshot safe is of no use to the client.
 constexpr Duration kMaxSnapshotWait = std::chrono::seconds(10);
+/// A read of an older snapshot has not just passed QueryAdmission. While queries wait there, it
+/// must not keep the server overloaded.
+constexpr Duration kMaxAdmittedSnapshotAge = std::chrono::seconds(2);
 /// Bounds the work of decoding a plan on the event loop.
 constexpr size_t kMaxPointReadPlanBytes = 2048;
 
@@ -71,7 +74,7 @@ void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponde
   Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
   if (!request) return responder.send_error(request.error());
   if (!request->is_for_query) return confirm_leadership(*request, std::move(responder));
-  admission_.admit_query([this, request = *std::move(request), responder = std::move(responder)] {
+  admission_.admit_query(responder.track_call(), [this, request = *std::move(request), responder] {
     confirm_leadership(request, responder);
   });
 }
@@ -286,6 +289,9 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .errors = convert_refusals(grant.refusals)};
   input.snapshot_wait = read.snapshot_wait;
   input.runs_on_event_loop = read.may_be_point_read;
+  input.has_low_priority =
+      grant.timestamp < add_duration(input.server_clock, -kMaxAdmittedSnapshotAge) &&
+      admission_.must_wait();
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
   input.targets.reserve(read.request.tablets.size());
