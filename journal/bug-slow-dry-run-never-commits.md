@@ -2,11 +2,31 @@
 
 **Found by.** The independent check under stress.
 
-**How it showed.** An UPDATE of 30,000 rows of a table larger than memory never commits, and blocks other sessions.
+**How it showed.** An UPDATE of 30,000 rows of a table larger than memory never committed. Meanwhile writes to another table waited
+16 to 20 s.
 
-**Cause.** `collect_votes` aborts a prepare after at most 8 s and 5 µs per row, although the participant is working.
-Each attempt repeats the dry run, which decodes a page for almost every row.
+**Cause.** Four things together. The dry run visited the rows in statement order, and so decoded a page of 4 MiB for almost each.
+It was one task, so four tablets occupied every write thread. `collect_votes` aborted a prepare after at most 8 s and 5 µs per row,
+although the participant was working, and each attempt began again. And the coordinator's repeated prepares filled the server's
+memory for unapplied entries.
 
-**Fix.** **Open**, and not yet attempted.
+**Fix.**
 
-**Test.** `tests/known_bugs/test_slow_dry_run_never_commits.py`.
+- `SortedChunk` orders the rows of a chunk by key, for the dry run and the execution. Outcomes and the rejected row keep the
+  statement's order. Only consecutive rows with one `WriteSpec` are sorted: interleaving more than 16 specs would compile a plan per row.
+- `DryRun` stops at the end of a slice, which now also ends after 100 ms.
+- A tablet with [long work](bug-long-work-holds-log-memory.md) takes no entries.
+- The coordinator asks the servers whether they are working on *its* attempt. A yes restarts the vote timer, and that time does not count
+  toward the commit's timeout. Work for another transaction does not count: a small transaction that waits for a busy tablet would
+  otherwise hold its other tables. The timeout is paused and not restarted, so that repeated attempts still end.
+- A record expired 2 minutes after its attempt began, so a longer execution on one tablet would have ended with `OUTCOME_UNKNOWN`, and a
+  longer dry run with a rejection would have been repeated. A record now lasts at least 1 ms per byte of its operations, up to a day.
+
+The script's UPDATE takes 1.2 s, and the slowest write to the other table 0.2 s (one run).
+
+**Not built.** An abort does not stop a running dry run, so a cancelled statement keeps its own tablets busy until that ends. The
+entries between the prepare and the abort depend on the vote, so a replica that skipped it would diverge.
+
+**Cost.** A sort and a copy of each chunk. A commit can last longer than its timeout, but not longer than `statement_timeout`.
+
+**Test.** `tests/sql/test_large_transactions.py` and `tests/client/long_transaction_test.cc`.
