@@ -114,6 +114,9 @@ class HostContext {
   size_t stored_entry_count = 0;
   /// One for each replica that applies entries from the WAL or waits to, in order of arrival.
   std::set<uint64_t> replay_tickets;
+  /// The decaying maximum of the sizes of WAL reads. One entry can have many megabytes, which only
+  /// its read shows.
+  size_t recent_fetch_bytes = 32 << 20;
   /// Scratch space, to avoid an allocation per entry.
   std::string record_prefix;
   std::vector<LogEntry> delivered_entries;

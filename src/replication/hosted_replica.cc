@@ -597,13 +597,16 @@ bool HostedReplica::can_send_entries(ServerId server_id) {
   }
   // Fetched entries are sent without another check of the capacity, so the fetches are limited.
   constexpr size_t kMaxPeerFetchCount = 4;
+  const size_t max_fetch_count =
+      std::clamp<size_t>(context_.options.max_unapplied_bytes / (2 * context_.recent_fetch_bytes),
+                         1, kMaxPeerFetchCount);
   const auto needs_fetch = [&](const Progress& progress) {
     return progress.server_id == server_id &&
            progress.next_index < group_.get_log().get_first_cached_index();
   };
   if (context_.transport->has_send_capacity(server_id) &&
       (std::ranges::none_of(group_.get_progress(), needs_fetch) ||
-       context_.peer_fetch_counts[server_id] < kMaxPeerFetchCount)) {
+       context_.peer_fetch_counts[server_id] < max_fetch_count)) {
     return true;
   }
   if (is_peer_up(server_id)) context_.schedule_send_retry(*this);

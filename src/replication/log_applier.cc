@@ -12,7 +12,8 @@ constexpr size_t kMaxDeliveryBytes = 4 << 20;
 /// Above the server's limit, a larger delivery of cached entries needs a replay ticket too.
 constexpr size_t kSmallDeliveryBytes = 32 << 10;
 constexpr uint64_t kLatencySampleInterval = 4;
-/// One replica may replay at a time for this much of ReplicaHostOptions::max_unapplied_bytes.
+/// One replica may replay at a time for this much of ReplicaHostOptions::max_unapplied_bytes,
+/// and fewer while the entries are larger.
 constexpr size_t kBytesPerReplay = 2 << 20;
 constexpr size_t kMinReplayCount = 4;
 
@@ -83,8 +84,10 @@ void LogApplier::deliver_committed_entries() {
 
 bool LogApplier::admit_replay() {
   std::set<uint64_t>& tickets = context_.replay_tickets;
+  const size_t max_bytes =
+      std::max(context_.options.max_unapplied_bytes, kMinReplayCount * kBytesPerReplay);
   const size_t max_count =
-      std::max(context_.options.max_unapplied_bytes / kBytesPerReplay, kMinReplayCount);
+      std::max<size_t>(max_bytes / std::max(kBytesPerReplay, context_.recent_fetch_bytes), 1);
   // While others wait, a ticket covers one delivery. report_applied schedules the next attempt.
   if (replay_index_) return tickets.size() <= max_count;
   if (replay_ticket_ == 0) {

@@ -97,7 +97,16 @@ void LogStore::fetch_entries(LogIndex first_index, LogIndex last_index,
        max_bytes = context_.options.max_peer_queue_bytes / 2] {
         return read_entries(locations, tablet_id, first_index, max_bytes);
       },
-      std::move(on_done));
+      [&context = context_,
+       on_done = std::move(on_done)](Result<std::vector<LogEntry>> entries) mutable {
+        size_t size_bytes = 0;
+        if (entries) {
+          for (const LogEntry& entry : *entries) size_bytes += entry.payload.get_size();
+        }
+        size_t& recent_bytes = context.recent_fetch_bytes;
+        recent_bytes = std::max(size_bytes, recent_bytes - recent_bytes / 8);
+        on_done(std::move(entries));
+      });
 }
 
 }  // namespace nyala

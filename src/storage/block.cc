@@ -65,7 +65,7 @@ void Block::add_slots(const ColumnLayout& layout) {
   slots.resize(std::max(first_new_slot, layout.get_slot_count()));
   for (const ColumnInfo& column : layout.get_columns()) {
     if (column.slot < first_new_slot) continue;
-    slots[column.slot].bounds.add_value(view_value(column.default_value));
+    slots[column.slot].bounds.add_value(column.default_value);
     has_only_dirty_pages = false;
   }
   update_metadata_charge();

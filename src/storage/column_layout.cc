@@ -5,12 +5,12 @@
 namespace nyala::storage {
 
 Page ColumnInfo::create_default_page(size_t row_count) const {
-  const ValueView value = view_value(default_value);
   if (has_long_default()) {
-    return Page::create_strings(std::vector(row_count, std::get<std::string_view>(value)), nullptr);
+    return Page::create_strings(std::vector(row_count, std::get<std::string_view>(default_value)),
+                                nullptr);
   }
   Page page(physical_type, dictionary.get(), row_count);
-  for (size_t row = 0; row < row_count; ++row) page.append_value(value);
+  for (size_t row = 0; row < row_count; ++row) page.append_value(default_value);
   return page;
 }
 
@@ -35,14 +35,14 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
                         .type = column.type,
                         .dictionary = physical_type == PhysicalType::kBytes && !is_unique
                                           ? std::make_shared<StringDictionary>(account)
-                                          : nullptr,
-                        .default_value = column.default_value});
+                                          : nullptr});
   }
   columns_by_slot_.resize(slot_count);
   for (ColumnInfo& column : columns_) {
     if (const ColumnSchema* declared = schema_.find_column(column.id)) {
       column.is_nullable = declared->is_nullable;
       column.type = declared->type;
+      column.default_value = view_value(declared->default_value);
     }
     has_long_default_ |= column.has_long_default();
     column_pointers_.push_back(&column);
@@ -53,7 +53,7 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
 
 std::shared_ptr<const ColumnLayout> LayoutRegistry::get_layout(
     Schema schema, const std::shared_ptr<const ColumnLayout>& previous) {
-  std::pair key(encode_schema(schema), previous.get());
+  std::pair key(hash_bytes(encode_schema(schema)), previous.get());
   const StoreLock lock(mutex_);
   if (entries_.size() >= sweep_size_) {
     std::erase_if(entries_, [](const auto& entry) { return entry.second.layout.expired(); });
@@ -61,7 +61,7 @@ std::shared_ptr<const ColumnLayout> LayoutRegistry::get_layout(
   }
   Entry& entry = entries_[std::move(key)];
   std::shared_ptr<const ColumnLayout> layout = entry.layout.lock();
-  if (layout && entry.previous.lock() == previous) return layout;
+  if (layout && entry.previous.lock() == previous && layout->get_schema() == schema) return layout;
   layout = std::make_shared<const ColumnLayout>(std::move(schema), previous.get(), account_);
   entry = {previous, layout};
   return layout;

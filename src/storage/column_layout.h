@@ -36,9 +36,9 @@ struct ColumnInfo {
   /// Returns a page of `row_count` default values.
   Page create_default_page(size_t row_count) const;
   /// True if the default is a string that is too long for a dictionary. Rows share its bytes.
-  bool has_long_default() const { return is_long_string(view_value(default_value)); }
+  bool has_long_default() const { return is_long_string(default_value); }
   bool is_long_default(const ValueView& value) const {
-    return is_long_string(value) && value == view_value(default_value);
+    return is_long_string(value) && value == default_value;
   }
 
   ColumnId id;
@@ -49,7 +49,8 @@ struct ColumnInfo {
   Type type;
   /// Null unless the physical type is kBytes and the column is not the whole key.
   std::shared_ptr<StringDictionary> dictionary;
-  Value default_value;
+  /// Refers to the schema of the layout.
+  ValueView default_value;
 };
 
 /// Immutable.
@@ -121,8 +122,9 @@ class LayoutRegistry {
 
   MemoryAccount& account_;
   Mutex mutex_;
-  /// By encoded schema and previous layout, whose address may since have been reused.
-  std::map<std::pair<std::string, const ColumnLayout*>, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  /// By the hash of the encoded schema and the previous layout, whose address may since have been
+  /// reused.
+  std::map<std::pair<uint64_t, const ColumnLayout*>, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   /// Expired entries are removed when the registry has this size.
   size_t sweep_size_ ABSL_GUARDED_BY(mutex_) = 0;
 };

@@ -256,7 +256,7 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
     if (changed != nullptr) {
       if (const auto& cell = changed_cells_[layout.get_index(column)]) return *cell;
     }
-    return origin == RowOutcome::kInserted ? view_value(column.default_value)
+    return origin == RowOutcome::kInserted ? column.default_value
                                            : read_latest_cell(operation.location, column);
   });
 }

@@ -38,7 +38,7 @@ Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> row
   const int64_t string_bytes = std::max<int64_t>(block.summary.string_bytes, 0);
   int64_t max_string_bytes = std::max<int64_t>(block.get_max_string_bytes(), 0);
   for (const ColumnInfo& column : layout_.get_columns()) {
-    max_string_bytes += block.summary.row_count * get_string_size(view_value(column.default_value));
+    max_string_bytes += block.summary.row_count * get_string_size(column.default_value);
   }
   const bool is_large = max_string_bytes > kSmallSourceStringBytes;
   const int64_t mean_bytes = is_large ? 0 : string_bytes / block.summary.row_count;

@@ -167,7 +167,7 @@ bool RevertSet::add_cell(const ColumnInfo& column, uint16_t row, ValueView value
   set_bit(entry->has_row.data(), row);
   if (entry->cells.empty()) used_columns_.push_back(entry.get());
   if (column.is_long_default(value)) {
-    value = view_value(column.default_value);
+    value = column.default_value;
   } else if (auto* bytes = std::get_if<std::string_view>(&value)) {
     *bytes = strings_.store_string(*bytes);
   }

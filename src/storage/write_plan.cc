@@ -37,7 +37,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   for (const ColumnInfo& column : may_insert() ? layout.get_columns() : std::span<ColumnInfo>()) {
     if (!column.is_nullable)
       required_columns.push_back(static_cast<uint32_t>(insert_sources.size()));
-    insert_sources.push_back({.default_value = view_value(column.default_value)});
+    insert_sources.push_back({.default_value = column.default_value});
   }
   if (program != nullptr) add_program(layout);
   add_assignments(layout);

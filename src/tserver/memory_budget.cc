@@ -70,8 +70,15 @@ void MemoryBudget::observe_resident_bytes(size_t resident_bytes, size_t used_byt
 
 void MemoryBudget::observe_heap_bytes(size_t heap_bytes, const MemoryUsage& usage,
                                       MonotonicTime now) {
-  unaccounted_bytes_ = subtract_saturating(heap_bytes, usage.get_total_bytes());
-  pinned_bytes_ = usage.storage.metadata_bytes + usage.tablet_state_bytes + unaccounted_bytes_;
+  const size_t unaccounted_bytes = subtract_saturating(heap_bytes, usage.get_total_bytes());
+  const size_t transit_bytes = usage.log_bytes + usage.socket_bytes + usage.throttled_write_bytes;
+  if (unaccounted_bytes + transit_bytes >= peak_transient_bytes_ ||
+      now >= peak_transient_time_ + kPeakHoldTime) {
+    peak_transient_bytes_ = unaccounted_bytes + transit_bytes;
+    peak_transient_time_ = now;
+  }
+  reserved_bytes_ = peak_transient_bytes_ - transit_bytes;
+  pinned_bytes_ = usage.storage.metadata_bytes + usage.tablet_state_bytes + unaccounted_bytes;
   if (pinned_bytes_ <= get_max_pinned_bytes(limit_bytes_)) {
     excess_time_.reset();
   } else if (!excess_time_) {
@@ -122,7 +129,7 @@ size_t MemoryBudget::get_unapplied_log_bytes() const {
 }
 
 size_t MemoryBudget::get_accountable_bytes() const {
-  return std::min(usable_bytes_, subtract_saturating(max_usable_bytes_, unaccounted_bytes_));
+  return std::min(usable_bytes_, subtract_saturating(max_usable_bytes_, reserved_bytes_));
 }
 
 size_t MemoryBudget::get_buffer_share_bytes(const StorageMemoryUsage& storage,

@@ -91,7 +91,7 @@ class MemoryBudget {
   size_t get_block_cache_bytes(const MemoryUsage& usage) const;
 
  private:
-  /// Returns usable_bytes_, or less if the unaccounted objects leave less of the heap.
+  /// Returns usable_bytes_, or less if reserved_bytes_ leave less of the heap.
   size_t get_accountable_bytes() const;
   size_t get_buffer_share_bytes(const StorageMemoryUsage& storage, size_t tablet_state_bytes) const;
 
@@ -104,7 +104,11 @@ class MemoryBudget {
   size_t peak_resident_bytes_ = 0;
   MonotonicTime peak_time_;
   std::optional<MonotonicTime> observation_time_;
-  size_t unaccounted_bytes_ = 0;
+  /// The most that entries in transit and unaccounted objects have taken in the last seconds, when
+  /// that was, and how much of it no account has now.
+  size_t peak_transient_bytes_ = 0;
+  MonotonicTime peak_transient_time_;
+  size_t reserved_bytes_ = 0;
   size_t pinned_bytes_ = 0;
   /// The first of the consecutive observations at which too much was pinned.
   std::optional<MonotonicTime> excess_time_;

@@ -3,14 +3,15 @@
 import os
 
 import nyala
+import pytest
 from cluster_control import wait_until
+from faults.memory import assert_nodes_within
 
 LIMIT_MIB = 256
-ROW_COUNT = 250
-VALUE_BYTES = 2_000_000
 
 
-def test_catch_up_stays_within_memory_limit(create_cluster):
+@pytest.mark.parametrize(("row_count", "value_bytes"), [(250, 2_000_000), (30, 15_000_000)])
+def test_catch_up_stays_within_memory_limit(create_cluster, row_count, value_bytes):
     cluster = create_cluster(
         "--tserver-flag=--threads=4", masters=1, memory_limit=f"{LIMIT_MIB}MiB"
     )
@@ -19,12 +20,8 @@ def test_catch_up_stays_within_memory_limit(create_cluster):
     )
     table = nyala.connect(cluster.directory).open_table("photos")
     cluster.kill_nodes("tserver-2")
-    for row_id in range(ROW_COUNT):
-        table.upsert({"id": [row_id], "image": [os.urandom(VALUE_BYTES)]})
+    for row_id in range(row_count):
+        table.upsert({"id": [row_id], "image": [os.urandom(value_bytes)]})
     cluster.start_nodes("tserver-2")
     wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
-    peaks = {
-        name: cluster.read_peak_resident_bytes(name) // 2**20
-        for name in ("tserver-0", "tserver-1", "tserver-2")
-    }
-    assert max(peaks.values()) <= LIMIT_MIB, peaks
+    assert_nodes_within(cluster, LIMIT_MIB, "tserver-0", "tserver-1", "tserver-2")
