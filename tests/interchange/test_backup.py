@@ -5,8 +5,10 @@ import shutil
 import signal
 import subprocess
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import nyala
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -308,13 +310,19 @@ def test_tables_without_rows_or_ranges_are_restored(cluster, connection, tmp_pat
         assert read_rows(connection, table) == []
 
 
+def insert_during_alter(cluster, connection, name, additions, row):
+    """Stores a row that the check of the new defaults misses, so that it can exceed the limit."""
+    table = nyala.connect(cluster.directory).open_table(name)
+    with connection.transaction():
+        connection.execute(f"ALTER TABLE {name} {additions}")
+        table.insert(row)
+
+
 def test_a_row_beyond_the_size_limit_is_restored(cluster, connection, tmp_path):
     name = create_table(connection, "id int PRIMARY KEY, a text NOT NULL, b bytea, token uuid")
-    connection.execute(
-        f"INSERT INTO {name} VALUES (2, '', NULL, NULL), "
-        "(1, repeat('a', 16770000), repeat('b', 16770000)::bytea, gen_random_uuid())"
-    )
-    connection.execute(f"ALTER TABLE {name} ADD c text DEFAULT repeat('c', 50000)")
+    connection.execute(f"INSERT INTO {name} VALUES (2, '', NULL, NULL)")
+    row = {"id": [1], "a": ["a" * 16770000], "b": [b"b" * 16770000], "token": [uuid.uuid4()]}
+    insert_during_alter(cluster, connection, name, "ADD c text DEFAULT repeat('c', 50000)", row)
     query = f"SELECT id, md5(t::text) FROM {name} t ORDER BY id"
     expected_rows = connection.execute(query).fetchall()
     cluster.run_command("backup", tmp_path / "backup", name)
@@ -332,8 +340,8 @@ def test_defaults_beyond_the_size_of_one_catalog_change_are_restored(create_clus
     with cluster.open_connection() as connection:
         for name in names:
             connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, a text, b text)")
-            connection.execute(f"INSERT INTO {name} SELECT 1, a, a FROM repeat('a', 16000000) a")
-            connection.execute(f"ALTER TABLE {name} {additions}")
+            row = {"id": [1], "a": ["a" * 16000000], "b": ["a" * 16000000]}
+            insert_during_alter(cluster, connection, name, additions, row)
         expected_rows = connection.execute(query).fetchall()
         cluster.run_command("backup", tmp_path / "backup", *names)
         connection.execute(f"DROP TABLE {', '.join(names)}")
