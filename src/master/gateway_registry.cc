@@ -49,14 +49,23 @@ bool is_tablet_fenced(const Catalog& catalog, const pb::TabletRecord& tablet,
              std::ranges::max_element(tablet_view.replicas, {}, &ReplicaView::term)->term;
 }
 
+bool is_decommissioning(const Catalog& catalog, uint64_t server_id) {
+  const auto server = catalog.get_servers().find({server_id});
+  return server != catalog.get_servers().end() &&
+         server->second.mode() == pb::SERVER_MODE_DECOMMISSIONING;
+}
+
 /// A gateway that knows no tablet needs the confirmation of each of its probe servers.
 bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& gateway,
-                     const ClusterView& view, uint64_t fence) {
+                     const ClusterView& view, uint64_t fence,
+                     const std::set<Address>& refusing_addresses) {
   const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
   const auto is_lost = [&](uint64_t id) {
     const auto server = catalog.get_servers().find({id});
     return server == catalog.get_servers().end() || server->second.is_replaced() ||
-           server->second.is_declared_lost();
+           server->second.is_declared_lost() ||
+           (is_decommissioning(catalog, id) &&
+            refusing_addresses.contains(server->second.address()));
   };
   return std::ranges::any_of(gateway.probe_server_ids(), has_fence) ||
          std::ranges::all_of(gateway.probe_server_ids(), is_lost);
@@ -64,9 +73,10 @@ bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& 
 
 }  // namespace
 
-bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence) {
+bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
+                       const std::set<Address>& refusing_addresses) {
   for (const pb::GatewayRecords::Gateway& gateway : catalog.get_gateways().unfenced_gateways()) {
-    if (!is_probe_fenced(catalog, gateway, view, fence)) return false;
+    if (!is_probe_fenced(catalog, gateway, view, fence, refusing_addresses)) return false;
   }
   return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
     return is_tablet_fenced(catalog, tablet, view, fence);
@@ -81,6 +91,9 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
       coordinator_(coordinator),
       rpc_client_(environment),
       tick_time_(loop_.get_monotonic_time()) {
+  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
+    if (is_refused) refusing_addresses_.insert(address);
+  });
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
@@ -270,7 +283,12 @@ void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
       progress.stall_start_time = now;
     }
     const bool is_silent = now - progress.contact_time > kSilenceTimeout;
-    if ((is_silent && (is_behind || records.gateways_size() >= kMaxGatewayCount)) ||
+    // The fence must reach such a server before it is shut down.
+    const bool needs_leaving_server = std::ranges::any_of(
+        gateway.probe_server_ids(),
+        [this](uint64_t id) { return is_decommissioning(replica_.get_catalog(), id); });
+    if ((is_silent &&
+         (is_behind || needs_leaving_server || records.gateways_size() >= kMaxGatewayCount)) ||
         now - progress.stall_start_time.value_or(now) > kStallTimeout) {
       spdlog::warn("evicting a gateway: reader_id={:016x} position={} required_position={}",
                    gateway.reader_id(), progress.position, required_position_);
@@ -291,11 +309,13 @@ void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
       return update.set_fenced_eviction_count(fence - 1);
     }
   }
-  if (get_records().fenced_eviction_count() == get_records().eviction_count()) return;
+  if (get_records().fenced_eviction_count() == get_records().eviction_count()) {
+    return refusing_addresses_.clear();
+  }
   // An earlier fence would refuse the gateways that are still registered.
   if (!is_generation_acknowledged()) return;
   view.set_gateway_fence(get_generation());
-  if (is_fence_in_force(catalog, view, get_generation())) {
+  if (is_fence_in_force(catalog, view, get_generation(), std::exchange(refusing_addresses_, {}))) {
     return update.set_fenced_eviction_count(get_records().eviction_count());
   }
   for (const auto& [server_id, server] : catalog.get_servers()) {

@@ -79,6 +79,8 @@ class GatewayRegistry {
   RpcClient rpc_client_;
   /// The servers with a pending call of send_fence.
   std::set<ServerId> called_server_ids_;
+  /// The addresses that have refused such a call since the last tick.
+  std::set<Address> refusing_addresses_;
   MonotonicTime tick_time_;
   Term term_;
   std::map<uint64_t, Progress> progress_;
@@ -87,6 +89,8 @@ class GatewayRegistry {
 };
 
 /// True if no tablet can accept a write, or confirm a snapshot, for a generation below `fence`.
-bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence);
+/// A decommissioned server counts as stopped if it is among `refusing_addresses`.
+bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
+                       const std::set<Address>& refusing_addresses = {});
 
 }  // namespace nyala

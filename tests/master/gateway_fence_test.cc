@@ -127,6 +127,27 @@ TEST_F(GatewayFenceTest, a_returned_gateway_replaces_the_fence_once_it_has_caugh
   EXPECT_FALSE(run_ddl(10s));
 }
 
+TEST_F(GatewayFenceTest, ddl_does_not_wait_for_a_decommissioned_server_that_has_stopped) {
+  start_cluster(1, 3);
+  for (const bool is_stopped_at_once : {true, false}) {
+    SimulatedNode& server = get_tserver(is_stopped_at_once);
+    Gateway& silent = start_gateway();
+    ASSERT_TRUE(set_probe_server(silent, server, 1));
+    silent.is_polling = false;
+    pb::SetServerModeRequest request;
+    request.set_address(get_server_status(server).address());
+    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+    ASSERT_TRUE(run_call(kSetServerModeMethod, request));
+    if (is_stopped_at_once) {
+      server.get_machine().kill_process();
+    } else {
+      run_for(10s);
+      set_disconnected(server, cluster_->get_masters(), true);
+    }
+    EXPECT_TRUE(run_ddl(20s));
+  }
+}
+
 TEST_F(GatewayFenceTest, a_pause_of_the_master_evicts_no_gateway) {
   start_cluster(1, 1);
   Gateway& gateway = start_gateway();
