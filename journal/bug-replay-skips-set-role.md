@@ -12,6 +12,6 @@ PostgreSQL then refuses even to validate `role` and `session_authorization`.
 
 Statements in old logs therefore succeed that used to be skipped. A user who missed the function may have created it
 again, so a replayed `CREATE FUNCTION` or `CREATE VIEW` replaces an existing one, and the later definition stays in
-force. That fails if the two differ in result type, and the first then remains.
+force. If the two differ in result type, [the first is removed](bug-upgrade-revives-dropped-function.md).
 
 **Test:** `tests/sql/test_replay_settings.py` and `tests/compatibility/test_stored_ddl_log.py`.

@@ -26,12 +26,36 @@ COLUMNS = {
 }
 
 
+# The replay of those versions skips these, so that a restart frees the names.
+SKIPPED_STATEMENTS = [
+    "CREATE FUNCTION get_region() RETURNS int SET role = postgres RETURN 1",
+    "CREATE FUNCTION get_rate(day int) RETURNS int SET role = postgres RETURN 1",
+    "CREATE FUNCTION get_limit() RETURNS int SET role = postgres RETURN 1",
+    *(
+        f"CREATE VIEW {name} AS SELECT get_region()"
+        for name in ("regions", "depots", "routes", "zones")
+    ),
+]
+LATER_STATEMENTS = [
+    "CREATE FUNCTION get_region() RETURNS text RETURN 'north'",
+    "CREATE OR REPLACE FUNCTION get_rate(month int) RETURNS int RETURN 2",
+    "CREATE FUNCTION draft() RETURNS int RETURN 2; ALTER FUNCTION draft RENAME TO get_limit",
+    "CREATE VIEW regions AS SELECT upper(get_region())",
+    "CREATE TABLE depots (id int PRIMARY KEY) WITH (tablets = 1)",
+    "CREATE VIEW draft AS SELECT 2; ALTER VIEW draft RENAME TO routes",
+]
+
+
 def restore_tables(create_cluster, version):
-    """Returns a session of a new cluster that has only the tables of that version's backup."""
+    return restore_backup(create_cluster, version, "--tables-only")
+
+
+def restore_backup(create_cluster, version, *flags):
+    """Returns a session of a new cluster with that version's backup."""
     cluster = create_cluster(masters=1, tservers=1)
     with tarfile.open(FIXTURE_PATH) as archive:
         archive.extractall(cluster.scratch_directory, filter="data")
-    cluster.run_command("restore", cluster.scratch_directory / version, "--tables-only")
+    cluster.run_command("restore", cluster.scratch_directory / version, *flags)
     return cluster.open_connection()
 
 
@@ -47,6 +71,10 @@ def write_backup(directory):
                 f"CREATE TABLE {table} (id {column} PRIMARY KEY) WITH (tablets = 1)",
                 f"INSERT INTO {table} DEFAULT VALUES",
             )
+        execute_statements(session, *SKIPPED_STATEMENTS)
+        cluster.stop_nodes("gateway-0")
+        cluster.start_nodes("gateway-0")
+        execute_statements(cluster.open_connection(), *LATER_STATEMENTS)
         cluster.run_command("backup", directory / "backup")
     finally:
         cluster.stop_cluster()

@@ -1,7 +1,7 @@
-"""Tables from the backups of earlier releases keep their names, and accept rows."""
+"""The objects in the backups of earlier releases keep their names and definitions."""
 
 import pytest
-from compatibility.stored_backups import COLUMNS, VERSIONS, restore_tables
+from compatibility.stored_backups import COLUMNS, VERSIONS, restore_backup, restore_tables
 from sql.statements import try_statement
 
 
@@ -13,3 +13,18 @@ def test_tables_with_sequences_accept_rows(create_cluster, version):
         table: try_statement(session, f"INSERT INTO {table} DEFAULT VALUES") for table in tables
     }
     assert outcomes == dict.fromkeys(tables, "INSERT 0 1")
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_formerly_skipped_objects_do_not_hide_their_successors(create_cluster, version):
+    session = restore_backup(create_cluster, version)
+    expected_outcomes = {
+        "SELECT get_region(), get_rate(month => 1), get_limit()": [("north", 2, 2)],
+        "TABLE regions": [("NORTH",)],
+        "TABLE depots": [],
+        "TABLE routes": [(2,)],
+        "TABLE zones": [(1,)],
+    }
+    assert {
+        query: try_statement(session, query) for query in expected_outcomes
+    } == expected_outcomes

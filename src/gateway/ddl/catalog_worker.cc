@@ -211,7 +211,8 @@ void leave_cluster(int, Datum) {
         are_sql_objects_reconciled = reconcile_sql_objects(kMasterTimeout).has_value();
       }
       if (!are_sql_rules_reconciled) {
-        are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout).has_value();
+        are_sql_rules_reconciled =
+            reconcile_sql_rules(kMasterTimeout, [&] { follower.report_progress(); }).has_value();
       }
       if (refresher.refresh_all_tables() && !is_ready && get_shared_state().is_serving &&
           !wait_for_primary_decision()) {

@@ -43,10 +43,6 @@ volatile sig_atomic_t has_yielded = false;
 /// The `on_progress` of the current attempt, or empty.
 std::function<void()> progress_callback;
 
-void report_progress() {
-  if (progress_callback) progress_callback();
-}
-
 // A session that commits DDL can wait for a new generation, which the worker must fetch.
 void yield_lock_wait() {
   SharedState& shared_state = get_shared_state();
@@ -67,7 +63,7 @@ void replay_statements(const pb::DdlEntry& entry) {
       has_skipped_statement = true;
       remove_dropped_roles(statement);
     }
-    report_progress();
+    report_replay_step();
   }
   mark_entry_applied(entry);
   if (has_skipped_statement) drop_mismatched_relations(entry);
@@ -77,7 +73,6 @@ void replay_statements(const pb::DdlEntry& entry) {
 void apply_definitions(const pb::DdlEntry& entry) {
   if (!entry.sql_payload().empty()) return replay_statements(entry);
   run_with_standard_settings([&] { apply_native_changes(entry); });
-  report_progress();
   discard_ddl(TopSubTransactionId);
   mark_entry_applied(entry);
 }
@@ -146,6 +141,10 @@ void handle_failure(EntryAttempts& attempts, bool is_transient) {
 }
 
 }  // namespace
+
+void report_replay_step() {
+  if (progress_callback) progress_callback();
+}
 
 void run_transaction(const std::function<void()>& function) {
   pg_call([] {

@@ -28,5 +28,7 @@ enum class ReplayOutcome : uint8_t {
 /// must be called again. The watchdog (replay_watchdog.h) bounds its waits for locks. `on_progress`
 /// runs after each step, unless the entry has been failing for long.
 ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress);
+/// Runs the `on_progress` of the running replay_entry, if any.
+void report_replay_step();
 
 }  // namespace nyala

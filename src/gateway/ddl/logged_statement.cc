@@ -53,7 +53,7 @@ constexpr int kStringLiteralToken = 261;
 constexpr int kFirstKeywordToken = 275;
 
 uint64_t current_statement_id = 0;
-bool is_nonblocking_restart = false;
+const LoggedStatement* replayed_statement = nullptr;
 
 struct TextRange {
   int begin = -1;
@@ -220,8 +220,8 @@ void replay_statement(const LoggedStatement& statement) {
     }
     pg_call([&] { assume_logged_roles(statement); });
     current_statement_id = statement.statement_id;
-    is_nonblocking_restart = statement.is_nonblocking_restart;
-    const absl::Cleanup reset_flag = [] { is_nonblocking_restart = false; };
+    replayed_statement = &statement;
+    const absl::Cleanup reset_statement = [] { replayed_statement = nullptr; };
     if (has_log_quota()) charge_log_quota(statement);
     execute_sql(statement.text);
   });
@@ -241,7 +241,7 @@ void allow_stored_roles(Node* statement) {
 
 uint64_t get_statement_id() { return current_statement_id; }
 
-bool is_replaying_nonblocking_restart() { return is_nonblocking_restart; }
+const LoggedStatement* get_replayed_statement() { return replayed_statement; }
 
 void restore_worker_role() {
   pg_call([] {

@@ -23,8 +23,8 @@ void run_with_standard_settings(const std::function<void()>& function);
 void allow_stored_roles(Node* statement);
 /// Returns the ID of the statement that was last captured or replayed.
 uint64_t get_statement_id();
-/// Returns LoggedStatement::is_nonblocking_restart of the statement that is being replayed.
-bool is_replaying_nonblocking_restart();
+/// Returns the argument of the running replay_statement, or nullptr.
+const LoggedStatement* get_replayed_statement();
 /// Makes the bootstrap superuser the current and session role.
 void restore_worker_role();
 

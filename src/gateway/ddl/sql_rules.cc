@@ -223,7 +223,7 @@ pb::SqlRules read_relation_rules(Relation relation) {
   return rules;
 }
 
-Result<void> reconcile_sql_rules(Duration timeout) {
+Result<void> reconcile_sql_rules(Duration timeout, const std::function<void()>& on_progress) {
   ASSIGN_OR_RETURN(
       const pb::ListTablesResponse response,
       call_master(get_backend_client(), kListTablesMethod, pb::ListTablesRequest(), timeout));
@@ -234,6 +234,7 @@ Result<void> reconcile_sql_rules(Duration timeout) {
   bool is_current = true;
   run_transaction([&] {
     foreach_oid(relation_id, pg_call([] { return list_nyala_relations(InvalidOid); })) {
+      on_progress();
       const auto table = tables.find(get_table_id(relation_id));
       if (table != tables.end())
         is_current &= add_rule_correction(relation_id, *table->second, request);

@@ -28,6 +28,6 @@ void run_with_rule_settings(const std::function<void()>& function);
 
 /// Corrects the masters' copy for every table: version 0.1.0 kept none, and a restore can leave
 /// it outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
-Result<void> reconcile_sql_rules(Duration timeout);
+Result<void> reconcile_sql_rules(Duration timeout, const std::function<void()>& on_progress);
 
 }  // namespace nyala

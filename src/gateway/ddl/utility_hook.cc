@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "gateway/ddl/catalog_worker.h"
+#include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/dependent_rules.h"
 #include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/replay_checks.h"
+#include "gateway/ddl/revived_objects.h"
 #include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
 #include "gateway/ddl/stored_expressions.h"
@@ -86,13 +88,6 @@ void drop_dependent_objects(Node* statement) {
   }
 }
 
-/// An earlier version may have skipped a statement that succeeds now, so that its object was
-/// defined a second time. The later definition stays in force.
-void replace_existing_object(Node* statement) {
-  if (IsA(statement, CreateFunctionStmt)) castNode(CreateFunctionStmt, statement)->replace = true;
-  if (IsA(statement, ViewStmt)) castNode(ViewStmt, statement)->replace = true;
-}
-
 void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
   const ClusterStatementScope scope(statement);
   switch (nodeTag(statement)) {
@@ -149,6 +144,11 @@ bool can_change_other_tables(Node* statement) {
 /// Runs a statement in PostgreSQL, which may change its tree. Requires C++ mode.
 using RunPlannedStatement = std::function<void(PlannedStmt*)>;
 
+void run_statement_copy(const PlannedStmt* planned, const RunPlannedStatement& run_planned) {
+  auto* copy = static_cast<PlannedStmt*>(pg_call([&] { return copyObjectImpl(planned); }));
+  run_cluster_statement(copy->utilityStmt, [&] { run_planned(copy); });
+}
+
 /// Omits single OIDs, which have dependencies, and differ between two runs that create an object.
 std::vector<std::string> list_compound_constants(CommandId first_command_id) {
   std::vector<std::string> constants = list_stored_constants(first_command_id);
@@ -176,10 +176,9 @@ std::optional<ProbeResult> probe_without_temporary_relations(
       set_setting("client_min_messages", "error");
       set_setting("check_function_bodies", "off");
       hide_relations(relation_ids);
-      auto* copy = static_cast<PlannedStmt*>(pg_call([&] { return copyObjectImpl(planned); }));
       const CommandId first_command_id = advance_command_id();
       result.emplace();
-      run_cluster_statement(copy->utilityStmt, [&] { run_planned(copy); });
+      run_statement_copy(planned, run_planned);
       result = {.has_failed = false,
                 .compound_constants = list_compound_constants(first_command_id)};
     });
@@ -188,22 +187,35 @@ std::optional<ProbeResult> probe_without_temporary_relations(
   return result;
 }
 
+void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_planned) {
+  report_replay_step();
+  Node* statement = planned->utilityStmt;
+  // The statements for a native client's changes are not logged, and must replace nothing.
+  const LoggedStatement* logged = get_replayed_statement();
+  if (logged != nullptr && logged->is_nonblocking_restart && IsA(statement, AlterSeqStmt)) {
+    return replay_nonblocking_restart(castNode(AlterSeqStmt, statement));
+  }
+  drop_dependent_objects(statement);
+  allow_stored_roles(statement);
+  create_missing_collations(statement);
+  // A nextval that waits for this replay releases the sequence, but does not end its transaction.
+  if (!IsA(statement, AlterSeqStmt)) wait_for_table_users(statement);
+  if (const auto object = logged != nullptr ? find_conflicting_object(statement) : std::nullopt) {
+    std::optional<SqlError> error;
+    if (add_or_replace(statement)) {
+      error = catch_permanent_error([&] { run_statement_copy(planned, run_planned); });
+      if (!error) return;
+    }
+    if (!error || is_replacement_error(error->sqlstate)) remove_conflicting_object(*object);
+  }
+  run_cluster_statement(statement, [&] { run_planned(planned); });
+}
+
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
                           const RunPlannedStatement& run_planned) {
+  if (is_catalog_worker()) return run_worker_statement(planned, run_planned);
   const RunStatement run_statement = [&] { run_planned(planned); };
   Node* statement = planned->utilityStmt;
-  if (is_catalog_worker()) {
-    if (is_replaying_nonblocking_restart() && IsA(statement, AlterSeqStmt)) {
-      return replay_nonblocking_restart(castNode(AlterSeqStmt, statement));
-    }
-    drop_dependent_objects(statement);
-    replace_existing_object(statement);
-    allow_stored_roles(statement);
-    create_missing_collations(statement);
-    // A nextval that waits for this replay releases the sequence, but does not end its transaction.
-    if (!IsA(statement, AlterSeqStmt)) wait_for_table_users(statement);
-    return run_cluster_statement(statement, run_statement);
-  }
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
   if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);

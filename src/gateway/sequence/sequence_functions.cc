@@ -67,14 +67,9 @@ void record_temporary_read() {
 /// mode.
 void restart_sequence(Oid sequence_id, int64_t value) {
   const Oid owner_id = OpenRelation(sequence_id, AccessShareLock).get_relation()->rd_rel->relowner;
-  Oid user_id = InvalidOid;
-  int security_context = 0;
-  GetUserIdAndSecContext(&user_id, &security_context);
-  // After an error, the abort restores the user.
-  SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE);
-  execute_sql(fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
+  execute_sql_as(owner_id,
+                 fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
   mark_setval_statement();
-  SetUserIdAndSecContext(user_id, security_context);
 }
 
 // All of the following require PostgreSQL mode.

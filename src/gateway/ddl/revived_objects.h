@@ -1,0 +1,27 @@
+// An earlier version may have skipped a statement that succeeds now. Its function or view then has
+// a name that a later statement of the DDL log found free. Requires C++ mode, in the catalog
+// worker.
+#pragma once
+
+#include <optional>
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <catalog/objectaddress.h>
+}
+
+namespace nyala {
+
+/// Returns the function or view with the name and parameters that `statement` gives to an object.
+std::optional<ObjectAddress> find_conflicting_object(Node* statement);
+
+/// Adds OR REPLACE. Returns false if `statement` cannot have it.
+bool add_or_replace(Node* statement);
+/// True for the errors of an OR REPLACE that would change a result type, columns or the like.
+bool is_replacement_error(int sqlstate);
+
+/// Drops a result of find_conflicting_object, or renames it if other objects depend on it.
+void remove_conflicting_object(const ObjectAddress& object);
+
+}  // namespace nyala
