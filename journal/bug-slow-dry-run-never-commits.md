@@ -24,9 +24,9 @@ memory for unapplied entries.
 
 The script's UPDATE takes 1.2 s, and the slowest write to the other table 0.2 s (one run).
 
-**Not built.** An abort does not stop a running dry run, so a cancelled statement keeps its own tablets busy until that ends. The
-entries between the prepare and the abort depend on the vote, so a replica that skipped it would diverge.
+An abort still [does not stop a dry run](bug-cancelled-dry-run-blocks-table.md).
 
-**Cost.** A sort and a copy of each chunk. A commit can last longer than its timeout, but not longer than `statement_timeout`.
+**Cost.** A sort and a copy of each chunk. A commit can last longer than its timeout, but not longer than `statement_timeout`
+plus 5 µs per row. Its other tablets stay prepared until the slowest dry run ends.
 
 **Test.** `tests/sql/test_large_transactions.py` and `tests/client/long_transaction_test.cc`.
