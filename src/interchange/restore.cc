@@ -209,7 +209,8 @@ class Restoration {
     ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
     std::vector<pb::SqlRules*> table_rules;
     for (RestoredTable& table : tables_) {
-      reuse_restored_sequences(manifest_, cluster, table.standalone_rules);
+      reuse_restored_sequences(manifest_, cluster, table.source.definition(),
+                               table.standalone_rules);
       table_rules.push_back(&table.standalone_rules);
     }
     merge_shared_sequences(table_rules);

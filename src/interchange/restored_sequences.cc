@@ -54,6 +54,27 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
   sequence.set_is_exhausted(next_value != sequence.next_value());
 }
 
+/// Returns the name in the form of a table name.
+std::string get_full_name(const pb::SqlRules::Sequence& sequence) {
+  const auto [schema_name, name] = split_qualified_name(sequence.name());
+  return schema_name == "public" ? name : schema_name + '.' + name;
+}
+
+/// True if PostgreSQL may have generated the sequence's name for a column of the table.
+bool has_generated_name(const pb::SqlRules::Sequence& sequence, const std::string& table_name) {
+  return get_full_name(sequence).starts_with(table_name + '_') && sequence.name().contains("_seq");
+}
+
+bool uses_sequence(const pb::TableDefinition& table, const std::string& sequence_name) {
+  const pb::SqlRules& rules = table.sql_rules();
+  if (!rules.sequences().empty())
+    return std::ranges::contains(rules.sequences(), sequence_name, &pb::SqlRules::Sequence::name);
+  const std::string literal =
+      fmt::format("'{}'::regclass", absl::StrReplaceAll(sequence_name, {{"'", "''"}}));
+  return std::ranges::any_of(rules.defaults(),
+                             [&](const auto& rule) { return rule.expression().contains(literal); });
+}
+
 /// Before version 0.4.0, the rules do not say which dot of a table's name ends the name of its
 /// schema. An owned sequence shows it, since PostgreSQL keeps that in the table's schema.
 void resolve_schema_name(const std::string& table_name, bool is_ownership_guessed,
@@ -61,10 +82,9 @@ void resolve_schema_name(const std::string& table_name, bool is_ownership_guesse
   const size_t dot = table_name.find('.');
   const std::string first_name = dot == std::string::npos ? "public" : table_name.substr(0, dot);
   for (const pb::SqlRules::Sequence& sequence : rules.sequences()) {
-    const auto [schema_name, name] = split_qualified_name(sequence.name());
-    const std::string full_name = schema_name == "public" ? name : schema_name + '.' + name;
+    const std::string schema_name = split_qualified_name(sequence.name()).first;
     if (schema_name != first_name && dot != std::string::npos &&
-        (is_ownership_guessed ? full_name.starts_with(table_name + '_') : sequence.is_owned())) {
+        (is_ownership_guessed ? has_generated_name(sequence, table_name) : sequence.is_owned())) {
       rules.mutable_details()->set_schema_name(schema_name);
     }
   }
@@ -154,9 +174,21 @@ void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules) {
 }
 
 void reuse_restored_sequences(const pb::BackupManifest& manifest,
-                              const pb::ListTablesResponse& cluster, pb::SqlRules& rules) {
+                              const pb::ListTablesResponse& cluster,
+                              const pb::TableDefinition& definition, pb::SqlRules& rules) {
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
     if (!sequence.is_owned() || !sequence.identity().empty()) continue;
+    const auto is_former_user = [&](const pb::BackupManifest::Table& source) {
+      return uses_sequence(source.definition(), sequence.name());
+    };
+    // Without a recorded owner, a sequence is this table's only if nothing shows otherwise.
+    if (definition.sql_rules().sequences().empty() &&
+        !has_generated_name(sequence, definition.name())) {
+      sequence.set_is_owned(
+          std::ranges::count_if(manifest.tables(), is_former_user) == 1 &&
+          !std::ranges::contains(cluster.sql_objects().relation_names(), get_full_name(sequence)));
+      continue;
+    }
     const auto find_use = [&](const pb::TableDefinition& table) {
       const auto& sequences = table.sql_rules().sequences();
       const auto use = std::ranges::find(sequences, sequence.name(), &pb::SqlRules::Sequence::name);
@@ -173,7 +205,7 @@ void reuse_restored_sequences(const pb::BackupManifest& manifest,
         continue;
       }
       has_former_user |= std::ranges::any_of(manifest.tables(), [&](const auto& source) {
-        return source.definition().name() == entry.table().name() && find_use(source.definition());
+        return source.definition().name() == entry.table().name() && is_former_user(source);
       });
     }
     sequence.set_is_owned(has_owner || !has_former_user);

@@ -20,7 +20,9 @@ void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules);
 
 /// Makes a table share its sequence, instead of getting a new one, if another table that shared it
 /// in `manifest` was restored earlier and has created it at or beyond the table's next_value.
+/// Also decides the ownership that an older manifest does not record in `definition`.
 void reuse_restored_sequences(const pb::BackupManifest& manifest,
-                              const pb::ListTablesResponse& cluster, pb::SqlRules& rules);
+                              const pb::ListTablesResponse& cluster,
+                              const pb::TableDefinition& definition, pb::SqlRules& rules);
 
 }  // namespace nyala

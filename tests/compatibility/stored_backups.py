@@ -22,6 +22,8 @@ COLUMNS = {
     "sales.orders": "serial",
     "sales.refunds": "int DEFAULT nextval('public.numbers')",
     'public."rates.2027"': "int DEFAULT 1",
+    "invoices": "int DEFAULT nextval('numbers')",
+    "sales.express": "int DEFAULT nextval('sales.orders_id_seq')",
     "tickets": "int GENERATED ALWAYS AS IDENTITY (INCREMENT 10)",
 }
 
@@ -47,16 +49,16 @@ LATER_STATEMENTS = [
 
 
 def restore_tables(create_cluster, version):
-    return restore_backup(create_cluster, version, "--tables-only")
+    return restore_backup(create_cluster, version, "--tables-only").open_connection()
 
 
 def restore_backup(create_cluster, version, *flags):
-    """Returns a session of a new cluster with that version's backup."""
+    """Returns a new cluster with that version's backup."""
     cluster = create_cluster(masters=1, tservers=1)
     with tarfile.open(FIXTURE_PATH) as archive:
         archive.extractall(cluster.scratch_directory, filter="data")
     cluster.run_command("restore", cluster.scratch_directory / version, *flags)
-    return cluster.open_connection()
+    return cluster
 
 
 def write_backup(directory):

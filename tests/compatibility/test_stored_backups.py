@@ -15,9 +15,18 @@ def test_tables_with_sequences_accept_rows(create_cluster, version):
     assert outcomes == dict.fromkeys(tables, "INSERT 0 1")
 
 
+@pytest.mark.parametrize(
+    "tables", [["sales.refunds", "invoices"], ["sales.express", "sales.orders"]]
+)
+def test_sequence_without_a_recorded_owner_stays_shared(create_cluster, tables):
+    cluster = restore_backup(create_cluster, "0.2.0", tables[0])
+    cluster.run_command("restore", cluster.scratch_directory / "0.2.0", tables[1])
+    assert try_statement(cluster.open_connection(), "SELECT count(*) FROM pg_sequences") == [(1,)]
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_formerly_skipped_objects_do_not_hide_their_successors(create_cluster, version):
-    session = restore_backup(create_cluster, version)
+    session = restore_backup(create_cluster, version).open_connection()
     expected_outcomes = {
         "SELECT get_region(), get_rate(month => 1), get_limit()": [("north", 2, 2)],
         "TABLE regions": [("NORTH",)],
