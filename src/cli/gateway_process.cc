@@ -344,17 +344,29 @@ Result<void> launch_postmaster(const GatewayOptions& options) {
                 .is_daemon = true});
 }
 
+bool has_same_secrets(const GatewayOptions& options, const fs::path& data_directory) {
+  const auto is_copied = [&](const fs::path& name) {
+    return options.credentials_directory.empty() ||
+           read_whole_file(data_directory / gateway_files::kCredentialsDirectory / name) ==
+               read_whole_file(options.credentials_directory / name);
+  };
+  return read_password_file(options.password_file) ==
+             read_whole_file(data_directory / gateway_files::kPassword) &&
+         std::ranges::all_of(kCredentialFileNames, is_copied) && is_copied(kRevocationFileName);
+}
+
 /// A gateway reads its options only when it starts.
 Result<void> check_running_options(const GatewayOptions& options) {
   const fs::path data_directory = options.directory / kDataDirectoryName;
   if (read_whole_file(data_directory / "postgresql.conf").contains(make_option_settings(options)) &&
-      read_whole_file(data_directory / "pg_hba.conf") == make_host_rules(options)) {
+      read_whole_file(data_directory / "pg_hba.conf") == make_host_rules(options) &&
+      has_same_secrets(options, data_directory)) {
     return {};
   }
   return make_error(
       ErrorCode::kAlreadyExists,
-      "the gateway in {} is running with another --host, --port, --masters, --primary "
-      "or --insecure; stop it first",
+      "the gateway in {} is running with another --host, --port, --masters, --primary, "
+      "--insecure, password or credentials; stop it first",
       options.directory.string());
 }
 
