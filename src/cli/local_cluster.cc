@@ -121,13 +121,14 @@ Result<void> start_gateway_node(const ClusterLayout& layout, const NodeLayout& n
   return {};
 }
 
-/// Runs `action` for every gateway concurrently. Destroying a future waits for it.
+/// Runs `action` for every gateway concurrently, or in get() if no thread can start.
 template <class Action>
 std::vector<std::future<Result<void>>> launch_for_gateways(const ClusterLayout& layout,
                                                            Action action) {
   std::vector<std::future<Result<void>>> futures;
   for (const NodeLayout& node : layout.list_nodes(NodeRole::kGateway)) {
-    futures.push_back(std::async(std::launch::async, action, std::cref(layout), node));
+    futures.push_back(
+        std::async(std::launch::async | std::launch::deferred, action, std::cref(layout), node));
   }
   return futures;
 }
@@ -191,7 +192,7 @@ Result<void> start_nodes(const ClusterLayout& layout, const LocalClusterStatus& 
   }();
   for (auto& gateway : gateways) {
     // A gateway that waits for masters which have failed returns once it is stopped.
-    while (!result && gateway.wait_for(100ms) != std::future_status::ready) {
+    while (!result && gateway.wait_for(100ms) == std::future_status::timeout) {
       undo_start(layout, previous_status);
     }
     if (Result<void> started = gateway.get(); result) result = std::move(started);

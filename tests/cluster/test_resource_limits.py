@@ -11,7 +11,7 @@ import psycopg
 import pytest
 from cluster.checked_load import create_counters, run_checked_load, wait_until_healthy
 from cluster_control import BUILD_DIRECTORY, fetch_page, wait_until
-from faults.preload import start_with_library
+from faults.preload import preload_library, start_with_library
 
 DESCRIPTOR_LIMIT = 128
 # RLIMIT_NPROC does not apply to root, and counts all processes of another user.
@@ -61,6 +61,23 @@ def write_large_rows(connection, first_id):
         " FROM generate_series(1, 300) part) FROM generate_series(%s::int, %s::int) id",
         [first_id, first_id + 499],
     )
+
+
+def test_commands_without_threads_report_an_error(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    path = tmp_path / "orders.csv"
+    path.write_text("id\n1\n")
+    cluster.run_command("import", "--create", "--key", "id", "orders", path)
+    with preload_library(cluster, f'#define TRIGGER_PATH "{path}"' + THREAD_LIMIT_SOURCE):
+        for arguments in (
+            ["import", "orders", path],
+            ["export", "orders", tmp_path / "orders.parquet"],
+            ["backup", tmp_path / "backup"],
+        ):
+            result = cluster.run_command(*arguments, check=False)
+            assert result.returncode == 1
+            assert "threads" in result.stderr
+        cluster.run_command("cluster", "stop")
 
 
 def test_clients_are_refused_before_storage_and_peers_lack_descriptors(create_cluster):
