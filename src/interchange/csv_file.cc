@@ -149,6 +149,13 @@ class CsvChunkDecoder {
 
   bool may_merge_rows(std::string_view row, std::span<const CsvField> fields) const {
     if (options_.has_quoting.has_value() || !has_ambiguous_quotes(row, header_)) return false;
+    const auto is_unquoted = [](const CsvField& field) {
+      return !field.is_quoted && !is_blank(field);
+    };
+    if (std::ranges::none_of(fields, is_unquoted) &&
+        std::ranges::count_if(fields, &CsvField::is_quoted) > 1) {
+      return false;
+    }
     for (size_t index = 0; index < fields.size(); ++index) {
       if (fields[index].is_quoted && !header_.is_always_quoted[index]) return true;
     }

@@ -63,6 +63,14 @@ void append_cell(const Column& column, size_t row, std::string& output) {
   }
 }
 
+bool has_line_break(const ColumnBatch& batch, size_t row) {
+  return std::ranges::any_of(batch.columns, [row](const Column& column) {
+    const TypeKind kind = column.get_type().kind;
+    return (kind == TypeKind::kText || kind == TypeKind::kVarchar) && !column.is_null(row) &&
+           column.get_bytes(row).find_first_of("\r\n") != std::string_view::npos;
+  });
+}
+
 }  // namespace
 
 std::string format_csv_header(const Schema& schema, char delimiter) {
@@ -82,6 +90,8 @@ std::string format_csv_rows(const ColumnBatch& batch, char delimiter) {
   std::string output;
   output.reserve(2 * get_size_bytes(batch));
   for (size_t row = 0; row < batch.row_count; ++row) {
+    // Otherwise the lines of one row could also be several rows of a file without quoting.
+    const bool quotes_all = delimiter != ',' && has_line_break(batch, row);
     for (const Column& column : batch.columns) {
       const size_t start = output.size();
       if (!column.is_null(row)) append_cell(column, row, output);
@@ -91,6 +101,9 @@ std::string format_csv_rows(const ColumnBatch& batch, char delimiter) {
           is_ambiguous_number(std::string_view(output).substr(start))) {
         const size_t exponent_offset = output.find('e', start);
         output.insert(std::min(exponent_offset, output.size()), 1, '0');
+      }
+      if (quotes_all && output.size() > start && output[start] != '"') {
+        output.insert(start, 1, '"') += '"';
       }
       output += delimiter;
     }

@@ -106,6 +106,14 @@ def test_exported_rows_that_resemble_syntax_survive(cluster, connection, tmp_pat
     assert read_rows(connection, target) == read_rows(connection, source)
 
 
+def test_an_exported_value_that_resembles_two_rows_survives(cluster, connection, tmp_path):
+    source, target = (create_table(connection, "id real PRIMARY KEY, error text") for _ in range(2))
+    connection.execute(f"INSERT INTO {source} VALUES (1, NULL), (1.234, E'failed\\n\\tat main')")
+    cluster.run_command("export", source, tmp_path / "rows.tsv")
+    cluster.run_command("import", target, tmp_path / "rows.tsv")
+    assert read_rows(connection, target) == read_rows(connection, source)
+
+
 def test_int96_timestamps_keep_their_nanoseconds_and_range(cluster, connection, tmp_path):
     table, path = create_table(connection, "id timestamp PRIMARY KEY"), tmp_path / "rows.parquet"
     precise_times = pa.array([1000, 1100], pa.timestamp("ns"))
