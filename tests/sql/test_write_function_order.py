@@ -25,7 +25,11 @@ def test_a_function_that_is_compared_with_a_subquery_runs_only_if_reached(sessio
     session.execute(f"UPDATE flags SET flag = CASE WHEN id = 1 THEN {test} END")
     assert session.execute("TABLE tests").fetchall() == [(1,)]
     upsert = f"INSERT INTO flags VALUES (3) ON CONFLICT (id) DO UPDATE SET flag = {test}"
-    assert try_statement(session, upsert) == "0A000"
+    for expected_flag, expected_count in [(None, 1), (True, 2)]:
+        assert try_statement(session, f"{upsert} RETURNING flag") == [(expected_flag,)]
+        assert session.execute("TABLE tests").rowcount == expected_count
+    row_test = "(log_test(), 1) IN (SELECT id, id FROM flags)"
+    assert try_statement(session, upsert.replace(test, row_test)) == "0A000"
 
 
 def test_function_that_first_uses_a_table_at_a_later_row(tables):

@@ -67,6 +67,31 @@ Node* wrap_uncorrelated_test(Node* node) {
   return reinterpret_cast<Node*>(wrapper);
 }
 
+/// Turns `f() IN (subquery)` into `f() = ANY (ARRAY(subquery))` where the types allow that, so that
+/// the write node calls the function.
+Node* convert_volatile_tests(Node* node, void* = nullptr) {
+  if (node == nullptr) return nullptr;
+  if (!IsA(node, SubLink)) return expression_tree_mutator(node, convert_volatile_tests, nullptr);
+  const SubLink* test = castNode(SubLink, node);
+  if (!has_volatile_test(node) || !IsA(test->testexpr, OpExpr) ||
+      test->subLinkType == ROWCOMPARE_SUBLINK)
+    return node;
+  const OpExpr* comparison = castNode(OpExpr, test->testexpr);
+  const auto* column = static_cast<Node*>(llast(comparison->args));
+  if (!IsA(column, Param) || !OidIsValid(get_array_type(exprType(column)))) return node;
+  SubLink* array = makeNode(SubLink);
+  array->subLinkType = ARRAY_SUBLINK;
+  array->subselect = test->subselect;
+  ScalarArrayOpExpr* result = makeNode(ScalarArrayOpExpr);
+  result->opno = comparison->opno;
+  result->opfuncid = comparison->opfuncid;
+  result->useOr = test->subLinkType == ANY_SUBLINK;
+  result->inputcollid = comparison->inputcollid;
+  result->args = lappend(lappend(NIL, linitial(comparison->args)), array);
+  result->location = array->location = test->location;
+  return reinterpret_cast<Node*>(result);
+}
+
 /// Returns the column's parameter if that holds the result of an uncorrelated subquery, or nullptr.
 Param* find_subquery_parameter(const Plan* source, AttrNumber column_number) {
   Expr* expression = list_nth_node(TargetEntry, source->targetlist, column_number - 1)->expr;
@@ -293,8 +318,10 @@ class StatementSplitter {
       add_source_column(entry->expr);
       plan_.source_attributes = lappend_int(plan_.source_attributes, entry->resno);
     }
-    const OnConflictExpr* clause = query_->onConflict;
+    OnConflictExpr* clause = query_->onConflict;
     if (clause == nullptr) return;
+    if (query_->hasSubLinks)
+      clause = castNode(OnConflictExpr, convert_volatile_tests(reinterpret_cast<Node*>(clause)));
     check_conflict_target(clause);
     plan_.command =
         clause->action == ONCONFLICT_NOTHING ? WriteCommand::kInsertOrSkip : WriteCommand::kUpsert;
@@ -305,9 +332,10 @@ class StatementSplitter {
     // The source query would call the function for the inserted rows too.
     if (has_volatile_test(reinterpret_cast<Node*>(clause->onConflictSet)) ||
         has_volatile_test(clause->onConflictWhere)) {
-      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-              errmsg("ON CONFLICT cannot compare a VOLATILE function with the rows of a subquery"),
-              errhint("Write f() = ANY (ARRAY(subquery))."));
+      ereport(
+          ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("ON CONFLICT cannot compare a VOLATILE function with a subquery of these types"),
+          errhint("Write f() = ANY (ARRAY(subquery))."));
     }
     add_assignments(clause->onConflictSet);
     plan_.conditions = translate_list(flatten_boolean(clause->onConflictWhere, AND_EXPR));
