@@ -1,4 +1,4 @@
-# A waiting range drop blocked clients without routes
+# A waiting range drop blocked clients without routes (partly open)
 
 **Found by:** the work on [range changes during an outage](bug-added-range-blocks-available-tablets.md).
 
@@ -16,7 +16,10 @@ because its caller concludes from the result that a range does not exist.
 The first test of this bug expected a whole scan to omit the range at once. That would be wrong: the tablet may only be cut off,
 and still serve its rows to others afterwards.
 
-**Cost:** A second copy of the table's record until the fence. If the table is truncated, or its definition changes, while the drop waits, the
-old routes are discarded, and new clients wait as before.
+**Cost:** A second copy of the table's record until the fence.
 
-**Test:** `test_clients_without_routes_use_the_other_ranges` in `tests/sql/test_range_changes_during_outage.py`.
+**Still open:** If the table is truncated, or its definition changes, while the drop waits, the
+old routes are discarded, and new clients wait as before. With those routes they would get a definition that is older than committed DDL.
+
+**Test:** `test_clients_without_routes_use_the_other_ranges` in `tests/sql/test_range_changes_during_outage.py`, and
+`tests/known_bugs/test_range_drop_blocks_new_clients.py`.
