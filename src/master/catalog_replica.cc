@@ -17,6 +17,13 @@ constexpr char kCheckpointFileName[] = "catalog-copy";
 
 std::string get_catalog_path(const std::string& directory) { return directory + "/catalog"; }
 
+/// A tablet server or gateway that restarts on a full disk has to register before it serves reads.
+ProposalClass choose_proposal_class(const pb::CatalogEntry& entry) {
+  if (entry.has_register_server()) return ProposalClass::kReserved;
+  return entry.has_update_gateways() || entry.has_set_probe_servers() ? ProposalClass::kSchemaChange
+                                                                      : ProposalClass::kNormal;
+}
+
 }  // namespace
 
 class CatalogReplica::Machine final : public StateMachine {
@@ -33,15 +40,12 @@ class CatalogReplica::Machine final : public StateMachine {
 
   void propose_entry(const pb::CatalogEntry& entry, CompletionCallback on_done) {
     auto proposal = std::make_shared<Proposal>(std::move(on_done));
-    // A tablet server that restarts on a full disk has to register before it can serve reads.
-    const ProposalClass proposal_class =
-        entry.has_register_server() ? ProposalClass::kReserved : ProposalClass::kNormal;
     const Result<LogPosition> position = replica_->propose_entry(
         SharedBytes(entry.SerializeAsString()),
         [proposal](Result<void> committed) {
           proposal->on_done(committed ? std::move(proposal->result) : std::move(committed));
         },
-        proposal_class);
+        choose_proposal_class(entry));
     if (!position) return proposal->on_done(std::unexpected(position.error()));
     proposals_[position->index] = proposal;
   }
