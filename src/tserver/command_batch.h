@@ -11,6 +11,11 @@ namespace nyala {
 /// The longest time for which a request can hold server state.
 inline constexpr Duration kMaxCommandTimeout = std::chrono::minutes(1);
 
+/// A larger entry extends its request's timeout by kTransferTimePerByte. On a slow link, each retry
+/// would otherwise append it again, and time out behind its predecessors.
+inline constexpr size_t kMaxOrdinaryEntryBytes = 2 << 20;
+inline constexpr Duration kTransferTimePerByte = std::chrono::microseconds(1);
+
 struct CommandTarget {
   EventLoop& loop;
   ReplicaHost& host;
@@ -49,6 +54,7 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
       return;
     }
     Result<void> proposed = make_payload(std::as_const(*tablet)).and_then([&](auto payload) {
+      if (payload.get_size() > kMaxOrdinaryEntryBytes) large_entry_bytes_ += payload.get_size();
       return tablet->propose_command(
           std::move(payload),
           [self = this->shared_from_this(), index](CommandResult result) {
@@ -66,6 +72,7 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
   /// Call it after the last propose_command.
   void wait_for_results(Duration timeout) {
     if (pending_count_ == 0) return deliver_results();
+    timeout = std::min(timeout, kMaxCommandTimeout) + kTransferTimePerByte * large_entry_bytes_;
     timer_ =
         target_.loop.start_timer(std::min(timeout, kMaxCommandTimeout),
                                  [self = this->shared_from_this()] { self->handle_timeout(); });
@@ -109,6 +116,7 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
   /// A pending command has the status kFailed and no failure.
   std::vector<Reply> results_;
   size_t pending_count_ = 0;
+  size_t large_entry_bytes_ = 0;
   TimerId timer_;
 };
 
