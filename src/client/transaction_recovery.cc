@@ -96,7 +96,7 @@ class TransactionRecovery::Run {
     decision_ = {.state = kPrepared};
     auto accept_reply = [this, is_decision](uint32_t, TransactionReply& reply) -> Result<bool> {
       if (decision_.state != kPrepared || (is_decision && !is_decision(reply))) return true;
-      decision_ = {.state = reply.state, .timestamp = reply.timestamp, .error = reply.error};
+      decision_ = {.state = reply.state, .timestamp = reply.timestamp, .error = reply.error, .is_unforgotten = reply.is_unforgotten};
       if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
     };
@@ -145,6 +145,10 @@ class TransactionRecovery::Run {
     send_step(other_tablets_, TransactionStep::kFence, {}, is_not_prepared,
               [this](const auto& reply) {
                 if (reply.state == kPrepared) return finish_recovery({});
+                // If the home is lost, a participant without the commit learns it from this one.
+                if (reply.is_unforgotten && request_.is_committed && !request_.is_closed) {
+                  return finish_recovery({});
+                }
                 is_from_deleted_tablet(reply) ? check_deleted_home() : adopt_decision(reply);
               });
   }

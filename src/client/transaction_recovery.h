@@ -27,6 +27,8 @@ struct RecoveryRequest {
   /// See TabletStep::participants.
   SharedBytes participants;
   bool is_committed = false;
+  /// The tablet is being deleted.
+  bool is_closed = false;
 };
 
 /// The home fences itself and then the others. The transaction commits if one of them has the

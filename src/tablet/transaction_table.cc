@@ -141,6 +141,8 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
   } else {
     TransactionReply reply = record.reply;
     if (command.header.locks_all_keys) reply.last_write_time = context.last_write_time;
+    reply.is_unforgotten = kind == TransactionStep::kFence && reply.state == kCommitted &&
+                           record.participants.get_size() != 0;
     result = make_reply(std::move(reply));
   }
   return true;

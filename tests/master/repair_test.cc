@@ -85,9 +85,9 @@ TEST_F(RepairTest, a_check_passes_while_replicas_move) {
 }
 
 /// The parameter is the index of the lost participant. The first one is the home.
-class LostParticipantTest : public DiskTest, public testing::WithParamInterface<size_t> {};
+class LostParticipantTest : public DiskTest, public testing::WithParamInterface<std::pair<size_t, bool>> {};
 
-INSTANTIATE_TEST_SUITE_P(Indexes, LostParticipantTest, testing::Values(0, 2));
+INSTANTIATE_TEST_SUITE_P(Indexes, LostParticipantTest, testing::Values(std::pair(0, false), std::pair(2, false), std::pair(0, true)));
 
 TEST_P(LostParticipantTest, dropping_its_table_does_not_split_a_transaction) {
   options_.master.repair_grace_period = 1h;
@@ -132,15 +132,20 @@ TEST_P(LostParticipantTest, dropping_its_table_does_not_split_a_transaction) {
                   ClientOptions{.master_addresses = cluster_->get_master_addresses()});
   ASSERT_EQ(count_rows(open_table("second")), 2);
 
-  restart_with_disk(*nodes[GetParam()], nullptr);
+  const auto [lost_index, is_lost_later] = GetParam();
+  if (is_lost_later) {
+    check_ok(nodes[lost_index]->start_server());
+    run_for(5min);
+  }
+  restart_with_disk(*nodes[lost_index], nullptr);
   pb::TableChange drop;
-  drop.set_table_name(names[GetParam()]);
+  drop.set_table_name(names[lost_index]);
   drop.mutable_drop_table();
   ASSERT_TRUE(change_table(drop));
   run_for(5min);  // Longer than a tablet keeps a commit that it has forgotten.
   ASSERT_TRUE(insert_rows(open_table("second"), 2, 1));
   nodes[1]->get_machine().kill_process();
-  const size_t surviving_index = 2 - GetParam();
+  const size_t surviving_index = 2 - lost_index;
   check_ok(nodes[surviving_index]->start_server());
   run_for(20s);
   check_ok(nodes[1]->start_server());
