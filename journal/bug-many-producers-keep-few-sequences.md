@@ -1,18 +1,21 @@
-# With many producers, a tablet remembers few sequences of each (open)
+# With many producers, a tablet remembered few sequences of each
 
 **Found by.** A review of the manual.
 
-**Symptom.** A resend after as few as 16 later sequences gives `OUTCOME_UNKNOWN`, although 7 days have not passed. Nothing applies twice,
-and no outcome is wrong.
+**Symptom.** A resend after as few as 16 later sequences gave `OUTCOME_UNKNOWN`, although 7 days had not passed.
 
-**Cause.** A tablet's producers share 32,768 fingerprints.
+**Cause.** A tablet's producers shared 32,768 fingerprints, because all records were in memory. A separate share for bindings had helped
+only below 1,000 producers per tablet.
 
-**Partial fix.** The bindings, which have every sequence of a producer, shared that number with all producers that had ever written a row to
-the tablet. They now have 16,384 of their own. With 90,000 producers on 3,000 tablets, each keeps about 500 instead of 16. With 1,000 or
-more per tablet it is still 16.
+**Fix.** A flush moves the records to sorted files with an index on disk, and merges files of similar size. A write loads its producer's
+summary, and a resend its one fingerprint. Nothing is forgotten within 7 days. A sequence with some rejected rows now keeps each row's
+outcome too, so its resend is no longer unknown.
 
-**Why it is open.** To tell the same rows from others, a tablet needs each sequence's fingerprint. Seven days at 250,000 sequences a second
-are 2.4 TB per replica set, which would have to be on disk.
+A second row store per tablet was rejected, because it could not be flushed atomically with the rows. An index in memory would have
+grown with the files.
 
-**Test.** `the_rows_of_other_producers_displace_no_bindings` in `src/tablet/retry_records_test.cc`, and the expected failure
-`tests/known_bugs/test_many_producers_keep_few_sequences.py`.
+**Cost.** Counted, not measured. About 20 bytes of disk per sequence and tablet, for 7 to 14 days and until the next merge. On a tablet with
+such files, a producer's first write after each flush, and any other client's first write, reads a few blocks of each file on the executor.
+A flush that moves records blocks the tablet's applies for two syncs. The scrub does not read these files: damage shows at a lookup or a merge.
+
+**Test.** `src/tablet/retry_record_files_test.cc`, and `tests/python/test_many_producers.py`. The simulator moves records at random flushes.

@@ -1,12 +1,14 @@
-# Producers' retry records exceed the memory limit
+# Producers' retry records exceeded the memory limit
 
 **Found by.** The independent check of recorded histories.
 
-**How it showed.** The retry records of producers grow past `--memory-limit`, and nothing slows or refuses them.
+**How it showed.** The retry records of producers grew past `--memory-limit`, and nothing slowed or refused them.
 
-**Cause.** `RetryRecords::record_write` has no bound, the records last 7 days, and the write pressure does not count
-them.
+**Cause.** They stayed in memory for 7 days, and the write pressure did not count them.
 
-**Fix.** **Open**, and not yet attempted.
+**Fix.** A flush [moves them to files](bug-many-producers-keep-few-sequences.md). Until then they count as write buffers, so they cause
+flushes and backpressure as rows do. Refusing new producers instead would have limited a cluster to fewer than it is meant to serve.
 
-**Test.** `tests/known_bugs/test_producer_records_exceed_memory_limit.py`.
+**Cost.** That of the files. Up to 16 KiB per tablet stay in memory.
+
+**Test.** `tests/python/test_many_producers.py`.

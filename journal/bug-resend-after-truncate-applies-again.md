@@ -1,21 +1,34 @@
 # A resend applied again after TRUNCATE
 
-**Found by.** The independent check of earlier leads.
+**Found by.** The independent check of earlier leads. The independent history checker then failed on the first fix.
 
 **Symptom.** The removed rows returned. The same followed dropping a range and adding it again.
 
 **Cause.** The retry records were deleted with the tablets.
 
-**Fix.** Before a closed tablet is deleted, it passes each producer's highest sequence to the masters. The routes mark the tablets that
-overlap a removed range. For those a producer asks the masters once, and its sequences up to that bound only read the tablet's records, or
-are `UNKNOWN`. The proposal was a hidden table for the bindings, which status, backup and placement would all have had to know. Passing on
-the bindings instead of the rows' records was rejected: a daily drop of the oldest range would have made ordinary resends unknown.
+**First fix.** The masters kept each producer's highest sequence, and everything up to it was `OUTCOME_UNKNOWN`. That included first sends
+that a truncation cut in two, and resends of refused ones. The bound also expired after 90 days of cluster time, so a resend applied again
+after a step of a year.
 
-**Not covered.** A tablet that is deleted without a majority passes on nothing.
+**Fix.** Before its deletion, each replica links its [record files](bug-many-producers-keep-few-sequences.md) into an archive, and the masters
+record where those are. A closed tablet's records are final, so any archive can answer without Raft. A producer asks them for a sequence up to
+the bound, and for an attempt whose tablet was deleted before it answered. The masters' records age by at most a day per removal.
 
-**Cost.** A catalog entry per replica of such a tablet, and about 30 bytes per producer for 90 days. A new producer session of such a table
-needs the masters once. In a table with ranges, a submission that a truncation cuts in two can be `UNKNOWN`. Reloading a truncated table
-needs new sequence numbers or a new client ID.
+| Alternative | Why not |
+|---|---|
+| Keep the removed tablets for 7 days | A truncation each minute would keep 10,000 times the table's tablets |
+| Pass the records to the successors | A dropped range has none, and the table would be unavailable during the copy |
+| Keep them in the catalog | They can have gigabytes per tablet |
+| Call every sequence delivered that was bound before the removal | That confirms rows that were never stored |
 
-**Test.** Three tests in `tests/client/producer_test.cc`. The simulator had no producer in seeds with a truncation. With one, 6 of 1,200
-seeds failed before the fix.
+The first version took every tablet that the masters had marked as undrained for one without records. Seed 125 showed that they also mark a
+tablet whose replicas all drop themselves at once.
+
+**Not covered.** Archives are not repaired or moved. The outcome is unknown once all servers that had the tablet are gone, or if their disks
+were full. A tablet that is deleted without a majority passes on nothing.
+
+**Cost.** Counted, not measured. Removing a tablet that had producers waits for a majority of its archives: up to 0.5 s, and 3 s if one
+fails. They take disk space for 8 days, or up to 90 on a server that restarts more often. A new producer session of such a table needs the
+masters once. Reloading a truncated table needs new sequence numbers or a new client ID.
+
+**Test.** Six tests in `tests/client/producer_test.cc`. The simulator no longer accepts an unknown outcome after a truncation.

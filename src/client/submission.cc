@@ -60,8 +60,12 @@ uint64_t compute_fingerprint(const Submission& submission) {
   return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
 }
 
+uint32_t get_binding_bucket(const TableRoutes& routes, ClientId client_id) {
+  return client_id.value % (routes.bucket_offsets.size() - 1);
+}
+
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
-  const size_t bucket = client_id.value % (routes.bucket_offsets.size() - 1);
+  const size_t bucket = get_binding_bucket(routes, client_id);
   return **std::ranges::min_element(routes.tablets.begin() + routes.bucket_offsets[bucket],
                                     routes.tablets.begin() + routes.bucket_offsets[bucket + 1], {},
                                     &RemoteTablet::id);

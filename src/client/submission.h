@@ -43,8 +43,12 @@ struct PendingWrite {
   WriteState state = WriteState::kWaiting;
   /// An attempt that gave no answer may have applied, or may still apply.
   bool is_ambiguous = false;
-  /// Of a producer: no removed tablet can have applied the write.
-  bool is_first_delivery = false;
+  /// These three are for producers. See WriteIdentity.
+  bool is_report_only = false;
+  /// No removed tablet with a lower ID has applied the write, unless is_report_only.
+  TabletId min_possible_tablet_id;
+  /// The running RemovedWriteLookup, during which the write is kQueued.
+  std::shared_ptr<void> lookup;
   Timestamp first_attempt;
   uint64_t call_id = 0;
 };
@@ -70,8 +74,6 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// See WriteIdentity.
   uint64_t fingerprint = 0;
   uint64_t legacy_fingerprint = 0;
-  /// No earlier submission of the sequence can have reached the tablets of `routes`.
-  bool has_new_binding = false;
   /// The unfinished write that binds a producer's sequence number to the fingerprint.
   std::shared_ptr<Submission> binding;
   /// The writes are in no queue yet, because this binding or an earlier one is unfinished.
@@ -91,6 +93,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
 /// into batches nor on the order of columns.
 uint64_t compute_fingerprint(const Submission& submission);
 
+uint32_t get_binding_bucket(const TableRoutes& routes, ClientId client_id);
 /// Returns the tablet that holds the producer's bindings: the oldest one of its hash bucket.
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id);
 

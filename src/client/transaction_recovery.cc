@@ -96,7 +96,10 @@ class TransactionRecovery::Run {
     decision_ = {.state = kPrepared};
     auto accept_reply = [this, is_decision](uint32_t, TransactionReply& reply) -> Result<bool> {
       if (decision_.state != kPrepared || (is_decision && !is_decision(reply))) return true;
-      decision_ = {.state = reply.state, .timestamp = reply.timestamp, .error = reply.error, .is_unforgotten = reply.is_unforgotten};
+      decision_ = {.state = reply.state,
+                   .timestamp = reply.timestamp,
+                   .error = reply.error,
+                   .is_unforgotten = reply.is_unforgotten};
       if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
     };

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "client/context.h"
-
+#include "client/removed_write_lookup.h"
 #include "client/sql_values.h"
 
 namespace nyala::client_internal {
@@ -93,10 +93,18 @@ void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
 
 void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& delivery) {
   WriteResult& result = write.submission->result;
-  const RowOutcome outcome =
+  const RowOutcome common_outcome =
       delivery.outcomes.empty() ? RowOutcome::kSkipped : delivery.outcomes[0];
-  set_outcomes(write, outcome);
-  result.was_already_delivered |= outcome == RowOutcome::kSkipped;
+  for (size_t index = 0; const uint32_t row : get_rows(write)) {
+    const RowOutcome outcome =
+        delivery.outcomes.size() == write.row_count ? delivery.outcomes[index++] : common_outcome;
+    result.outcomes[row] = outcome;
+    result.was_already_delivered |= outcome == RowOutcome::kSkipped;
+    if (outcome == RowOutcome::kNotApplied && !result.error) {
+      result.error = {ErrorCode::kConflict,
+                      "only some rows of this sequence number applied before the ranges changed"};
+    }
+  }
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, delivery.commit_timestamp);
 }
 
@@ -114,18 +122,15 @@ uint32_t choose_schema_version(const PendingWrite& write) {
   return (is_refused ? submitted : newest).table->schema.version;
 }
 
-/// Returns null unless a tablet that the write's tablet replaces may have applied it.
-RemovedWrites* find_removed_writes(const PendingWrite& write) {
-  SessionState& session = *write.submission->session;
-  if (!write.tablet->has_removed_producers || !session.binding_session || write.is_first_delivery) {
-    return nullptr;
+/// True if a range of the newest routes covers a row of `write`.
+bool has_current_range(const PendingWrite& write) {
+  OperationReader reader;
+  for (reader.reset_input(write.submission->get_operations(write)); reader.advance_run();) {
+    while (reader.advance_row()) {
+      if (write.tablet->table->routes->find_tablet(reader.get_key())) return true;
+    }
   }
-  return &session.removed_writes[write.submission->routes->table->id];
-}
-
-bool is_report_only(const PendingWrite& write) {
-  const RemovedWrites* removed = find_removed_writes(write);
-  return removed != nullptr && get_sequence(write) <= removed->highest_sequence;
+  return false;
 }
 
 /// The tablets that a truncation creates have taken part in no commit, and so refuse nothing.
@@ -151,7 +156,7 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
                        .is_binding = session.is_binding,
                        .fingerprint = submission.fingerprint,
                        .legacy_fingerprint = submission.legacy_fingerprint,
-                       .is_report_only = is_report_only(write),
+                       .is_report_only = write.is_report_only,
                        .applied_catalog_time = submission.applied_catalog_time},
           .schema_version = choose_schema_version(write),
           // Without an owner: the request is encoded while the call holds the submission.
@@ -313,10 +318,6 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
   // A range that is dropped takes its bindings along.
   const bool is_dropped = std::exchange(submission.binding, nullptr)->writes[0].tablet->is_deleted;
   if (result.error && !is_dropped) return abandon_held_submission(submission, *result.error);
-  // With ranges, the tablet of the bindings can be newer than the tablets of the rows.
-  submission.has_new_binding =
-      result.max_commit_timestamp && !submission.routes->table->partition_schema.range_key_index &&
-      !choose_binding_tablet(*submission.routes, submission.session->client_id).is_deleted;
   release_submissions(*submission.session);
 }
 
@@ -354,13 +355,17 @@ void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
 void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now) {
   write.state = WriteState::kQueued;
   ++queue.active_count;
-  if (RemovedWrites* removed = find_removed_writes(write);
-      removed != nullptr && removed->last_tablet_id < write.tablet->id) {
-    if (removed->waiting.writes.empty()) {
-      fetch_removed_writes(write.submission->session, *write.tablet->table->routes->table);
+  if (write.tablet->has_removed_producers && write.submission->session->is_restartable &&
+      write.min_possible_tablet_id < write.tablet->id) {
+    const Table& table = *write.tablet->table->routes->table;
+    RemovedWrites& removed = write.submission->session->removed_writes[table.id];
+    if (removed.last_tablet_id < write.tablet->id) {
+      if (removed.waiting.writes.empty()) fetch_removed_writes(write);
+      return removed.waiting.add_write(write);
     }
-    return removed->waiting.add_write(write);
+    if (get_sequence(write) <= removed.highest_sequence) return look_up_removed_write(write);
   }
+  write.min_possible_tablet_id = write.tablet->id;
   RemoteServer& server = *write.tablet->leader;
   if (server.index >= outboxes_.size()) outboxes_.resize(server.index + 1);
   Outbox& outbox = outboxes_[server.index];
@@ -374,15 +379,56 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   (is_isolated ? outbox.isolated : outbox.healthy).add_write(write);
 }
 
-void WritePipeline::fetch_removed_writes(const std::shared_ptr<SessionState>& session,
-                                         const Table& table) {
+void WritePipeline::dispatch_again(PendingWrite& write) {
+  WriteQueue& queue = get_queue(write);
+  --queue.active_count;
+  dispatch_write(write, queue, context_.scheduler.get_time());
+}
+
+void WritePipeline::look_up_removed_write(PendingWrite& write) {
+  write.state = WriteState::kQueued;
+  auto on_done = [this, &write, was_deleted = write.tablet->is_deleted](
+                     const Result<RemovedWriteLookup::Outcome>& outcome) {
+    write.lookup.reset();
+    if (!outcome) {
+      write.submission->last_transient_error = outcome.error();
+      return retry_write(write, kHealthyCallTimeout);
+    }
+    if (*outcome && (was_deleted || (*outcome)->status != WriteStatus::kForgotten)) {
+      return handle_result(write, *write.tablet->leader, **outcome);
+    }
+    write.is_report_only |= outcome->has_value();
+    write.min_possible_tablet_id = write.tablet->id;
+    if (!was_deleted) return dispatch_again(write);
+    write.is_ambiguous = false;
+    if (write.tablet->successor) return move_to_successor(write);
+    const bool is_unknown = write.is_report_only || has_current_range(write);
+    fail_write(write, is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied,
+               make_deletion_error(*write.tablet));
+  };
+  write.lookup = std::make_shared<RemovedWriteLookup>(
+      context_, write, make_tablet_write(write).identity, std::move(on_done));
+}
+
+void WritePipeline::move_to_successor(PendingWrite& write) {
+  if (lacks_truncating_ddl(*write.submission, *write.tablet->table->routes)) {
+    return abandon_write(write, make_truncating_ddl_error());
+  }
+  write.tablet = write.tablet->successor.get();
+  retry_write(write, 0s);
+}
+
+void WritePipeline::fetch_removed_writes(const PendingWrite& first_write) {
+  const std::shared_ptr<SessionState>& session = first_write.submission->session;
+  const Table& table = *first_write.tablet->table->routes->table;
+  TabletId last_tablet_id = first_write.tablet->id;
+  for (const TabletRoute& route : table.tablets)
+    last_tablet_id = std::max(last_tablet_id, route.id);
   pb::GetRemovedProducerRequest request;
   request.set_table_id(table.id.value);
   request.set_client_id(session->client_id.value);
   auto on_response = [this, session, table_id = table.id,
-                      last_tablet_id =
-                          std::ranges::max_element(table.tablets, {}, &TabletRoute::id)->id](
-                         const Result<pb::RemovedProducer>& response) {
+                      last_tablet_id](const Result<pb::GetRemovedProducerResponse>& response) {
     RemovedWrites& removed = session->removed_writes[table_id];
     if (response) {
       removed.highest_sequence = response->highest_sequence();
@@ -392,9 +438,7 @@ void WritePipeline::fetch_removed_writes(const std::shared_ptr<SessionState>& se
     for (PendingWrite* const write : waiting.writes) {
       if (write->state != WriteState::kQueued) continue;
       if (response) {
-        WriteQueue& queue = get_queue(*write);
-        --queue.active_count;
-        dispatch_write(*write, queue, context_.scheduler.get_time());
+        dispatch_again(*write);
       } else {
         write->submission->last_transient_error = response.error();
         retry_write(*write, kHealthyCallTimeout);
@@ -522,16 +566,13 @@ void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
         make_error(ErrorCode::kNotLeader, "server {} leads no tablet yet", call.server->address);
   }
   if (response) outboxes_[call.server->index].clock->reset_clock(response->server_clock);
-  const MonotonicTime now = context_.scheduler.get_time();
   for (PendingWrite* const pointer : call.list.writes) {
     PendingWrite& write = *pointer;
     if (!is_in_call(write, call_id)) continue;
     if (!response) {
       handle_failure(write, *call.server, {.error = response.error()});
     } else {
-      WriteQueue& queue = get_queue(write);
-      --queue.active_count;
-      dispatch_write(write, queue, now);
+      dispatch_again(write);
     }
   }
 }
@@ -564,12 +605,12 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
                        get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kForgotten:
       write.is_ambiguous = true;
-      return abandon_write(write,
-                           {ErrorCode::kOutcomeUnknown,
-                            fmt::format("the resend was not applied again, and its earlier outcome "
-                                        "is unknown: it is too old, precedes a truncation, has its "
-                                        "rows in another order, or had rejected rows: sequence={}",
-                                        get_sequence(write) / kMaxPartCount)});
+      return abandon_write(
+          write, {ErrorCode::kOutcomeUnknown,
+                  fmt::format("the resend was not applied again, and its earlier outcome "
+                              "is unknown: it is too old, has its rows in another order, or "
+                              "its records were lost or are from 0.3.0: sequence={}",
+                              get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kFenced:
       return fail_write(
           write, RowOutcome::kNotApplied,
@@ -596,13 +637,10 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
                         !write.submission->session->is_binding;
   // A write that may have preceded the truncation must not appear again after it.
-  if (tablet.successor && !write.is_ambiguous) {
-    write.is_first_delivery = write.submission->has_new_binding && !is_report_only(write);
-    if (lacks_truncating_ddl(*write.submission, *tablet.table->routes)) {
-      return abandon_write(write, make_truncating_ddl_error());
-    }
-    write.tablet = tablet.successor.get();
-    return retry_write(write, 0s);
+  if (tablet.successor && !write.is_ambiguous) return move_to_successor(write);
+  if (tablet.is_deleted && !tablet.table->is_dropped &&
+      write.submission->session->binding_session) {
+    return look_up_removed_write(write);
   }
   if (tablet.is_deleted) return abandon_write(write, make_deletion_error(tablet));
   if (!is_transient(code)) return abandon_write(write, failure.error);

@@ -121,8 +121,13 @@ class WritePipeline {
   void abandon_held_submission(Submission& submission, const Error& cause);
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
-  /// Dispatches the RemovedWrites::waiting of `table` once the masters have answered.
-  void fetch_removed_writes(const std::shared_ptr<SessionState>& session, const Table& table);
+  /// Dispatches the RemovedWrites::waiting of the write's table once the masters have answered.
+  void fetch_removed_writes(const PendingWrite& first_write);
+  /// Requires that `write` counts as active.
+  void look_up_removed_write(PendingWrite& write);
+  void dispatch_again(PendingWrite& write);
+  /// Requires that no attempt has applied on the write's tablet, which is deleted.
+  void move_to_successor(PendingWrite& write);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
   /// Returns the first_attempt for `list`, or nothing if the clock of `server` must be fetched.

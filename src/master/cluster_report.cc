@@ -74,8 +74,7 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
       location.mutable_partition()->set_bucket(bucket);
       *location.mutable_partition()->mutable_range() = range.bounds();
       location.set_creation_timestamp(range.creation_timestamp());
-      location.set_has_removed_producers(
-          overlaps_removed_range(removed_producers, range.bounds(), view.get_timestamp()));
+      location.set_has_removed_producers(overlaps_removed_range(removed_producers, range.bounds()));
       *location.mutable_replicas() = membership.members();
       const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
       location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());

@@ -4,9 +4,7 @@
 
 namespace nyala {
 
-ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
-                                 Coordinator& coordinator)
-    : replica_(replica), coordinator_(coordinator) {
+ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica) : replica_(replica) {
   gate.register_handler(kSaveRemovedProducersMethod, Admission::kLeader, *this,
                         &ProducerService::save_producers);
   gate.register_handler(kGetRemovedProducerMethod, Admission::kConfirmedLeader, *this,
@@ -15,20 +13,28 @@ ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
 
 void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& request,
                                      Reply<pb::SaveRemovedProducersResponse> reply) {
+  auto on_saved = [this, table_id = TableId{request.table_id()},
+                   tablet_id = TabletId{request.tablet_id()},
+                   reply = std::move(reply)](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    pb::SaveRemovedProducersResponse response;
+    const auto table = replica_.get_catalog().find_table(table_id, {});
+    if (!table) {
+      response.set_is_table_dropped(true);
+    } else if (const auto* tablet = find_removed_tablet((*table)->removed_producers(), tablet_id)) {
+      response.set_archive_count(tablet->server_ids_size());
+    }
+    reply(response);
+  };
+  if (request.producers().empty()) return on_saved({});
   pb::CatalogEntry entry;
   *entry.mutable_save_removed_producers() = request;
-  replica_.propose_entry(entry, [reply = std::move(reply)](const Result<void>& applied) {
-    reply(applied.transform([] { return pb::SaveRemovedProducersResponse(); }));
-  });
+  replica_.propose_entry(entry, std::move(on_saved));
 }
 
 void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
-                                   Reply<pb::RemovedProducer> reply) {
-  const auto table = replica_.get_catalog().find_table({request.table_id()}, {});
-  // The tablets of a dropped table refuse the write themselves.
-  if (!table) return reply(pb::RemovedProducer());
-  reply(find_removed_producer((*table)->removed_producers(), {request.client_id()},
-                              coordinator_.get_view().get_timestamp()));
+                                   Reply<pb::GetRemovedProducerResponse> reply) {
+  reply(find_removed_producer(replica_.get_catalog(), request));
 }
 
 }  // namespace nyala

@@ -1,7 +1,7 @@
 // The masters' methods for removed_producers.h.
 #pragma once
 
-#include "master/coordinator.h"
+#include "master/catalog_replica.h"
 #include "master/leader_gate.h"
 
 namespace nyala {
@@ -10,15 +10,15 @@ namespace nyala {
 class ProducerService {
  public:
   /// Registers the handlers. The references must outlive this object.
-  ProducerService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator);
+  ProducerService(LeaderGate& gate, CatalogReplica& replica);
 
  private:
   void save_producers(const pb::SaveRemovedProducersRequest& request,
                       Reply<pb::SaveRemovedProducersResponse> reply);
-  void get_producer(const pb::GetRemovedProducerRequest& request, Reply<pb::RemovedProducer> reply);
+  void get_producer(const pb::GetRemovedProducerRequest& request,
+                    Reply<pb::GetRemovedProducerResponse> reply);
 
   CatalogReplica& replica_;
-  Coordinator& coordinator_;
 };
 
 }  // namespace nyala

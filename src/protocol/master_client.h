@@ -62,7 +62,7 @@ inline constexpr ProtobufMethod<pb::SetProbeServersRequest, pb::SetProbeServersR
     kSetProbeServersMethod{{225}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemovedProducersResponse>
     kSaveRemovedProducersMethod{{230}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::RemovedProducer>
+inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::GetRemovedProducerResponse>
     kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};

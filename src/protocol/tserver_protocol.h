@@ -117,7 +117,7 @@ enum class WriteStatus : uint8_t {
   kApplied = 1,  ///< By this attempt or an earlier one, whose timestamp and outcomes are returned.
   /// The sequence is below a lowest_unfinished_sequence of this client, so its outcomes are gone.
   /// It was not applied again. With a fingerprint, an earlier attempt executed the same rows at or
-  /// below commit_timestamp, and `outcomes` has one element for all of them.
+  /// below commit_timestamp, and `outcomes` has one element for each, or one for all of them.
   kAlreadyFinished,
   kFenced,      ///< A higher sequence applied first. No attempt has applied or ever will.
   kOutOfOrder,  ///< The predecessor has not applied. Retry after it.
@@ -133,6 +133,11 @@ enum class WriteStatus : uint8_t {
 };
 
 using RowOutcomes = absl::InlinedVector<RowOutcome, 16>;
+
+/// False for a rejection.
+inline bool is_delivered(RowOutcome outcome) {
+  return is_applied(outcome) || outcome == RowOutcome::kSkipped || outcome == RowOutcome::kNotFound;
+}
 
 struct TabletWriteResult {
   WriteStatus status = WriteStatus::kFailed;

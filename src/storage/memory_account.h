@@ -61,10 +61,13 @@ struct MemoryAccounts {
   explicit MemoryAccounts(MemoryAccounts* parent)
       : dirty_pages(&parent->dirty_pages),
         undo(&parent->undo),
+        caller_buffers(&parent->caller_buffers),
         metadata(&parent->metadata),
         cache(&parent->cache) {}
 
-  size_t get_buffer_bytes() const { return dirty_pages.get_bytes() + undo.get_bytes(); }
+  size_t get_buffer_bytes() const {
+    return dirty_pages.get_bytes() + undo.get_bytes() + caller_buffers.get_bytes();
+  }
 
   void record_block(int64_t string_bytes) {
     int64_t maximum = max_block_string_bytes.load(std::memory_order_relaxed);
@@ -77,6 +80,7 @@ struct MemoryAccounts {
   std::atomic<int64_t> max_block_string_bytes = 0;
   MemoryAccount dirty_pages;
   MemoryAccount undo;
+  MemoryAccount caller_buffers;
   MemoryAccount metadata;
   MemoryAccount cache;
 };

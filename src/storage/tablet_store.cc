@@ -111,6 +111,8 @@ class Store final : public TabletStore {
     state_->timestamps.advance_log_time(timestamp);
   }
 
+  void set_caller_buffer_bytes(size_t size_bytes) override { caller_charge_.set_bytes(size_bytes); }
+
   std::unique_ptr<FlushJob> begin_flush(FlushMark mark, CallerStateEncoder finish_state) override {
     return storage::begin_flush(state_, std::move(mark), std::move(finish_state));
   }
@@ -197,6 +199,7 @@ class Store final : public TabletStore {
  private:
   const std::shared_ptr<StoreState> state_;
   ScrubPosition scrub_position_;
+  MemoryCharge caller_charge_{state_->accounts.caller_buffers};
 };
 
 SharedContext& get_shared_context(StorageContext& context) {

@@ -277,6 +277,8 @@ class TabletStore {
   /// Raises the log time without a write, so that the history of an idle tablet expires. Requires
   /// that later writes have no lower timestamp. Ignores a `timestamp` below the log time.
   virtual void advance_log_time(Timestamp timestamp) = 0;
+  /// Counts memory of the caller as a write buffer, because the next flush frees it.
+  virtual void set_caller_buffer_bytes(size_t size_bytes) = 0;
   /// Starts a flush of the present state, in microseconds and without a file operation. The flush
   /// also discards the history that the policy no longer requires. The job runs `finish_state`,
   /// unless it is null, so that a large state does not delay the writer.

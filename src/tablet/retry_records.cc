@@ -64,9 +64,50 @@ std::optional<TabletWriteResult> RetryRecords::ClientRecord::find_result(uint64_
   return make_applied_result(result->commit_timestamp, result->outcomes);
 }
 
+void RetryRecords::ClientRecord::write_record(ByteWriter& writer) const {
+  writer.write_fixed(expiry_seconds);
+  writer.write_varint(highest_sequence);
+  writer.write_varint(window ? window->results.size() : 0);
+  if (!window) {
+    writer.write_fixed(commit_timestamp);
+    writer.write_fixed(outcome);
+    return;
+  }
+  writer.write_varint(window->lowest_unfinished_sequence);
+  for (const StoredResult& result : window->results) {
+    writer.write_varint(result.sequence);
+    writer.write_fixed(result.commit_timestamp);
+    writer.write_varint(result.outcomes.size());
+    writer.write_array(std::span(result.outcomes.data(), result.outcomes.size()));
+  }
+}
+
+RetryRecords::ClientRecord RetryRecords::ClientRecord::read_record(ByteReader& reader) {
+  ClientRecord record;
+  record.expiry_seconds = reader.read_fixed<uint32_t>();
+  record.highest_sequence = reader.read_varint();
+  size_t result_count = reader.read_count();
+  if (result_count == 0) {
+    record.commit_timestamp = reader.read_fixed<Timestamp>();
+    record.outcome = reader.read_fixed<RowOutcome>();
+    return record;
+  }
+  record.window = std::make_unique<ResultWindow>(reader.read_varint());
+  for (; result_count > 0 && !reader.has_failed(); --result_count) {
+    StoredResult& result = record.window->results.emplace_back();
+    result.sequence = reader.read_varint();
+    result.commit_timestamp = reader.read_fixed<Timestamp>();
+    const std::string_view bytes = reader.read_string();
+    const auto* outcomes = reinterpret_cast<const RowOutcome*>(bytes.data());
+    result.outcomes.assign(outcomes, outcomes + bytes.size());
+  }
+  return record;
+}
+
 std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& identity,
-                                                           Timestamp log_time) const {
-  std::optional<TabletWriteResult> result = check_records(identity, log_time);
+                                                           Timestamp log_time,
+                                                           bool is_never_rejected) const {
+  std::optional<TabletWriteResult> result = check_records(identity, log_time, is_never_rejected);
   const bool is_recorded = result && (result->status == WriteStatus::kApplied ||
                                       result->status == WriteStatus::kAlreadyFinished ||
                                       result->status == WriteStatus::kSequenceReused);
@@ -85,12 +126,13 @@ bool RetryRecords::has_kept_records(Timestamp first_attempt, Timestamp log_time)
 }
 
 std::optional<TabletWriteResult> RetryRecords::check_records(const WriteIdentity& identity,
-                                                             Timestamp log_time) const {
+                                                             Timestamp log_time,
+                                                             bool is_never_rejected) const {
   const auto entry = records_.find(identity.client_id);
   const ClientRecord* record =
       entry == records_.end() || entry->second.is_expired(log_time) ? nullptr : &entry->second;
   if (identity.fingerprint != 0) {
-    if (auto result = check_history(identity, record, log_time)) return result;
+    if (auto result = check_history(identity, record, log_time, is_never_rejected)) return result;
     if (identity.is_binding) return std::nullopt;
   }
   if (record != nullptr) {
@@ -114,7 +156,8 @@ std::optional<TabletWriteResult> RetryRecords::check_records(const WriteIdentity
 
 std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity& identity,
                                                              const ClientRecord* record,
-                                                             Timestamp log_time) const {
+                                                             Timestamp log_time,
+                                                             bool is_never_rejected) const {
   using enum ProducerHistories::Match;
   const auto match = histories_.match_write(identity, convert_to_seconds(log_time));
   if (match == kOtherRows) return TabletWriteResult{WriteStatus::kSequenceReused};
@@ -135,9 +178,10 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
       !has_kept_records(identity.first_attempt, log_time)) {
     return TabletWriteResult{WriteStatus::kExpired};
   }
-  const RowOutcome outcome = histories_.get_common_outcome(identity);
-  if (outcome == RowOutcome::kUnknown) return TabletWriteResult{WriteStatus::kForgotten};
-  return TabletWriteResult{WriteStatus::kAlreadyFinished, log_time, {outcome}};
+  RowOutcomes outcomes = histories_.get_outcomes(identity);
+  if (outcomes.empty() && is_never_rejected) outcomes = {RowOutcome::kSkipped};
+  if (outcomes.empty()) return TabletWriteResult{WriteStatus::kForgotten};
+  return TabletWriteResult{WriteStatus::kAlreadyFinished, log_time, std::move(outcomes)};
 }
 
 void RetryRecords::record_write(const WriteIdentity& identity, Timestamp log_time,
@@ -224,7 +268,8 @@ void RetryRecords::remove_expired_records(Timestamp log_time) {
     return true;
   });
   if (records_.size() < records_.capacity() / 4) records_.rehash(0);
-  histories_.remove_expired_histories(convert_to_seconds(log_time));
+  removal_seconds_ = convert_to_seconds(log_time);
+  histories_.remove_expired_histories(removal_seconds_);
 }
 
 void RetryRecords::skip_time(Timestamp start, Timestamp end) {
@@ -236,6 +281,7 @@ void RetryRecords::skip_time(Timestamp start, Timestamp end) {
         std::min<uint64_t>(record.expiry_seconds + interval_seconds, UINT32_MAX);
   }
   histories_.skip_time(convert_to_seconds(start), convert_to_seconds(end));
+  skipped_seconds_ += interval_seconds;
   if (skipped_intervals_.size() >= kMaxSkippedIntervalCount) {
     skipped_intervals_.erase(skipped_intervals_.begin());
   }
@@ -251,6 +297,8 @@ RetryRecords::Capture RetryRecords::capture_records() const {
   Capture capture;
   capture.histories_ = histories_;
   capture.skipped_intervals_ = skipped_intervals_;
+  capture.skipped_seconds_ = skipped_seconds_;
+  capture.file_expiry_seconds_ = file_expiry_seconds_;
   capture.records_.reserve(records_.size());
   for (const auto& [client_id, record] : records_) {
     capture.records_.emplace_back(
@@ -273,25 +321,14 @@ void RetryRecords::Capture::write_records(ByteWriter& writer) {
   }
   for (const auto& [client_id, record] : records_) {
     writer.write_fixed(client_id);
-    writer.write_fixed(record.expiry_seconds);
-    writer.write_varint(record.highest_sequence);
-    writer.write_varint(record.window ? record.window->results.size() : 0);
-    if (!record.window) {
-      writer.write_fixed(record.commit_timestamp);
-      writer.write_fixed(record.outcome);
-      continue;
-    }
-    writer.write_varint(record.window->lowest_unfinished_sequence);
-    for (const StoredResult& result : record.window->results) {
-      writer.write_varint(result.sequence);
-      writer.write_fixed(result.commit_timestamp);
-      writer.write_varint(result.outcomes.size());
-      writer.write_array(std::span(result.outcomes.data(), result.outcomes.size()));
-    }
+    record.write_record(writer);
   }
   histories_.write_outcomes(writer);
   writer.write_varint(skipped_intervals_.size());
   for (const SkippedInterval interval : skipped_intervals_) writer.write_fixed(interval);
+  writer.write_fixed(skipped_seconds_);
+  writer.write_fixed(file_expiry_seconds_);
+  histories_.write_file_states(writer);
 }
 
 RetryRecords RetryRecords::read_records(ByteReader& reader) {
@@ -302,27 +339,10 @@ RetryRecords RetryRecords::read_records(ByteReader& reader) {
       records.histories_ = ProducerHistories::read_histories(reader);
       continue;
     }
-    const auto [entry, is_new] = records.records_.try_emplace(client_id);
+    const auto [entry, is_new] =
+        records.records_.try_emplace(client_id, ClientRecord::read_record(reader));
     if (!is_new) reader.mark_failed();
-    ClientRecord& record = entry->second;
-    record.expiry_seconds = reader.read_fixed<uint32_t>();
-    record.highest_sequence = reader.read_varint();
-    size_t result_count = reader.read_count();
-    if (result_count == 0) {
-      record.commit_timestamp = reader.read_fixed<Timestamp>();
-      record.outcome = reader.read_fixed<RowOutcome>();
-      continue;
-    }
-    record.window = std::make_unique<ResultWindow>(reader.read_varint());
-    for (; result_count > 0 && !reader.has_failed(); --result_count) {
-      StoredResult& result = record.window->results.emplace_back();
-      result.sequence = reader.read_varint();
-      result.commit_timestamp = reader.read_fixed<Timestamp>();
-      const std::string_view bytes = reader.read_string();
-      const auto* outcomes = reinterpret_cast<const RowOutcome*>(bytes.data());
-      result.outcomes.assign(outcomes, outcomes + bytes.size());
-    }
-    records.window_bytes_ += record.window->get_size_bytes();
+    if (entry->second.window) records.window_bytes_ += entry->second.window->get_size_bytes();
   }
   // The states of version 0.3.0 end here.
   if (!reader.is_at_end()) {
@@ -331,6 +351,11 @@ RetryRecords RetryRecords::read_records(ByteReader& reader) {
     for (SkippedInterval& interval : records.skipped_intervals_) {
       interval = reader.read_fixed<SkippedInterval>();
     }
+  }
+  if (!reader.is_at_end()) {
+    records.skipped_seconds_ = reader.read_fixed<uint32_t>();
+    records.file_expiry_seconds_ = reader.read_fixed<int64_t>();
+    records.histories_.read_file_states(reader);
   }
   records.has_expiring_records_ = !records.records_.empty();
   return records;

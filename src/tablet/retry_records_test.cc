@@ -97,16 +97,6 @@ TEST_F(ProducerRecordsTest, binds_sequences_in_any_order_and_apart_from_rows) {
   EXPECT_EQ(apply_count_, 3);
 }
 
-TEST_F(ProducerRecordsTest, bounds_the_history_and_admits_what_it_has_forgotten) {
-  constexpr uint64_t kCount = 5 * ProducerHistories::kSharedEntryCount;
-  for (uint64_t sequence = 1; sequence <= kCount; ++sequence) send_rows(sequence, sequence);
-  EXPECT_LT(records_.get_size_bytes(), 33 * ProducerHistories::kSharedEntryCount);
-  EXPECT_EQ(send_rows(1, 1), WriteStatus::kForgotten);
-  const uint64_t oldest = kCount - ProducerHistories::kSharedEntryCount;
-  EXPECT_EQ(send_rows(oldest, oldest), WriteStatus::kAlreadyFinished);
-  EXPECT_EQ(apply_count_, kCount);
-}
-
 TEST_F(ProducerRecordsTest, does_not_vouch_for_a_write_without_a_fingerprint) {
   send_rows(1, 0);
   EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
@@ -122,26 +112,32 @@ TEST_F(ProducerRecordsTest, does_not_report_rejected_rows_as_delivered) {
   send_write(make_producer_identity(4, 4));
   reload_records();
   EXPECT_EQ(send_write(make_producer_identity(1, 1)).outcomes, RowOutcomes{kOverflow});
-  EXPECT_EQ(send_write(make_producer_identity(2, 2)).status, WriteStatus::kForgotten);
+  EXPECT_EQ(send_write(make_producer_identity(2, 2)).outcomes,
+            (RowOutcomes{kSkipped, kDuplicateKey}));
   EXPECT_EQ(send_write(make_producer_identity(3, 3)).outcomes, RowOutcomes{kSkipped});
 }
 
 TEST_F(ProducerRecordsTest, matches_the_records_of_version_0_3_0) {
   for (const uint64_t sequence : {1, 3}) send_rows(sequence, sequence);
-  // That version's state lacks the last three counts, which are zero here.
+  // That version's state ends before the outcomes, the skipped intervals and the state of the
+  // files.
+  constexpr size_t kLaterBytes = 2 + 1 + 12 + 14;
   const std::string encoded = encode_records(records_);
-  ByteReader reader(std::string_view(encoded).substr(0, encoded.size() - 3));
+  ByteReader reader(std::string_view(encoded).substr(0, encoded.size() - kLaterBytes));
   records_ = RetryRecords::read_records(reader);
   ASSERT_FALSE(reader.has_failed());
-  const auto resend_rows = [&](uint64_t sequence, uint64_t legacy_fingerprint) {
+  const auto resend_rows = [&](uint64_t sequence, uint64_t legacy_fingerprint,
+                               bool is_never_rejected = false) {
     WriteIdentity identity = make_producer_identity(sequence, sequence);
     identity.fingerprint = uint64_t{1} << 40;
     identity.legacy_fingerprint = legacy_fingerprint;
-    return send_write(identity).status;
+    return records_.check_write(identity, log_time_, is_never_rejected).value().status;
   };
   EXPECT_EQ(resend_rows(3, 3), WriteStatus::kApplied);
   EXPECT_EQ(resend_rows(3, 5), WriteStatus::kForgotten);
   EXPECT_EQ(resend_rows(1, 1), WriteStatus::kForgotten);
+  EXPECT_EQ(resend_rows(1, 1, true), WriteStatus::kAlreadyFinished);
+  EXPECT_EQ(resend_rows(1, 5, true), WriteStatus::kForgotten);
   EXPECT_EQ(apply_count_, 2);
 }
 

@@ -75,6 +75,12 @@ Result<Checkpoint> open_checkpoint(FileSystem& file_system, const TabletStore& s
                      StagingDirectory(file_system, directory).open_file(staged, OpenMode::kRead));
     checkpoint.files.push_back({staged.get_name(), std::move(file), staged.size_bytes});
   }
+  ASSIGN_OR_RETURN(const auto producer_files, TabletState::list_producer_files(stored.mark));
+  for (const RecordFile& records : producer_files) {
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                     file_system.open_file(directory + "/" + records.get_name(), OpenMode::kRead));
+    checkpoint.files.push_back({records.get_name(), std::move(file), records.size_bytes});
+  }
   return checkpoint;
 }
 
@@ -350,7 +356,10 @@ void Tablet::submit_flush() {
   };
   // Encoding many retry records takes too long for the event loop.
   is_writer_busy_ = true;
-  submit_work(TaskPriority::kWrite, [this] { return state_.begin_flush(); }, std::move(run_job));
+  const bool must_spill = environment_.should_inject_fault("tablet.spill_producers");
+  submit_work(
+      TaskPriority::kWrite, [this, must_spill] { return state_.begin_flush(must_spill); },
+      std::move(run_job));
 }
 
 void Tablet::start_compaction(CompletionCallback on_done) {

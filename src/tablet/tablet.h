@@ -85,9 +85,8 @@ class Tablet final : public StateMachine {
   bool has_applied_earlier_terms() const { return has_applied_earlier_terms_; }
 
   /// Null while entries are being applied, or held work is executing.
-  const ProducerHistories* find_producer_histories() const {
-    return is_writer_busy_ || summary_.has_executable_work ? nullptr
-                                                           : &state_.get_producer_histories();
+  const TabletState* find_idle_state() const {
+    return is_writer_busy_ || summary_.has_executable_work ? nullptr : &state_;
   }
 
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.

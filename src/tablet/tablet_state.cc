@@ -3,14 +3,18 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/outcome_set.h"
+#include "io/resource_errors.h"
 #include "tablet/saved_transactions.h"
 
 namespace nyala {
 namespace {
 
-/// Version 2 added the transactions and the pending descriptor, version 3 the last write time, and
-/// version 4 the position within partly applied operations.
-constexpr uint8_t kFormatVersion = 4;
+/// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
+/// version 4 the position within partly applied operations, and version 5 the producers' files.
+constexpr uint8_t kFormatVersion = 5;
+/// Smaller records of producers stay in memory, and are part of each flush.
+constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
 constexpr size_t kWorkOverheadBytes = 32;
 
@@ -21,6 +25,7 @@ struct StatePrefix {
   TransactionTable transactions;
   Timestamp catalog_commit_time;
   std::optional<Timestamp> last_write_time;
+  std::vector<RecordFile> producer_files;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -36,31 +41,55 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
                    SavedTransactions::decode_table(reader.read_string(), version));
   prefix.catalog_commit_time = reader.read_fixed<Timestamp>();
   if (version >= 3) prefix.last_write_time = reader.read_fixed<Timestamp>();
+  if (version >= 5) prefix.producer_files = read_record_files(reader);
   return prefix;
+}
+
+/// True if no stored row and no earlier schema can have made the tablet reject one of the rows.
+bool is_never_rejected(const Schema& schema, std::string_view operations) {
+  using enum RowOutcome;
+  if (!validate_operations(schema, operations)) return false;
+  OperationReader reader;
+  for (reader.reset_input(operations); reader.advance_run();) {
+    // A column may have been NOT NULL before it was dropped or altered.
+    if (schema.version > 1 && reader.get_spec().kind != OperationKind::kDelete) return false;
+    if (!OutcomeSet{kInserted, kUpdated, kDeleted, kSkipped, kNotFound}.has_all(
+            find_possible_outcomes(schema, reader))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
 
 Result<void> StateFlush::run_flush() {
+  RETURN_IF_ERROR(spill_result);
   RETURN_IF_ERROR(staging.sync_files(staging_files));
   RETURN_IF_ERROR(std::exchange(job, {})->run_flush());
   // The state is durable. A file that cannot be removed now is tried again with the next flush.
   if (may_have_obsolete_files)
     std::ignore = staging.remove_other_files(staging_files, applied_index);
-  return {};
+  if (producer_files->has_had_files()) std::ignore = producer_files->remove_other_files();
+  if (!merge_producer_files) return {};
+  Result<void> merged = merge_producer_files(*producer_files);
+  return merged || is_resource_error(merged.error()) ? Result<void>() : merged;
 }
 
 TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor,
-                         StagingDirectory staging)
+                         FileSystem& file_system, const std::string& directory,
+                         std::vector<RecordFile> producer_files)
     : store_(std::move(store)),
       descriptor_(std::make_shared<const TabletDescriptor>(std::move(descriptor))),
-      staging_(std::move(staging)) {}
+      producer_files_(
+          std::make_shared<ProducerFiles>(file_system, directory, std::move(producer_files))),
+      staging_(file_system, directory) {}
 
 Result<void> TabletState::create_state(StorageContext& context, FileSystem& file_system,
                                        const std::string& directory, TabletDescriptor descriptor) {
   std::unique_ptr<TabletStore> store =
       TabletStore::create_store(context, directory, descriptor.schema);
-  TabletState state(std::move(store), std::move(descriptor), {file_system, directory});
+  TabletState state(std::move(store), std::move(descriptor), file_system, directory);
   if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
   state.update_history_policy();
   return state.begin_flush().run_flush();
@@ -74,7 +103,8 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   Result<StatePrefix> prefix = read_prefix(reader);
   if (!prefix) return add_context(prefix.error(), "open_state: directory=" + directory);
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(prefix->descriptor));
-  TabletState state(std::move(store), std::move(descriptor), {file_system, directory});
+  TabletState state(std::move(store), std::move(descriptor), file_system, directory,
+                    std::move(prefix->producer_files));
   if (!prefix->pending_descriptor.empty()) {
     ASSIGN_OR_RETURN(state.pending_descriptor_, decode_descriptor(prefix->pending_descriptor));
   }
@@ -93,6 +123,9 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   const std::vector<StagingFile> files = state.transactions_.list_staging_files();
   RETURN_IF_ERROR(state.staging_.remove_other_files(files, LogIndex{UINT64_MAX}));
   state.has_staged_files_ = !files.empty();
+  // This lookup opens every file.
+  RETURN_IF_ERROR(state.producer_files_->find_record({}));
+  RETURN_IF_ERROR(state.producer_files_->remove_other_files());
   state.update_history_policy();
   return state;
 }
@@ -103,7 +136,28 @@ Result<std::vector<StagingFile>> TabletState::list_staging_files(const FlushMark
   return prefix.transactions.list_staging_files();
 }
 
-StateFlush TabletState::begin_flush() {
+Result<std::vector<RecordFile>> TabletState::list_producer_files(const FlushMark& mark) {
+  ByteReader reader(mark.caller_state);
+  ASSIGN_OR_RETURN(StatePrefix prefix, read_prefix(reader));
+  return std::move(prefix.producer_files);
+}
+
+size_t TabletState::get_spilled_bytes() const {
+  const size_t size_bytes = retry_records_.get_producer_bytes();
+  return size_bytes >= kMinSpilledBytes ? size_bytes : 0;
+}
+
+std::optional<ProducerCapture> TabletState::capture_producers() const {
+  if (!retry_records_.has_producers() && producer_files_->is_empty()) return std::nullopt;
+  return ProducerCapture{retry_records_.capture_records(), producer_files_->list_files(),
+                         producer_files_->get_directory()};
+}
+
+StateFlush TabletState::begin_flush(bool must_spill) {
+  const bool spills = get_spilled_bytes() != 0 || (must_spill && retry_records_.has_producers());
+  Result<void> spilled = spills ? retry_records_.spill_producers(*producer_files_) : Result<void>();
+  if (retry_records_.has_only_expired_files()) producer_files_->clear_files();
+  store_->set_caller_buffer_bytes(get_spilled_bytes());
   FlushMark mark{.applied_index = applied_index_};
   ByteWriter writer(mark.caller_state);
   writer.write_fixed(kFormatVersion);
@@ -112,6 +166,7 @@ StateFlush TabletState::begin_flush() {
   writer.write_string(SavedTransactions::encode_table(transactions_));
   writer.write_fixed(catalog_commit_time_);
   writer.write_fixed(last_write_time_);
+  write_record_files(writer, producer_files_->list_files());
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
@@ -120,8 +175,14 @@ StateFlush TabletState::begin_flush() {
     records.write_records(state_writer);
   };
   count_staged_bytes();
-  return {store_->begin_flush(std::move(mark), std::move(write_records)), staging_,
-          transactions_.list_staging_files(), applied_index_, has_staged_files_};
+  return {store_->begin_flush(std::move(mark), std::move(write_records)),
+          staging_,
+          transactions_.list_staging_files(),
+          applied_index_,
+          has_staged_files_,
+          producer_files_,
+          std::move(spilled),
+          spills ? retry_records_.make_merge_task() : nullptr};
 }
 
 Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
@@ -255,6 +316,7 @@ Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_by
 }
 
 void TabletState::finish_entry() {
+  store_->set_caller_buffer_bytes(get_spilled_bytes());
   const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
   store_->advance_log_time(std::min(log_time_, first_undecided_time));
   if (!pending_descriptor_ || first_undecided_time != kMaxTimestamp) return;
@@ -266,6 +328,10 @@ void TabletState::finish_entry() {
 std::optional<CommandResult> TabletState::check_write(const WriteCommand& command,
                                                       Timestamp timestamp) const {
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
+    if (earlier_result->status == WriteStatus::kForgotten &&
+        is_never_rejected(descriptor_->schema, command.operations)) {
+      earlier_result = retry_records_.check_write(command.identity, timestamp, true);
+    }
     return CommandReply{*std::move(earlier_result)};
   }
   if (timestamp >= transactions_.get_close_time()) return std::unexpected(make_closed_error());
@@ -288,6 +354,11 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
 Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp timestamp,
                                       ApplyMode mode, RowOutcomes& earlier_outcomes,
                                       CommandResult& result) {
+  // A flush between two slices may have moved the record to a file again.
+  if (!producer_files_->is_empty() && retry_records_.needs_files(command.identity)) {
+    if (mode == ApplyMode::kMustNotBlock) return false;
+    RETURN_IF_ERROR(retry_records_.load_records(command.identity, *producer_files_));
+  }
   if (earlier_outcomes.empty()) {
     if (std::optional<CommandResult> refusal = check_write(command, timestamp)) {
       result = *std::move(refusal);
@@ -337,7 +408,8 @@ StateSummary TabletState::get_summary() const {
           .empty_until = empty_until_,
           .applied_row_count = applied_row_count_,
           .applied_bytes = applied_bytes_,
-          .retry_record_bytes = retry_records_.get_size_bytes() + transactions_.get_memory_bytes(),
+          .retry_record_bytes = retry_records_.get_size_bytes() - get_spilled_bytes() +
+                                transactions_.get_memory_bytes(),
           .has_expiring_retry_records =
               retry_records_.has_expiring_records() || transactions_.has_records(),
           .lease_count = leases_.get_lease_count(),

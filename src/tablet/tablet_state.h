@@ -7,6 +7,7 @@
 
 #include "raft/log_entry.h"
 #include "storage/tablet_store.h"
+#include "tablet/producer_archive.h"
 #include "tablet/retry_records.h"
 #include "tablet/snapshot_leases.h"
 #include "tablet/transaction_table.h"
@@ -26,7 +27,7 @@ struct StateSummary {
   /// The rows and payload bytes of the writes that were applied since the state was opened.
   uint64_t applied_row_count = 0;
   uint64_t applied_bytes = 0;
-  /// These two include the records of transactions.
+  /// These two include the records of transactions. The size omits what counts as a write buffer.
   size_t retry_record_bytes = 0;
   bool has_expiring_retry_records = false;
   size_t lease_count = 0;
@@ -65,6 +66,10 @@ struct StateFlush {
   std::vector<StagingFile> staging_files;
   LogIndex applied_index;
   bool may_have_obsolete_files = false;
+  std::shared_ptr<ProducerFiles> producer_files;
+  Result<void> spill_result;
+  /// Null unless the flush has added a file of producers' records.
+  std::move_only_function<Result<void>(ProducerFiles&)> merge_producer_files;
 };
 
 /// The rows, the descriptor, the retry records, the leases and the transactions. They are flushed
@@ -79,8 +84,9 @@ class TabletState {
   /// Opens the state of the last flush. Blocks.
   static Result<TabletState> open_state(StorageContext& context, FileSystem& file_system,
                                         const std::string& directory);
-  /// Returns the files besides the store's to which the flush with `mark` refers.
+  /// These two return the files besides the store's to which the flush with `mark` refers.
   static Result<std::vector<StagingFile>> list_staging_files(const FlushMark& mark);
+  static Result<std::vector<RecordFile>> list_producer_files(const FlushMark& mark);
 
   /// Applies the next entry and sets `result`. With kMustNotBlock it returns false if a file has to
   /// be read; the entry must then be applied again. After an error the replica must be rebuilt.
@@ -97,10 +103,12 @@ class TabletState {
                                  std::vector<DeferredResult>& results);
   /// While false, the work on staged chunks stops before it takes memory.
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
-  /// See TabletStore::begin_flush.
-  StateFlush begin_flush();
+  /// See TabletStore::begin_flush. It first moves the producers' records to a file, which blocks,
+  /// if they are large or with `must_spill`.
+  StateFlush begin_flush(bool must_spill = false);
+  /// Returns nothing if no producer has a record.
+  std::optional<ProducerCapture> capture_producers() const;
 
-  const ProducerHistories& get_producer_histories() const { return retry_records_.get_histories(); }
   const TransactionTable& get_transactions() const { return transactions_; }
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
@@ -108,7 +116,8 @@ class TabletState {
 
  private:
   TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor,
-              StagingDirectory staging);
+              FileSystem& file_system, const std::string& directory,
+              std::vector<RecordFile> producer_files = {});
 
   Result<bool> apply_command(TabletCommand& command, const LogEntry& entry, ApplyMode mode,
                              CommandResult& result);
@@ -140,10 +149,13 @@ class TabletState {
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
   void count_staged_bytes();
+  /// Returns the memory of producers' records that the next flush frees.
+  size_t get_spilled_bytes() const;
 
   std::shared_ptr<TabletStore> store_;
   std::shared_ptr<const TabletDescriptor> descriptor_;
   RetryRecords retry_records_;
+  std::shared_ptr<ProducerFiles> producer_files_;
   SnapshotLeases leases_;
   StagingDirectory staging_;
   TransactionTable transactions_;

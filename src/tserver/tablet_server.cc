@@ -88,6 +88,7 @@ class TabletServer final : public Server, public TabletService {
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
     own_address_ = options.get_advertised_address();
     master_addresses_ = options.master_addresses;
+    data_directory_ = options.data_directory;
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
     return {};
   }
@@ -103,6 +104,9 @@ class TabletServer final : public Server, public TabletService {
                            *commit_order_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_);
+    producer_handover_.emplace(environment_, rpc_server, host, registry_,
+                               member_->get_master_client(), member_->get_server_id(),
+                               data_directory_ + "/removed-tablets");
     const CommandTarget target{environment_.get_loop(), host, registry_};
     resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_, rpc_server);
     decision_service_.emplace(target, rpc_server, metrics_,
@@ -115,12 +119,11 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {
-    resolver_->drain_tablet(
-        tablet_id, [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
-          save_removed_producers(environment_.get_loop(), registry_, member_->get_master_client(),
-                                 tablet_id, std::move(on_drained));
-          closed_ids_.erase(tablet_id);
-        });
+    resolver_->drain_tablet(tablet_id,
+                            [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
+                              producer_handover_->save_producers(tablet_id, std::move(on_drained));
+                              closed_ids_.erase(tablet_id);
+                            });
     report_closed_tablet(tablet_id);
   }
 
@@ -167,11 +170,10 @@ class TabletServer final : public Server, public TabletService {
         summary.close_time > add_duration(host_->read_clock(), -kDrainTimeout)) {
       return;
     }
-    save_removed_producers(environment_.get_loop(), registry_, member_->get_master_client(),
-                           tablet_id, [this, tablet_id] {
-                             closed_ids_.insert(tablet_id);
-                             member_->report_tablet(tablet_id);
-                           });
+    producer_handover_->save_producers(tablet_id, [this, tablet_id] {
+      closed_ids_.insert(tablet_id);
+      member_->report_tablet(tablet_id);
+    });
   }
 
   void poll_tablets() {
@@ -300,12 +302,14 @@ class TabletServer final : public Server, public TabletService {
   size_t free_bytes_at_release_ = 0;
   bool is_sample_scheduled_ = false;
   Address own_address_;
+  std::string data_directory_;
   std::vector<Address> master_addresses_;
-  /// These six are set by start_service.
+  /// These seven are set by start_service.
   ReplicaHost* host_ = nullptr;
   std::optional<CommitOrder> commit_order_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
+  std::optional<ProducerHandover> producer_handover_;
   std::optional<TransactionResolver> resolver_;
   std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.

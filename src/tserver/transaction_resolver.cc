@@ -180,7 +180,7 @@ void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransac
                                   .tablet_id = tablet.get_tablet_id(),
                                   .participants = transaction.participants,
                                   .is_committed = is_committed,
- .is_closed = is_closed(tablet.get_summary())},
+                                  .is_closed = is_closed(tablet.get_summary())},
                                  [this, key, is_committed](const Result<void>& recovered) {
                                    recoveries_.erase(key);
                                    if (is_committed) --forgetting_count_;

@@ -143,12 +143,13 @@ TEST_F(ProducerTest, a_resend_with_another_row_order_or_part_size_is_unknown) {
 TEST_F(ProducerTest, a_resend_does_not_apply_again_after_truncations) {
   start_cluster();
   restart_producer();
-  ASSERT_FALSE(increment_key(0, 1).error);
+  const WriteResult first = increment_key(0, 1);
+  ASSERT_FALSE(first.error);
   for (const uint64_t sequence : {2, 3}) {
     truncate_table();
     // The first round has the handle of the old tablets.
     restart_producer();
-    EXPECT_THAT(increment_key(0, 1).outcomes, Each(RowOutcome::kUnknown));
+    EXPECT_EQ(increment_key(0, 1).commit_timestamps, first.commit_timestamps);
     EXPECT_FALSE(increment_key(1, sequence).error);
     EXPECT_EQ(read_counts(), make_counts(1, 2, 1));
     truncate_table();
@@ -164,8 +165,8 @@ TEST_F(ProducerTest, a_truncation_turns_no_new_sequence_into_a_resend) {
   const WriteBatch batch = make_increments(0, 50);
   bool is_stopped = false;
   std::function<void(const WriteResult&)> submit_next = [&](const WriteResult& result) {
-    // That is the error of an attempt whose tablet was deleted before it answered.
-    EXPECT_TRUE(!result.error || result.error->code == ErrorCode::kSchemaMismatch);
+    EXPECT_FALSE(result.error);
+    EXPECT_FALSE(result.was_already_delivered);
     if (!is_stopped) check_ok(session_->submit_write(table_, {&batch, 1}, {}, submit_next));
   };
   for (int index = 0; index < 3; ++index) submit_next({});
@@ -190,9 +191,71 @@ TEST_F(ProducerTest, a_resend_does_not_apply_again_in_a_range_that_was_added_aga
   reopen_table();
   restart_producer();
   for (const uint64_t sequence : {1, 2}) EXPECT_FALSE(increment_key(15, sequence).error);
-  EXPECT_THAT(increment_key(5, 3).outcomes, Each(RowOutcome::kUnknown));
+  EXPECT_THAT(increment_key(5, 3).outcomes, Each(RowOutcome::kInserted));
   EXPECT_FALSE(increment_key(6, 4).error);
   EXPECT_EQ(read_counts(), (Counts{{6, 1}, {15, 2}}));
+}
+
+TEST_F(ProducerTest, a_removed_tablet_answers_like_a_current_one_without_any_one_server) {
+  start_cluster();
+  restart_producer();
+  const int64_t key = find_key(0);
+  const int64_t other_key = find_key(1);
+  for (const uint64_t sequence : {1, 4, 5}) ASSERT_FALSE(increment_key(key, sequence).error);
+  truncate_table();
+  reopen_table();
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    restart_producer();
+    EXPECT_TRUE(increment_key(key, 1).was_already_delivered);
+    EXPECT_EQ(increment_key(key, 2).error.value_or(Error{}).code, ErrorCode::kConflict);
+    EXPECT_FALSE(increment_key(other_key, 3).error);
+    EXPECT_EQ(increment_key(other_key, 4).error.value_or(Error{}).code,
+              ErrorCode::kInvalidArgument);
+    EXPECT_EQ(read_counts(), (Counts{{other_key, 1}}));
+    check_ok(node.start_server());
+    get_simulation().run_for(3s);
+  }
+}
+
+TEST_F(ProducerTest, a_step_of_time_expires_no_record_of_a_removed_tablet) {
+  start_cluster();
+  restart_producer();
+  for (const uint64_t sequence : {1, 2}) ASSERT_FALSE(increment_key(0, sequence).error);
+  truncate_table();
+  set_clock_offsets(std::chrono::years(1), cluster_->get_tservers().size());
+  reboot_tablet_servers();
+  session_ = client_->create_session({43});
+  ASSERT_FALSE(increment_key(0, 1).error);
+  truncate_table();
+  restart_producer();
+  EXPECT_TRUE(increment_key(0, 1).was_already_delivered);
+  EXPECT_EQ(read_counts(), Counts{});
+}
+
+TEST_F(ProducerTest, a_resend_collects_its_outcomes_from_ranges_that_were_joined) {
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 10), make_range(10, 20), make_range(20, 30)};
+  start_cluster(definition);
+  restart_producer();
+  ASSERT_FALSE(write_batches({make_increments(10, 30)}, {.sequence = 1}).error);
+  pb::TableChange change;
+  for (const KeyRange& range : {make_range(10, 20), make_range(20, 30)}) {
+    *change.mutable_drop_range() = convert_to_message(range);
+    change_table(change);
+  }
+  EXPECT_THAT(increment_key(15, 2).outcomes, Each(RowOutcome::kNotApplied));
+  for (const KeyRange& range : {make_range(10, 25), make_range(25, 30)}) {
+    *change.mutable_add_range() = convert_to_message(range);
+    change_table(change);
+  }
+  reopen_table();
+  restart_producer();
+  EXPECT_THAT(write_batches({make_increments(10, 30)}, {.sequence = 1}).outcomes,
+              Each(RowOutcome::kSkipped));
+  EXPECT_FALSE(increment_key(15, 2).error);
+  EXPECT_EQ(read_counts(), (Counts{{15, 1}}));
 }
 
 TEST_F(ProducerTest, a_write_in_flight_survives_a_step_of_time) {

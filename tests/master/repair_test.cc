@@ -85,9 +85,12 @@ TEST_F(RepairTest, a_check_passes_while_replicas_move) {
 }
 
 /// The parameter is the index of the lost participant. The first one is the home.
-class LostParticipantTest : public DiskTest, public testing::WithParamInterface<std::pair<size_t, bool>> {};
+class LostParticipantTest : public DiskTest,
+                            public testing::WithParamInterface<std::pair<size_t, bool>> {};
 
-INSTANTIATE_TEST_SUITE_P(Indexes, LostParticipantTest, testing::Values(std::pair(0, false), std::pair(2, false), std::pair(0, true)));
+INSTANTIATE_TEST_SUITE_P(Indexes, LostParticipantTest,
+                         testing::Values(std::pair(0, false), std::pair(2, false),
+                                         std::pair(0, true)));
 
 TEST_P(LostParticipantTest, dropping_its_table_does_not_split_a_transaction) {
   options_.master.repair_grace_period = 1h;

@@ -47,7 +47,7 @@ def test_resend_in_another_form_is_the_same_rows(table, resent_rows):
     [
         (lambda writer: writer.insert(ROWS, sequence=1), "DUPLICATE_KEY"),
         (lambda writer: writer.upsert(ROWS, increment="total", sequence=1), "OVERFLOW"),
-        (lambda writer: writer.insert({"id": range(99, 300)}, sequence=1), "OUTCOME_UNKNOWN"),
+        (lambda writer: writer.insert({"id": range(99, 300)}, sequence=1), "DUPLICATE_KEY"),
     ],
 )
 def test_resend_of_rejected_rows_raises(table, write_rows, expected_code):

@@ -47,7 +47,7 @@ pb::TableChange SchemaChanger::draw_change() {
   if (range_count_ < scenario.range_count && random.draw_bool(0.6)) {
     *change.mutable_add_range() = convert_to_message(make_range(scenario, range_count_++));
   } else if (scenario.has_truncation && !has_truncated_ && random.draw_bool(0.4)) {
-    has_truncated_ = process_.workload.has_requested_truncation = true;
+    has_truncated_ = true;
     if (scenario.drops_range) {
       *change.mutable_drop_range() = convert_to_message(make_range(scenario, 0));
       lacks_first_range_ = true;

@@ -29,8 +29,6 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return has_faults && scenario.time_scale > 1;
       case ErrorCode::kNotFound:  // No range covers a row.
         return scenario.drops_range && operation.ends_with("write");
-      case ErrorCode::kInvalidArgument:  // The snapshot is far ahead of a server's clock.
-        return scenario.has_fault(FaultKind::kClockJump);
       case ErrorCode::kDiskFull:
         return scenario.has_fault(FaultKind::kFullDisk) ||
                scenario.has_fault(FaultKind::kFileErrors);

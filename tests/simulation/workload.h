@@ -49,8 +49,6 @@ struct Workload {
   std::vector<uint32_t> unresolved_write_counts;
   /// While set, no new operation starts.
   bool is_stopped = false;
-  /// A client has sent the request that truncates the table or drops its first range.
-  bool has_requested_truncation = false;
   Statistics statistics;
   std::optional<std::string> violation;
 };

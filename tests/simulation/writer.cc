@@ -148,8 +148,6 @@ void Writer::add_batch(RecordedSubmission& submission) {
 
 void Writer::submit_batches(RecordedSubmission& submission, std::optional<uint64_t> sequence,
                             std::shared_ptr<RecordedSubmission> owner) {
-  submission.has_used_initial_tablets |=
-      !process_.client.get_current_routes(process_.table)->earliest_snapshot;
   const Result<OperationId> id =
       session_->submit_write(process_.table, submission.batches, {.sequence = sequence},
                              [this, &submission, owner = std::move(owner)](
@@ -167,47 +165,9 @@ void Writer::submit_batches(RecordedSubmission& submission, std::optional<uint64
   }
 }
 
-// A tablet does not remember which rows of a finished write it has rejected, unless all had the
-// same outcome. So this takes two rows, of which one was rejected or has a condition that can fail.
-bool Writer::is_resend_of_rejected_rows(const RecordedSubmission& submission,
-                                        const WriteResult& result) const {
-  if (!result.error->message.starts_with("the resend was not applied again")) return false;
-  size_t unknown_row_count = 0;
-  bool may_have_rejected_row = false;
-  for (size_t row = 0; row < result.outcomes.size(); ++row) {
-    if (result.outcomes[row] != RowOutcome::kUnknown) continue;
-    ++unknown_row_count;
-    const WriteRecord& record = workload_.history.writes[submission.first_record + row];
-    const bool is_conditional =
-        record.spec->kind == OperationKind::kInsert || record.spec->unchanged_since;
-    may_have_rejected_row |= (submission.has_uncertain_attempt[row] && is_conditional) ||
-                             record.outcome == RowOutcome::kDuplicateKey ||
-                             record.outcome == RowOutcome::kConflict;
-  }
-  return may_have_rejected_row && unknown_row_count > 1;
-}
-
-// A truncation removes the outcomes of the attempts that were sent to the tablets that it deletes.
-bool Writer::is_unknown_after_truncation(const RecordedSubmission& submission,
-                                         const WriteResult& result) const {
-  if (!producer_log_ || result.error->code != ErrorCode::kOutcomeUnknown ||
-      !workload_.has_requested_truncation || !submission.has_used_initial_tablets) {
-    return false;
-  }
-  const Scenario& scenario = workload_.scenario;
-  const size_t truncated_key_count =
-      scenario.key_count / (scenario.drops_range ? scenario.range_count : 1);
-  for (size_t row = 0; row < result.outcomes.size(); ++row) {
-    const RowKey key = workload_.history.writes[submission.first_record + row].key;
-    if (result.outcomes[row] == RowOutcome::kUnknown && key < truncated_key_count) return true;
-  }
-  return false;
-}
-
 void Writer::record_result(RecordedSubmission& submission, const WriteResult& result) {
   submission.has_reported = true;
-  if (result.error && !is_resend_of_rejected_rows(submission, result) &&
-      !is_unknown_after_truncation(submission, result)) {
+  if (result.error) {
     workload_.check_error(producer_log_ ? "producer_write" : "write", *result.error);
   }
   for (size_t row = 0; row < result.outcomes.size(); ++row) {

@@ -16,8 +16,6 @@ struct RecordedSubmission {
   /// Per row: an earlier attempt by a crashed process may have applied.
   std::vector<bool> has_uncertain_attempt;
   bool has_reported = false;
-  /// It was submitted at least once by a client whose routes preceded the truncation.
-  bool has_used_initial_tablets = false;
 };
 
 /// The durable state of a producer, which resends its last submissions after a restart.
@@ -41,10 +39,6 @@ class Writer {
   void add_batch(RecordedSubmission& submission);
   void submit_batches(RecordedSubmission& submission, std::optional<uint64_t> sequence,
                       std::shared_ptr<RecordedSubmission> owner);
-  bool is_resend_of_rejected_rows(const RecordedSubmission& submission,
-                                  const WriteResult& result) const;
-  bool is_unknown_after_truncation(const RecordedSubmission& submission,
-                                   const WriteResult& result) const;
   void record_result(RecordedSubmission& submission, const WriteResult& result);
 
   ClientProcess& process_;

@@ -1,0 +1,39 @@
+// The producers' records of a removed tablet, in a directory that outlives the replica. The tablet
+// was closed, so they are final, and any replica's archive gives the same answers.
+#pragma once
+
+#include "tablet/retry_records.h"
+
+namespace nyala {
+
+/// A tablet's records at one log index.
+struct ProducerCapture {
+  RetryRecords::Capture records;
+  /// In `directory`.
+  std::vector<RecordFile> files;
+  std::string directory;
+};
+
+struct ArchivedWrite {
+  /// Nothing if the sequence is above all that the tablet has applied.
+  std::optional<TabletWriteResult> result;
+  /// The tablet has applied some sequence of the producer.
+  bool has_producer = false;
+};
+
+/// Blocks.
+class ProducerArchive {
+ public:
+  /// Does nothing if `directory` has a complete archive. Links the files instead of copying them.
+  static Result<void> create_archive(FileSystem& file_system, const std::string& directory,
+                                     ProducerCapture& capture);
+  /// kNotFound unless `directory` has a complete archive.
+  static Result<ArchivedWrite> find_write(FileSystem& file_system, const std::string& directory,
+                                          WriteIdentity identity, Timestamp close_time);
+};
+
+/// Returns the highest sequence that each producer has applied or bound. Blocks.
+Result<std::map<ClientId, uint64_t>> list_highest_sequences(FileSystem& file_system,
+                                                            const ProducerCapture& capture);
+
+}  // namespace nyala
