@@ -67,11 +67,14 @@ def kill_with_prepared_transaction(cluster, connection):
     """Kills the nodes when the master has committed a transaction that tablets only prepared."""
     for statement in [CREATE_LEDGER_TABLE, LEDGER_ROWS, "BEGIN", *PREPARED_CHANGES]:
         connection.execute(statement)
-    cluster.pause_nodes("master-0")
+    cluster.pause_nodes("tserver-0")
     with ThreadPoolExecutor(1) as pool:
         pool.submit(connection.execute, "COMMIT")
         try:
-            # If this is too short for the votes, the wait below fails.
+            # If these are too short for the table's routes and the votes, the wait below fails.
+            time.sleep(0.3)
+            cluster.pause_nodes("master-0")
+            cluster.resume_nodes("tserver-0")
             time.sleep(2)
             cluster.pause_nodes("tserver-0")
             cluster.resume_nodes("master-0")
