@@ -50,6 +50,23 @@ def test_a_lasting_error_is_reported(run_body):
     assert run_body(f"{CONFLICT} INSERT INTO invoices VALUES (1);") == "23505"
 
 
+def test_a_rollback_does_not_hide_a_withheld_duplicate(run_body):
+    assert run_body(f"""
+        UPDATE counters SET n = n + 1; PERFORM {PAUSE};
+        BEGIN INSERT INTO invoices VALUES (1); RAISE 'dry run';
+        EXCEPTION WHEN unique_violation THEN INSERT INTO invoices VALUES (2);
+                  WHEN raise_exception THEN NULL;
+        END;""") == [1, 2]
+
+
+def test_a_repeated_key_in_a_truncated_table(session, other_session):
+    session.execute(f"CREATE FUNCTION take_number() RETURNS int LANGUAGE sql AS '{TAKE_NUMBER}'")
+    session.execute("BEGIN; TRUNCATE invoices")
+    insertion = "INSERT INTO invoices SELECT n FROM take_number() n, generate_series(1, 2)"
+    assert try_statement(session, insertion) == "23505"
+    session.execute("ROLLBACK")
+
+
 def test_a_function_sees_its_update_or_is_retried(run_body):
     assert run_body(f"""
         UPDATE counters SET n = 7 WHERE id = 1 AND n = 0;

@@ -50,7 +50,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   is_retriable_ = true;
   attempt_start_time_ = std::chrono::steady_clock::now();
   sole_write_ = sole_write;
-  has_conflict_ = false;
+  has_conflict_ = must_retry_ = false;
 }
 
 void GatewayTransaction::end_attempts() {
@@ -66,7 +66,7 @@ std::optional<Duration> GatewayTransaction::get_attempt_duration() const {
 }
 
 bool GatewayTransaction::detect_concurrent_writes() {
-  if (ddl_.has_changes()) return false;
+  if (must_retry_ || ddl_.has_changes()) return must_retry_;
   WriteBuffer checks;
   row_locks_.append_checks_of_all_rows(checks);
   if (checks.is_empty() || evaluate_checks(checks, get_attempt_duration())) return false;
@@ -79,6 +79,10 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     CHECK_FOR_INTERRUPTS();
     check_notification_queue();
   });
+  if (must_retry_) {
+    has_conflict_ = is_retriable_;
+    return std::nullopt;
+  }
   row_locks_.protect_unchecked_reads();
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
@@ -161,7 +165,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   writes_.clear_writes();
   row_locks_.clear_locks();
   snapshots_ = {};
-  is_retriable_ = false;
+  is_retriable_ = must_retry_ = false;
   if (std::exchange(is_guard_extended_, false) && is_committed) {
     guard_.guard_statement();
   } else {

@@ -47,7 +47,7 @@ class GatewayTransaction {
   RowLocks& get_row_locks() { return row_locks_; }
   const PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
-  bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes(); }
+  bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes() || must_retry_; }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
   void remove_running_write(RunningWrite& write) { std::erase(running_writes_, &write); }
@@ -61,6 +61,9 @@ class GatewayTransaction {
   /// `sole_write` is its plan, if nothing but that plan's own node can write.
   void begin_attempt(const PlannedStmt* sole_write);
   void end_attempts();
+  /// Makes the commit of the attempt a conflict, whatever is rolled back before it.
+  void require_retry() { must_retry_ = true; }
+  bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_sole_write() const { return sole_write_; }
   /// True if the attempt's commit has failed because of a conflict.
@@ -101,6 +104,7 @@ class GatewayTransaction {
   std::chrono::steady_clock::time_point attempt_start_time_;
   const PlannedStmt* sole_write_ = nullptr;
   bool has_conflict_ = false;
+  bool must_retry_ = false;
   bool has_reserved_keys_ = false;
   CommitGuard guard_;
   bool is_guard_extended_ = false;

@@ -185,7 +185,7 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
   {
     GatewayTransaction& transaction = get_transaction();
     if (!transaction.is_retriable() || !transaction.has_changes() ||
-        ++failed_attempt_count == kMaxFailedAttemptCount ||
+        (!transaction.must_retry() && ++failed_attempt_count == kMaxFailedAttemptCount) ||
         std::ranges::contains(kDataIndependentClasses,
                               std::string_view(unpack_sql_state(geterrcode()), 2))) {
       PG_RE_THROW();

@@ -254,12 +254,14 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
       if (outcome == RowOutcome::kDuplicateKey && !pending_rows[key].last_operation &&
           is_duplicate_of_conflict(key, read_timestamp)) {
         if (!get_transaction().is_retriable()) throw make_conflict_error();
-        // No handler sees an error. The commit refuses the row, and the statement is repeated.
+        // No handler sees an error. The statement is repeated instead.
+        get_transaction().require_retry();
         return std::vector(batch.rows.row_count, true);
       }
       throw make_row_error(relation_, outcome, key, cause, user_id_);
     }
     is_row_applied[row] = is_applied(outcome);
+    if (outcome == RowOutcome::kInserted) pending_rows[key].last_operation = first_operation_;
   }
   return is_row_applied;
 }
