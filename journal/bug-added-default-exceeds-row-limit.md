@@ -8,7 +8,9 @@ import.
 **Cause.** ADD COLUMN read no rows, so it could not compare their sizes with the limit.
 
 **Fix.** If a new default is above 16 KiB, and the other columns could fill the rest of a row, the gateway scans the
-table for a row that would exceed the limit, and gives 54000. The scan ignores privileges and row security.
+table for a row that would exceed the limit, and gives 54000. The scan runs as the table's owner, without row security. The
+first version ran it as the superuser, and the independent check of this fix found that the planner then called the
+functions of CHECK constraints with those rights.
 
 | Rejected | Reason |
 |---|---|

@@ -167,8 +167,12 @@ std::string_view LikePattern::replace_characters(std::string_view text, std::str
 }
 
 bool LikePattern::is_match(std::string_view text) const {
-  thread_local std::string buffer;
-  return is_replaced_text_match(replacements_.empty() ? text : replace_characters(text, buffer));
+  if (replacements_.empty()) return is_replaced_text_match(text);
+  constexpr size_t kMaxRetainedBytes = 256 << 10;
+  thread_local std::string retained_buffer;
+  std::string own_buffer;
+  return is_replaced_text_match(
+      replace_characters(text, text.size() <= kMaxRetainedBytes ? retained_buffer : own_buffer));
 }
 
 bool LikePattern::is_replaced_text_match(std::string_view text) const {

@@ -78,6 +78,9 @@ class RowEvaluator::Interpreter {
 
   RowOutcome compute_row(const RowInputs& inputs, ValueView* results);
   RowOutcome check_row(const RowInputs& inputs);
+  void release_results() {
+    if (arena_.get_size_bytes() > kMaxRetainedArenaBytes) arena_ = {};
+  }
 
   const std::shared_ptr<const DecodedProgram> program;
   std::optional<Error> error;
@@ -162,7 +165,7 @@ RowOutcome RowEvaluator::Interpreter::compute_row(const RowInputs& inputs, Value
   inputs_ = &inputs;
   error.reset();
   text_bytes_ = 0;
-  if (arena_.get_size_bytes() > kMaxRetainedArenaBytes) arena_ = {};
+  release_results();
   arena_.release_arrays();
   const size_t condition_count = program->conditions.size();
   for (size_t index = 0; index < condition_count; ++index) {
@@ -342,6 +345,8 @@ RowOutcome RowEvaluator::compute_row(const RowInputs& inputs, ValueView* results
 RowOutcome RowEvaluator::check_row(const RowInputs& inputs) {
   return interpreter_->check_row(inputs);
 }
+
+void RowEvaluator::release_results() { interpreter_->release_results(); }
 
 std::optional<Error> RowEvaluator::take_error() {
   return std::exchange(interpreter_->error, std::nullopt);

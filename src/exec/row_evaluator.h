@@ -32,6 +32,8 @@ class RowEvaluator {
   RowOutcome compute_row(const RowInputs& inputs, ValueView* results);
   /// Evaluates the checks, after compute_row has returned kUpdated. Returns kUpdated or a failure.
   RowOutcome check_row(const RowInputs& inputs);
+  /// Frees the memory of long strings, which ends the validity of the results.
+  void release_results();
   /// Returns and forgets the cause of the last failure. For a check, the message is its name.
   std::optional<Error> take_error();
 

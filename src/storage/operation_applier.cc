@@ -61,6 +61,7 @@ class EntryApplier {
       const bool had_location = static_cast<bool>(row->location);
       ASSIGN_OR_RETURN(const RowOutcome outcome, mutator_.apply_operation(*row));
       outcomes.push_back(outcome);
+      if (row->plan->program != nullptr) row->plan->program->release_results();
       state_.slice.observe_buffers(state_.accounts);
       if (ends_early) state_.slice.mark_ended();
       if (had_location && row->location.block->is_oversized(context.options.max_block_string_bytes))
@@ -109,7 +110,11 @@ Result<bool> apply_operations(StoreState& state, Timestamp timestamp, std::strin
   if (!lock_writer(state, mode)) return false;
   const StoreLock writer_lock(state.writer_mutex, std::adopt_lock);
   std::optional<AllocationScope> allocation_scope;
-  if (mode == LoadMode::kMayBlock) allocation_scope.emplace(state.context);
+  if (mode == LoadMode::kMayBlock) {
+    allocation_scope.emplace(state.context);
+    // The new values, and two copies of the previous ones.
+    AllocationScope::prepare_allocation(3 * operations.size());
+  }
   // These cache misses overlap with the decoding of the first rows.
   __builtin_prefetch(&state.flush_time);
   if (const Rowset* tail = state.get_writer_version().get_tail()) tail->prefetch_lookup_state();

@@ -219,6 +219,7 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
         record_change(operation, outcome, batch);
         defer_excess_keys();
       }
+      if (program != nullptr) program->release_results();
     }
   }
   if (!batch.has_failed()) return {};
@@ -288,6 +289,7 @@ void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
   ChangedRow& changed = entry->second;
   changed_bytes_ -= changed.cells.size();
   changed.cells = builder.take_cells();
+  builder.release_large_buffer();
   changed_bytes_ += changed.cells.size() + (is_new ? entry->first.size() : 0);
   if (outcome != RowOutcome::kUpdated) changed.origin = outcome;
 }

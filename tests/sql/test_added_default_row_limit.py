@@ -54,3 +54,24 @@ def test_check_of_added_default_ignores_concurrent_writes(create_cluster):
         session.execute("ALTER TABLE notes ADD c text DEFAULT repeat('c', 20000)")
         cluster.open_connection("gateway-1").execute("INSERT INTO notes VALUES (1)")
     assert session.execute("SELECT length(c) FROM notes").fetchall() == [(20_000,)]
+
+
+def test_check_of_added_default_runs_no_function_as_superuser(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    user_names = set()
+    session.add_notice_handler(lambda notice: user_names.add(notice.message_primary))
+    session.execute("CREATE ROLE analyst")
+    session.execute("GRANT CREATE ON SCHEMA public TO analyst")
+    session.execute("SET ROLE analyst")
+    session.execute(
+        "CREATE FUNCTION get_min_id() RETURNS int IMMUTABLE LANGUAGE plpgsql "
+        "AS $$ BEGIN RAISE NOTICE '%', current_user; RETURN 0; END $$"
+    )
+    session.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY CHECK (id > get_min_id()), a text, b text)"
+    )
+    session.execute("SET constraint_exclusion = on")
+    session.execute("ALTER TABLE notes ADD c text DEFAULT repeat('c', 20000)")
+    session.execute("RESET ROLE")
+    session.execute("ALTER TABLE notes ADD d text DEFAULT repeat('d', 20000)")
+    assert user_names <= {"analyst"}

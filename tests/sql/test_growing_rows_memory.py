@@ -100,3 +100,18 @@ def test_one_entry_overwrites_many_blocks(small_cluster, atomic_commit):
         "SELECT body, version, count(*) FROM files GROUP BY 1, 2",
         [("", 2, 400)],
     )
+
+
+def test_different_statements_compute_long_strings(small_cluster):
+    session = open_session(small_cluster)
+    flags = [f"flag_{index}" for index in range(24)]
+    definitions = ", ".join(f"{flag} int" for flag in flags)
+    session.execute(f"CREATE TABLE jobs (id int PRIMARY KEY, log text, {definitions})")
+    session.execute("INSERT INTO jobs VALUES (1, repeat('x', 10000000))")
+    for flag in flags:
+        session.execute(
+            f"UPDATE jobs SET log = '-' || log, {flag} = coalesce({flag}, 1) WHERE id = 1"
+        )
+    assert_result_survives_restart(
+        small_cluster, session, "SELECT length(log) FROM jobs", [(10_000_000 + len(flags),)]
+    )

@@ -1,27 +1,26 @@
 #include "gateway/ddl/added_defaults.h"
 
 #include "common/row_size_limit.h"
+#include "gateway/relation_table.h"
 #include "gateway/sql_execution.h"
 #include "gateway/transaction/table_reads.h"
-
-extern "C" {
-#include <catalog/pg_authid.h>
-}
 
 namespace nyala {
 namespace {
 
-/// Sees every row, whatever the owner's privileges and policies are.
+/// Runs as the table's owner, whose functions the planner may call, and without row security.
 bool has_matching_row(Oid relation_id, const std::string& condition) {
+  const Oid owner_id = OpenRelation(relation_id, NoLock).get_relation()->rd_rel->relowner;
   Oid user_id = InvalidOid;
   int security_context = 0;
   GetUserIdAndSecContext(&user_id, &security_context);
   // After an error, the abort restores the user.
-  SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security_context | SECURITY_LOCAL_USERID_CHANGE |
-                                                    SECURITY_RESTRICTED_OPERATION);
+  SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE |
+                                       SECURITY_RESTRICTED_OPERATION | SECURITY_NOFORCE_RLS);
   uint64_t row_count = 0;
   run_with_local_settings([&] {
     set_setting("search_path", "pg_catalog, pg_temp");
+    set_setting("constraint_exclusion", "off");
     row_count = execute_sql(fmt::format("SELECT FROM ONLY {} WHERE {} LIMIT 1",
                                         get_relation_sql(relation_id), condition));
   });
