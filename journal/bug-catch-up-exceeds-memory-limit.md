@@ -20,6 +20,10 @@ one peer.
 | Tickets alone | 450 to 485 |
 | The limit on reads alone | 358 and 394 |
 | Both, in 8 runs | 217 to 241 |
+| ... and the changes for [large writes](bug-unaccounted-objects-exceed-memory-limit.md) | 195 to 205 |
+
+Both limits were counts, so rows of 15 MB still took 409 MiB. They now fall, down to 1, with the size of the recent WAL
+reads, which gives 186 MiB.
 
 **Cost.** Under a small limit, replicas wait for each other's replay, so a few slow tablets delay the
 rest. Waiting replicas poll every millisecond. The effect on the time to catch up was not measured.

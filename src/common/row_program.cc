@@ -15,6 +15,8 @@ using enum ExpressionKind;
 
 constexpr uint8_t kProgramFormatVersion = 1;
 constexpr size_t kMaxCachedProgramCount = 32;
+/// A decoded program is many times larger than its encoding, so only one larger program is cached.
+constexpr size_t kMaxSmallProgramBytes = 4 << 10;
 
 bool can_cast_fail(Type source, Type target) {
   if (is_subtype(source, target) || is_boolean(source) || is_boolean(target)) return false;
@@ -235,6 +237,8 @@ Result<std::shared_ptr<const DecodedProgram>> decode_row_program(std::string_vie
     if (cached_bytes == encoded) return program;
   }
   ASSIGN_OR_RETURN(DecodedProgram program, parse_program(encoded));
+  std::erase_if(cache,
+                [](const auto& entry) { return entry.first.size() > kMaxSmallProgramBytes; });
   if (cache.size() == kMaxCachedProgramCount) cache.pop_back();
   return cache.emplace_front(encoded, std::make_shared<DecodedProgram>(std::move(program))).second;
 }

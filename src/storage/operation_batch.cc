@@ -4,6 +4,8 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kMaxCachedPlanCount = 16;
+/// A compiled program is many times larger than its encoding.
+constexpr size_t kMaxCachedProgramBytes = 32 << 10;
 
 [[gnu::always_inline]] inline void prefetch_slots(const Block& block, const WritePlan& plan) {
   for (const uint32_t slot : plan.prefetched_slots) __builtin_prefetch(&block.slots[slot]);
@@ -40,7 +42,12 @@ const WritePlan& OperationBatch::get_plan(const ColumnLayout& layout, bool check
 bool OperationBatch::read_batch(const ColumnLayout& layout) {
   rows_.clear();
   values_.clear();
-  while (plans_.size() > kMaxCachedPlanCount) plans_.pop_front();
+  size_t program_bytes = 0;
+  for (const WritePlan& cached_plan : plans_) program_bytes += cached_plan.spec.program.size();
+  while (plans_.size() > (program_bytes > kMaxCachedProgramBytes ? 1 : kMaxCachedPlanCount)) {
+    program_bytes -= plans_.front().spec.program.size();
+    plans_.pop_front();
+  }
   const WritePlan* plan = nullptr;
   while (rows_.size() < kMaxRowCount) {
     if (reader_.advance_row()) {

@@ -88,17 +88,18 @@ def test_one_entry_overwrites_many_blocks(small_cluster, atomic_commit):
     )
     session.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     session.execute(
-        "INSERT INTO files SELECT g, repeat(md5(g::text), 32000), 1 FROM generate_series(1, 400) g"
+        "INSERT INTO files SELECT g, repeat(md5(g::text), 32), 1 FROM generate_series(1, 400000) g"
     )
+    # Each block gets too many writes to defer them.
     session.execute(
-        "INSERT INTO files SELECT generate_series(1, 400), '', 1 "
+        "INSERT INTO files SELECT generate_series(5, 400000, 5), '', 1 "
         "ON CONFLICT (id) DO UPDATE SET body = excluded.body, version = files.version + 1"
     )
     assert_result_survives_restart(
         small_cluster,
         session,
-        "SELECT body, version, count(*) FROM files GROUP BY 1, 2",
-        [("", 2, 400)],
+        "SELECT body, version, count(*) FROM files WHERE version > 1 GROUP BY 1, 2",
+        [("", 2, 80_000)],
     )
 
 
@@ -115,3 +116,16 @@ def test_different_statements_compute_long_strings(small_cluster):
     assert_result_survives_restart(
         small_cluster, session, "SELECT length(log) FROM jobs", [(10_000_000 + len(flags),)]
     )
+
+
+def test_different_statements_have_long_lists(small_cluster):
+    session = open_session(small_cluster)
+    session.execute("CREATE TABLE counters (id int PRIMARY KEY, total int)")
+    session.execute("INSERT INTO counters VALUES (1, 0)")
+    for total in range(150):
+        totals = ",".join(map(str, range(total, total + 28_000)))
+        session.execute(
+            "INSERT INTO counters VALUES (1, 0) ON CONFLICT (id) DO UPDATE "
+            f"SET total = counters.total + 1 WHERE counters.total = ANY ('{{{totals}}}')"
+        )
+    assert_result_survives_restart(small_cluster, session, "SELECT total FROM counters", [(150,)])
