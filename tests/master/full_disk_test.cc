@@ -93,9 +93,12 @@ TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_refused
   write_until_refused();
   run_for(2s);
   change.mutable_add_range();
-  EXPECT_EQ(change_table(change).error_or(Error{}).code, ErrorCode::kDiskFull);
-  EXPECT_EQ(change_table(make_create_table("new", 1)).error_or(Error{}).code, ErrorCode::kDiskFull);
+  for (const pb::TableChange& refused : {change, make_create_table("new", 1)}) {
+    EXPECT_TRUE(change_table(refused, 5s).error_or(Error{}).message.contains("disk space"));
+  }
   EXPECT_EQ(count_rows(open_table("ranges")), 0);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(false);
+  EXPECT_TRUE(change_table(change));
 }
 
 TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
