@@ -2,7 +2,7 @@
 
 **Found by.** The author of the fix for [slow dry runs](bug-slow-dry-run-never-commits.md), as its limit.
 
-**How it showed.** A `COMMIT` of 400 MB that rereads its own values ended at its `statement_timeout`. Queries of its table then timed out
+**How it showed.** A `COMMIT` of two appends to each of 150,000 texts of 4 KiB ended at its `statement_timeout`. Queries of its table then timed out
 until the dry run had finished. Other tables are not affected.
 
 **Cause.** The abort is a log entry behind the prepare, and a tablet applies entries in order.

@@ -13,15 +13,17 @@ def test_cancelled_dry_run_blocks_table(create_cluster):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
     session = cluster.open_connection()
     session.execute("CREATE TABLE notes (id int PRIMARY KEY, body text) WITH (tablets = 2)")
+    session.execute(
+        "INSERT INTO notes SELECT g, repeat(md5(g::text), 128) FROM generate_series(1, 150000) g"
+    )
     session.execute("BEGIN")
-    session.execute(
-        "INSERT INTO notes SELECT g, repeat('x', 4000) FROM generate_series(1, 100000) g"
-    )
-    session.execute(
-        "INSERT INTO notes SELECT generate_series(1, 100000) "
-        "ON CONFLICT (id) DO UPDATE SET body = notes.body || 'x'"
-    )
-    session.execute("SET LOCAL statement_timeout = '1s'")
+    # The dry run keeps each new text for the second statement, which takes many passes.
+    for _ in range(2):
+        session.execute(
+            "INSERT INTO notes SELECT generate_series(1, 150000) "
+            "ON CONFLICT (id) DO UPDATE SET body = notes.body || 'x'"
+        )
+    session.execute("SET LOCAL statement_timeout = '100ms'")
     with pytest.raises(psycopg.Error):
         session.execute("COMMIT")
     session.execute("SET statement_timeout = '2s'")
