@@ -11,8 +11,8 @@ tablets.
 **Fix.** Raft frames carry the free space. A leader refuses a staged chunk unless a majority has room for all that is staged on
 its server, plus a margin of 64 to 128 MiB.
 
-The space is [not reserved](bug-limits-of-full-disks.md). If other writes or programs take it between the staging and the end of the execution, applying is still
-suspended until some space returns. A drop that skips the pending rows would end that too, and was not built.
+The space is not reserved. If other writes or programs take it before the end of the execution,
+[a drop skips the pending rows](bug-executing-commit-blocks-drop.md).
 
 **Cost.** The check uses the uncompressed size, so it refuses some transactions that would have fitted.
 

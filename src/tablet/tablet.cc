@@ -13,6 +13,8 @@ constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged. A task also ends with
 /// the store's slice, which bounds the memory that it consumes.
 constexpr size_t kMaxTaskBytes = 256 << 10;
+/// A tablet that discards writes cannot flush, so it keeps its buffers for at most this long.
+constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
 /// The cost of an entry apart from its payload.
 constexpr size_t kEntryOverheadBytes = 32;
 
@@ -204,9 +206,20 @@ void Tablet::fail_proposals(Term last_term) {
   }
 }
 
+void Tablet::discard_waiting_writes() {
+  const bool is_waiting =
+      !is_writer_busy_ && (summary_.has_executable_work || !queued_entries_.empty());
+  if (!is_waiting || discard_deadline_) return;
+  discard_deadline_ = environment_.get_loop().get_monotonic_time() + kDiscardTimeout;
+  state_.discard_later_writes();
+  run_next_writer_task();
+}
+
 bool Tablet::admit_slice() {
-  if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
-  if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
+  if (!discard_deadline_) {
+    if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
+    if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
+  }
   state_.set_staged_work_allowed(has_long_work_);
   store_->start_slice();
   return true;
@@ -335,6 +348,16 @@ void Tablet::submit_flush() {
   if (!is_active()) {
     finish_maintenance({}, std::move(flush.on_done));
     return;
+  }
+  if (discard_deadline_) {
+    const Error error{ErrorCode::kDiskFull,
+                      "the dropped tablet has discarded writes on a full disk"};
+    if (environment_.get_loop().get_monotonic_time() >= *discard_deadline_) report_failure(error);
+    return submit_work(
+        flush.priority, [error] { return Result<void>(std::unexpected(error)); },
+        [this, on_done = std::move(flush.on_done)](Result<void> refusal) mutable {
+          finish_maintenance(std::move(refusal), std::move(on_done));
+        });
   }
   auto run_job = [this, summary = summary_, flush = std::move(flush)](StateFlush job) mutable {
     const StagingDirectory staging = job.staging;

@@ -99,6 +99,10 @@ class Tablet final : public StateMachine {
   /// The bytes of applied writes that a restart would replay.
   uint64_t get_unflushed_bytes() const { return summary_.applied_bytes - flushed_bytes_; }
 
+  /// Call it for a dropped tablet while the disk is full. If its applies wait, they continue with
+  /// TabletState::discard_later_writes. It is opened again unless it is deleted within seconds.
+  void discard_waiting_writes();
+
   /// Stops serving, and has the replica rebuilt from another.
   void report_failure(const Error& reason);
 
@@ -163,6 +167,8 @@ class Tablet final : public StateMachine {
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;
+  /// Set by discard_waiting_writes.
+  std::optional<MonotonicTime> discard_deadline_;
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
   std::deque<LogEntry> queued_entries_;

@@ -61,6 +61,18 @@ bool is_never_rejected(const Schema& schema, std::string_view operations) {
   return true;
 }
 
+bool has_row_dependent_result(const TabletCommand& command) {
+  const auto* transaction = std::get_if<TransactionCommand>(&command);
+  if (transaction == nullptr) return std::holds_alternative<WriteCommand>(command);
+  const TransactionStep step = transaction->header.step;
+  return has_operations(step) || step == TransactionStep::kCommit;
+}
+
+CommandResult make_discarded_result() {
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "the tablet was dropped before it applied the write");
+}
+
 }  // namespace
 
 Result<void> StateFlush::run_flush() {
@@ -153,7 +165,13 @@ std::optional<ProducerCapture> TabletState::capture_producers() const {
                          producer_files_->get_directory()};
 }
 
+void TabletState::discard_later_writes() {
+  first_discarded_time_ = std::min({first_discarded_time_, log_time_ + 1,
+                                    transactions_.get_queue().get_first_unexecuted_time()});
+}
+
 StateFlush TabletState::begin_flush(bool must_spill) {
+  NYALA_CHECK(!discards_writes());
   const bool spills = get_spilled_bytes() != 0 || (must_spill && retry_records_.has_producers());
   Result<void> spilled = spills ? retry_records_.spill_producers(*producer_files_) : Result<void>();
   if (retry_records_.has_only_expired_files()) producer_files_->clear_files();
@@ -209,6 +227,7 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   result = CommandReply{{WriteStatus::kApplied}};
   ASSIGN_OR_RETURN(const bool is_done, apply_command(*command, entry, mode, result));
   if (!is_done) return false;
+  if (discards_writes() && has_row_dependent_result(*command)) result = make_discarded_result();
   applied_index_ = entry.index;
   log_time_ = entry.timestamp;
   if (!has_executable_work()) finish_entry();
@@ -288,6 +307,14 @@ uint32_t TabletState::find_min_write_version(TransactionId id) const {
 
 Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_bytes,
                                             std::vector<DeferredResult>& results) {
+  RETURN_IF_ERROR(execute_queue(mode, remaining_bytes, results));
+  if (!discards_writes()) return {};
+  for (DeferredResult& deferred : results) deferred.result = make_discarded_result();
+  return {};
+}
+
+Result<void> TabletState::execute_queue(ApplyMode mode, size_t& remaining_bytes,
+                                        std::vector<DeferredResult>& results) {
   WorkQueue& queue = transactions_.get_queue();
   while (auto* next = queue.find_executable_work()) {
     auto& [position, work] = *next;
@@ -365,6 +392,10 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
       return true;
     }
   }
+  // The outcomes of a producer outlive a truncated tablet.
+  if (discards_writes() && command.identity.is_restartable && !command.identity.is_binding) {
+    return make_error(ErrorCode::kDiskFull, "a producer's write needs the discarded rows");
+  }
   thread_local std::vector<RowOutcome> outcomes;
   outcomes.clear();
   ASSIGN_OR_RETURN(const bool is_done,
@@ -402,30 +433,31 @@ void TabletState::update_history_policy() {
 
 StateSummary TabletState::get_summary() const {
   const WorkQueue& queue = transactions_.get_queue();
-  return {.applied_index = applied_index_,
-          .log_time = log_time_,
-          .newest_schema_version = get_newest_descriptor().schema.version,
-          .empty_until = empty_until_,
-          .applied_row_count = applied_row_count_,
-          .applied_bytes = applied_bytes_,
-          .retry_record_bytes = retry_records_.get_size_bytes() - get_spilled_bytes() +
-                                transactions_.get_memory_bytes(),
-          .has_expiring_retry_records =
-              retry_records_.has_expiring_records() || transactions_.has_records(),
-          .lease_count = leases_.get_lease_count(),
-          .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
-          .next_lease_expiry = leases_.get_next_expiry(),
-          .first_unexecuted_time = queue.get_first_unexecuted_time(),
-          .first_undecided_time = queue.get_first_undecided_time(),
-          .max_commit_time = transactions_.get_max_commit_time(),
-          .catalog_commit_time = catalog_commit_time_,
-          .close_time = transactions_.get_close_time(),
-          .held_bytes = queue.get_memory_bytes(),
-          .staged_bytes = staged_bytes_,
-          .unforgotten_count = transactions_.get_unforgotten_count(),
-          .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
-          .has_executable_work = queue.has_executable_work(),
-          .running_work = transactions_.find_running_work()};
+  return {
+      .applied_index = applied_index_,
+      .log_time = log_time_,
+      .newest_schema_version = get_newest_descriptor().schema.version,
+      .empty_until = empty_until_,
+      .applied_row_count = applied_row_count_,
+      .applied_bytes = applied_bytes_,
+      .retry_record_bytes =
+          retry_records_.get_size_bytes() - get_spilled_bytes() + transactions_.get_memory_bytes(),
+      .has_expiring_retry_records =
+          retry_records_.has_expiring_records() || transactions_.has_records(),
+      .lease_count = leases_.get_lease_count(),
+      .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
+      .next_lease_expiry = leases_.get_next_expiry(),
+      .first_unexecuted_time = std::min(queue.get_first_unexecuted_time(), first_discarded_time_),
+      .first_undecided_time = queue.get_first_undecided_time(),
+      .max_commit_time = transactions_.get_max_commit_time(),
+      .catalog_commit_time = catalog_commit_time_,
+      .close_time = transactions_.get_close_time(),
+      .held_bytes = queue.get_memory_bytes(),
+      .staged_bytes = staged_bytes_,
+      .unforgotten_count = transactions_.get_unforgotten_count(),
+      .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
+      .has_executable_work = queue.has_executable_work(),
+      .running_work = transactions_.find_running_work()};
 }
 
 }  // namespace nyala

@@ -103,6 +103,11 @@ class TabletState {
                                  std::vector<DeferredResult>& results);
   /// While false, the work on staged chunks stops before it takes memory.
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
+  /// Lets a dropped tablet resolve its transactions without memory or disk space. No further row is
+  /// written. Snapshots that would include one never become complete, and results that may depend
+  /// on one are kOutcomeUnknown. A producer's write and a vote on checked rows give kDiskFull. No
+  /// flush may follow.
+  void discard_later_writes();
   /// See TabletStore::begin_flush. It first moves the producers' records to a file, which blocks,
   /// if they are large or with `must_spill`.
   StateFlush begin_flush(bool must_spill = false);
@@ -136,6 +141,9 @@ class TabletState {
   const TabletDescriptor& get_newest_descriptor() const {
     return pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
   }
+  bool discards_writes() const { return first_discarded_time_ != kMaxTimestamp; }
+  Result<void> execute_queue(ApplyMode mode, size_t& remaining_bytes,
+                             std::vector<DeferredResult>& results);
   ExecutionContext make_context(ApplyMode mode) {
     return {*store_,
             descriptor_->schema,
@@ -144,7 +152,8 @@ class TabletState {
             catalog_commit_time_,
             last_write_time_,
             descriptor_->min_logged_version,
-            is_staged_work_allowed_ && mode == ApplyMode::kMayBlock};
+            is_staged_work_allowed_ && mode == ApplyMode::kMayBlock,
+            discards_writes()};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
@@ -167,6 +176,7 @@ class TabletState {
   LogIndex applied_index_;
   Timestamp log_time_;
   Timestamp empty_until_;
+  Timestamp first_discarded_time_ = kMaxTimestamp;
   Timestamp catalog_commit_time_;
   /// An upper bound after a state of format version 2 was opened, so no vote may depend on it.
   Timestamp last_write_time_;

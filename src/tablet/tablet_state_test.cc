@@ -316,6 +316,29 @@ TEST_F(TabletTransactionTest, does_not_count_an_ignored_commit_as_activity) {
   EXPECT_EQ(state_->get_transactions().list_unresolved({}).at(0).last_index, fence_index);
 }
 
+TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writes) {
+  const Timestamp commit_time = prepare_increment(kFirstId, now_, 1).timestamp;
+  apply_step(kCommit, kFirstId, commit_time);
+  state_->discard_later_writes();
+  EXPECT_EQ(execute_held_work().at(0).result.error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(apply_increment(2).error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(apply_step(kFence, kFirstId, {}).transaction->state, kCommitted);
+  EXPECT_EQ(state_->get_store()->get_status().row_count_bound, 0);
+  EXPECT_EQ(state_->get_summary().first_unexecuted_time, commit_time);
+
+  const StateSummary summary = state_->get_summary();
+  LogEntry entry;
+  entry.index = summary.applied_index + 1;
+  entry.timestamp = summary.log_time + 1;
+  entry.kind = EntryKind::kCommand;
+  entry.payload = encode_command(
+      TransactionCommand{{.step = kPrepare, .id = kSecondId, .attempt_time = now_},
+                         {.schema_version = 1, .operations = encode_checked_group(1)}});
+  CommandResult result;
+  EXPECT_EQ(state_->apply_entry(entry, ApplyMode::kMayBlock, result).error_or(Error{}).code,
+            ErrorCode::kDiskFull);
+}
+
 TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flush) {
   SimulatedMachine& machine = simulation_->get_machine("server");
   machine.set_disk_full(true);

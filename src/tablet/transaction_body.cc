@@ -22,6 +22,7 @@ Error make_outdated_rules_error(uint32_t schema_version) {
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
                             std::string_view operations, size_t first_row_index,
                             std::vector<RowOutcome>& outcomes) {
+  if (context.discards_writes) return true;
   ASSIGN_OR_RETURN(const bool is_done,
                    context.store.apply_slice(timestamp, operations, first_row_index,
                                              context.mode == ApplyMode::kMayBlock, outcomes));

@@ -25,6 +25,8 @@ struct ExecutionContext {
   uint32_t min_logged_version = 0;
   /// If false, the dry run and the execution of staged chunks stop before they start.
   bool may_read_staged_chunks = true;
+  /// See TabletState::discard_later_writes.
+  bool discards_writes = false;
 };
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.

@@ -235,6 +235,15 @@ void TransactionTable::retain_staged_chunks(Work work) {
 
 Result<bool> TransactionTable::verify_work(const ExecutionContext& context, const Work& work,
                                            Timestamp timestamp, TransactionReply& reply) {
+  if (context.discards_writes && work.needs_verification) {
+    // Nothing but its rows and its reply depends on the result of a transaction with one tablet.
+    dry_run_.reset();
+    return true;
+  }
+  if (context.discards_writes && work.body.has_checked_rows) {
+    return make_error(ErrorCode::kDiskFull,
+                      "a vote of the dropped tablet needs its discarded rows");
+  }
   if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
   ASSIGN_OR_RETURN(const bool is_done, dry_run_->verify_operations(context, work.body, reply));
   if (is_done || context.mode == ApplyMode::kMustNotBlock) dry_run_.reset();
@@ -355,7 +364,7 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     reply.state = reply.error || reply.rejection ? kAborted : kCommitted;
     record.reply = std::move(reply);
   }
-  if (record.reply.state == kCommitted) {
+  if (record.reply.state == kCommitted && !context.discards_writes) {
     ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
     if (!is_done || !work.body.is_executed()) return is_done;
   }
