@@ -19,8 +19,12 @@
 not wait while merges fail for lack of disk space, since a drop must still apply. A block defers at most 2 MiB. A merge
 cuts a batch at the strings of one rowset, and keeps only the batch's strings of each source page.
 
+**A failure of the first version.** A merge copied the long default of an added column into every row. The independent
+check of this fix made a tablet wait for a merge of 100 GB, from 250,000 narrow rows. The outputs now share the default, and
+a page that has nothing else is not stored.
+
 **Cost.** Such writes wait for a rewrite of their rowset, and reads of the tablet at later timestamps wait with them.
 Under a limit of 256 MiB, rows that grow in key order cause one merge per 12 MiB. Merges read the string pages of blocks
 above 1 MiB twice.
 
-**Test.** `test_existing_rows_grow` in `tests/sql/test_growing_rows_memory.py`.
+**Test.** `test_existing_rows_grow` and `test_split_shares_a_long_default` in `tests/sql/test_growing_rows_memory.py`.

@@ -22,16 +22,7 @@ void revert_cells(const ColumnInfo& column, std::span<const RevertSet::Cell> cel
   std::vector<ValueView> values(row_count);
   for (size_t row = 0; row < row_count; ++row) values[row] = page.get_value(row);
   for (const RevertSet::Cell& cell : present_cells) values[cell.row] = cell.value;
-  std::vector<std::string_view> strings(row_count);
-  RowBitmap nulls{};
-  for (size_t row = 0; row < row_count; ++row) {
-    if (is_null(values[row])) {
-      set_bit(nulls.data(), row);
-    } else {
-      strings[row] = std::get<std::string_view>(values[row]);
-    }
-  }
-  page = Page::create_strings(strings, nulls == RowBitmap{} ? nullptr : nulls.data());
+  page = column.create_page(values);
 }
 
 }  // namespace

@@ -5,13 +5,25 @@
 namespace nyala::storage {
 
 Page ColumnInfo::create_default_page(size_t row_count) const {
-  if (has_long_default()) {
-    return Page::create_strings(std::vector(row_count, std::get<std::string_view>(default_value)),
-                                nullptr);
+  return create_page(std::vector(row_count, default_value));
+}
+
+Page ColumnInfo::create_page(std::span<const ValueView> values) const {
+  if (!has_long_default()) {
+    Page page(physical_type, dictionary.get(), values.size());
+    for (const ValueView& value : values) page.append_value(value);
+    return page;
   }
-  Page page(physical_type, dictionary.get(), row_count);
-  for (size_t row = 0; row < row_count; ++row) page.append_value(default_value);
-  return page;
+  std::vector<std::string_view> strings(values.size());
+  RowBitmap nulls{};
+  for (size_t row = 0; row < values.size(); ++row) {
+    if (is_null(values[row])) {
+      set_bit(nulls.data(), row);
+    } else {
+      strings[row] = std::get<std::string_view>(values[row]);
+    }
+  }
+  return Page::create_strings(strings, nulls == RowBitmap{} ? nullptr : nulls.data());
 }
 
 ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAccount& account)

@@ -35,6 +35,8 @@ inline bool is_long_string(const ValueView& value) {
 struct ColumnInfo {
   /// Returns a page of `row_count` default values.
   Page create_default_page(size_t row_count) const;
+  /// Returns a page of `values`. Those that are one view of a long default share their bytes.
+  Page create_page(std::span<const ValueView> values) const;
   /// True if the default is a string that is too long for a dictionary. Rows share its bytes.
   bool has_long_default() const { return is_long_string(default_value); }
   bool is_long_default(const ValueView& value) const {

@@ -233,9 +233,22 @@ std::optional<LocalDictionary> index_strings(std::span<const std::string_view> v
                                              bool is_exhaustive) {
   LocalDictionary local;
   absl::flat_hash_map<std::string_view, int64_t> index_by_value(kDistinctSampleCount);
+  // The last repeated value, which spares the rows that share a long default its hashing.
+  std::string_view repeated_value;
+  int64_t repeated_index = -1;
   for (const std::string_view value : values) {
+    if (repeated_index >= 0 && value.data() == repeated_value.data() &&
+        value.size() == repeated_value.size()) {
+      local.indexes.push_back(repeated_index);
+      continue;
+    }
     const auto [entry, is_new] = index_by_value.try_emplace(value, local.entries.size());
-    if (is_new) local.entries.push_back(value);
+    if (is_new) {
+      local.entries.push_back(value);
+    } else {
+      repeated_value = value;
+      repeated_index = entry->second;
+    }
     local.indexes.push_back(entry->second);
     if (!is_exhaustive && local.indexes.size() == kDistinctSampleCount &&
         local.entries.size() > kDistinctSampleCount * 31 / 32) {

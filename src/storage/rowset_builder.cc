@@ -26,6 +26,38 @@ Page select_strings(const Page& page, std::span<const uint16_t> rows) {
   return Page::create_strings(strings, nulls.data());
 }
 
+/// Returns a long default as the column's own view, so that the rows of an output share it.
+class SourcePage {
+ public:
+  SourcePage(const ColumnInfo& column, Page page) : column_(column), page_(std::move(page)) {}
+
+  ValueView get_value(size_t row) {
+    const ValueView value = page_.get_value(row);
+    if (!is_long_string(value)) return value;
+    const char* const address = std::get<std::string_view>(value).data();
+    if (address != default_address_ && !column_.is_long_default(value)) return value;
+    default_address_ = address;
+    return column_.default_value;
+  }
+
+ private:
+  const ColumnInfo& column_;
+  Page page_;
+  /// Spares the rows that share the default its comparison.
+  const char* default_address_ = nullptr;
+};
+
+/// For a value from a SourcePage.
+bool is_shared_default(const ColumnInfo& column, const ValueView& value) {
+  return is_long_string(value) && column.has_long_default() &&
+         std::get<std::string_view>(value).data() ==
+             std::get<std::string_view>(column.default_value).data();
+}
+
+int64_t get_own_size(const ColumnInfo& column, const ValueView& value) {
+  return is_shared_default(column, value) ? 0 : get_string_size(value);
+}
+
 }  // namespace
 
 Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> rows) {
@@ -34,13 +66,8 @@ Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> row
   const auto source_index = static_cast<uint32_t>(sources_.size());
   StoreLock lock(state_.mutex);
   RETURN_IF_ERROR(sources_.emplace_back(state_, layout_, timestamp_).open_block(lock, block));
-  // The summary omits the defaults of added columns.
   const int64_t string_bytes = std::max<int64_t>(block.summary.string_bytes, 0);
-  int64_t max_string_bytes = std::max<int64_t>(block.get_max_string_bytes(), 0);
-  for (const ColumnInfo& column : layout_.get_columns()) {
-    max_string_bytes += block.summary.row_count * get_string_size(column.default_value);
-  }
-  const bool is_large = max_string_bytes > kSmallSourceStringBytes;
+  const bool is_large = block.get_max_string_bytes() > kSmallSourceStringBytes;
   const int64_t mean_bytes = is_large ? 0 : string_bytes / block.summary.row_count;
   ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, layout_, block));
   lock.unlock();
@@ -56,8 +83,9 @@ Result<void> RowsetBuilder::add_rows(Block& block, std::span<const uint16_t> row
 Result<void> RowsetBuilder::measure_rows(std::span<SourceRow> rows) {
   for (const ColumnInfo& column : layout_.get_columns()) {
     if (column.physical_type != PhysicalType::kBytes) continue;
-    ASSIGN_OR_RETURN(const Page page, sources_.back().read_page(column));
-    for (SourceRow& row : rows) row.string_bytes += get_string_size(page.get_value(row.row));
+    ASSIGN_OR_RETURN(Page page, sources_.back().read_page(column));
+    SourcePage source(column, std::move(page));
+    for (SourceRow& row : rows) row.string_bytes += get_own_size(column, source.get_value(row.row));
   }
   return {};
 }
@@ -159,14 +187,22 @@ Result<std::vector<Page>> RowsetBuilder::read_source_pages(const ColumnInfo& col
 Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
                                         std::vector<OutputBlock>& outputs) {
   AllocationScope allocation_scope(state_.context);
-  ASSIGN_OR_RETURN(const std::vector<Page> source_pages, read_source_pages(column, outputs));
+  ASSIGN_OR_RETURN(std::vector<Page> pages, read_source_pages(column, outputs));
+  std::vector<SourcePage> source_pages;
+  for (Page& page : pages) source_pages.emplace_back(column, std::move(page));
+  const bool is_key = std::ranges::contains(layout_.get_key_columns(), &column);
+  std::vector<ValueView> values;
   for (OutputBlock& output : outputs) {
-    Page page(column.physical_type, column.dictionary.get(), output.rows.size());
+    values.clear();
     for (const SourceRow& source : output.rows) {
-      const ValueView value = source_pages[source.source_index].get_value(source.row);
-      output.stored.summary.string_bytes += get_string_size(value);
-      page.append_value(value);
+      values.push_back(source_pages[source.source_index].get_value(source.row));
+      output.stored.summary.string_bytes += get_own_size(column, values.back());
     }
+    // A page that is not stored has the default in every row.
+    if (writer_ != nullptr && !is_key &&
+        std::ranges::all_of(values, std::bind_front(is_shared_default, std::cref(column))))
+      continue;
+    Page page = column.create_page(values);
     if (writer_ == nullptr) {
       output.block->add_dirty_page(column.slot, std::move(page));
       continue;

@@ -122,10 +122,31 @@ def test_different_statements_have_long_lists(small_cluster):
     session = open_session(small_cluster)
     session.execute("CREATE TABLE counters (id int PRIMARY KEY, total int)")
     session.execute("INSERT INTO counters VALUES (1, 0)")
-    for total in range(150):
-        totals = ",".join(map(str, range(total, total + 28_000)))
+    for total in range(300):
+        totals = ",".join(map(str, range(total, total + 20_000)))
         session.execute(
             "INSERT INTO counters VALUES (1, 0) ON CONFLICT (id) DO UPDATE "
             f"SET total = counters.total + 1 WHERE counters.total = ANY ('{{{totals}}}')"
         )
-    assert_result_survives_restart(small_cluster, session, "SELECT total FROM counters", [(150,)])
+    assert_result_survives_restart(small_cluster, session, "SELECT total FROM counters", [(300,)])
+
+
+def test_split_shares_a_long_default(small_cluster):
+    """A merge that copied the default into each row would process 39 GB before the next write."""
+    session = small_cluster.open_connection()
+    session.execute("CREATE TABLE users (id int PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("INSERT INTO users SELECT generate_series(1, 60000)")
+    session.execute("ALTER TABLE users ADD avatar text DEFAULT repeat('d', 650000)")
+    session.execute("UPDATE users SET avatar = NULL WHERE id = 30000")
+    for row_id in range(1, 41):
+        session.execute(f"UPDATE users SET avatar = repeat('u', 900000) WHERE id = {row_id}")
+    session.execute("UPDATE users SET avatar = 'a' WHERE id = 50000")
+    default = "d" * 650_000
+    expected = {40: "u" * 900_000, 41: default, 20000: default, 30000: None, 30001: default}
+    expected |= {50000: "a", 50001: default}
+    assert_result_survives_restart(
+        small_cluster,
+        session,
+        f"SELECT id, avatar FROM users WHERE id IN {tuple(expected)} ORDER BY id",
+        list(expected.items()),
+    )
