@@ -34,7 +34,8 @@ class TabletService {
                                                       const pb::Partition& partition) = 0;
   /// Proposes the schema and history window of `table` on a leader, unless it has that version or
   /// a later one. Versions may be skipped. The master repeats the command until it has an effect.
-  virtual void alter_schema(Replica& replica, const pb::TableDefinition& table) = 0;
+  virtual void alter_schema(Replica& replica, const pb::TableDefinition& table,
+                            const pb::AlterSchema& command) = 0;
   /// Calls `on_drained` once the tablet may be deleted, because no other tablet depends on its
   /// transactions. It may never do so: the master repeats the command.
   virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;

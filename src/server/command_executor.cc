@@ -75,8 +75,7 @@ Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& 
       ASSIGN_OR_RETURN(const auto* table,
                        find_table(request, command.alter_schema().table_index()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
-      if (command.alter_schema().reverts_lost_changes()) return {};
-      service_.alter_schema(*leader, *table);
+      service_.alter_schema(*leader, *table, command.alter_schema());
       heartbeater_.report_tablet(tablet_id);
       return {};
     }

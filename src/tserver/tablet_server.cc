@@ -44,6 +44,14 @@ std::unique_ptr<ScanCache> create_scan_cache(const TabletServerOptions& options)
   return cache_options.limit_bytes != 0 ? std::make_unique<ScanCache>(cache_options) : nullptr;
 }
 
+/// True if the stored values under `current` are valid for every column of `previous`.
+bool can_revert_to(const Schema& current, const Schema& previous) {
+  return std::ranges::all_of(previous.columns, [&](const ColumnSchema& column) {
+    const ColumnSchema* stored = current.find_column(column.id);
+    return stored != nullptr && (column.is_nullable || !stored->is_nullable);
+  });
+}
+
 class TabletServer final : public Server, public TabletService {
  public:
   TabletServer(Environment& environment, const TabletServerOptions& options)
@@ -86,6 +94,7 @@ class TabletServer final : public Server, public TabletService {
         std::min(replication.max_peer_queue_bytes, budget_.get_peer_queue_bytes());
     replication.wal_target_bytes =
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
+    replication.on_damaged_copy = std::bind_front(&Scrubber::prioritize_tablet, &scrubber_);
     own_address_ = options.get_advertised_address();
     master_addresses_ = options.master_addresses;
     data_directory_ = options.data_directory;
@@ -134,12 +143,17 @@ class TabletServer final : public Server, public TabletService {
     return make_descriptor(table, convert_from_message(partition)).transform(encode_descriptor);
   }
 
-  void alter_schema(Replica& replica, const pb::TableDefinition& table) override {
+  void alter_schema(Replica& replica, const pb::TableDefinition& table,
+                    const pb::AlterSchema& command) override {
     Tablet* tablet = registry_.find_tablet(replica.get_tablet_id());
     if (tablet == nullptr) return;
     const TabletDescriptor& current = *tablet->get_descriptor();
     Result<TabletDescriptor> altered = make_descriptor(table, current.partition);
     if (altered && altered->schema.version <= current.schema.version) return;
+    if (altered && command.reverts_lost_changes() &&
+        !can_revert_to(current.schema, altered->schema)) {
+      return;
+    }
     const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
       return tablet->propose_command(
           encode_command(AlterCommand{std::move(descriptor)}), [](const CommandResult&) {},

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
+from cluster.checked_load import get_cluster_status
 from cluster_control import wait_until
 from sql.statements import try_statement
 
@@ -80,3 +81,35 @@ def test_older_sequences_return_no_value_until_setval(create_cluster):
         assert session.execute(insert).fetchone()[0] > 3001
         assert try_statement(session, "SELECT nextval('later')") == [(1,)]
         assert try_statement(session, "SELECT nextval('unused')") == "55000"
+
+
+def test_missed_column_changes_are_reverted_or_leave_the_table_unusable(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    for name in ("added", "dropped", "nullable", "unchanged"):
+        session.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, size int NOT NULL)")
+        session.execute(f"INSERT INTO {name} VALUES (1, 10)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("ALTER TABLE added ADD note text")
+    session.execute("UPDATE added SET note = 'lost'")
+    session.execute("ALTER TABLE dropped DROP size")
+    session.execute("ALTER TABLE nullable ALTER size DROP NOT NULL")
+
+    def list_unusable_tables():
+        problems = str(get_cluster_status(cluster)["problems"])
+        return re.findall(r'lost a change of table "(\w+)"', problems)
+
+    with recover_masters(cluster, command) as session:
+        wait_until(lambda: list_unusable_tables() == ["dropped", "nullable"])
+        assert try_statement(session, "ALTER TABLE added ADD weight bigint") == "0A000"
+        session.execute("INSERT INTO added VALUES (2, 20)")
+        assert try_statement(session, "TABLE added ORDER BY id") == [(1, 10), (2, 20)]
+        session.execute("ALTER TABLE unchanged ADD weight bigint")
+        assert try_statement(session, "TABLE unchanged") == [(1, 10, None)]
+        session.execute("TRUNCATE added")
+        session.execute("ALTER TABLE added ADD weight bigint")
+        session.execute("DROP TABLE dropped, nullable")
+        assert list_unusable_tables() == []
