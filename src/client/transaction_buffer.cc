@@ -40,7 +40,9 @@ std::string BufferedTablet::encode_footprint() const {
 
 BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
                                                       RemoteTablet& tablet) {
-  const auto [entry, is_new] = positions_.try_emplace(tablet.id, tablets_.size());
+  // A native transaction's rows all move to the successor of a truncated tablet, in their order.
+  const TabletId id = context_.options.get_gateway_generation ? tablet.id : tablet.lineage_id;
+  const auto [entry, is_new] = positions_.try_emplace(id, tablets_.size());
   if (!is_new) return tablets_[entry->second];
   if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
   return tablets_.emplace_back(&tablet, routes->table->schema.version);
@@ -134,12 +136,11 @@ std::vector<TableHandle> TransactionBuffer::list_tables() const {
 
 Result<bool> TransactionBuffer::adopt_newest_routes() {
   bool has_changed = false;
-  for (auto [position, buffered] : std::views::enumerate(tablets_)) {
+  for (BufferedTablet& buffered : tablets_) {
     while (buffered.tablet->is_deleted) {
       RemoteTablet* successor = buffered.tablet->successor.get();
       // Staged rows exist only on the deleted tablet.
-      if (successor == nullptr || buffered.staged_chunk_count != 0 || buffered.is_removed ||
-          !positions_.try_emplace(successor->id, position).second) {
+      if (successor == nullptr || buffered.staged_chunk_count != 0 || buffered.is_removed) {
         return std::unexpected(make_deletion_error(*buffered.tablet));
       }
       buffered.tablet = successor;

@@ -83,6 +83,15 @@ TEST_P(TableChangeTest, a_truncation_never_removes_a_part_of_a_transaction) {
   EXPECT_EQ(read_counts(), GetParam().is_staged ? Counts{} : make_counts(0, 30, 2));
 }
 
+TEST_P(TableChangeTest, a_transaction_commits_after_its_client_has_seen_a_truncation) {
+  check_ok(add_increments());
+  change_table(make_truncation());
+  ASSERT_EQ(read_counts(), Counts{});
+  EXPECT_EQ(commit_increments(),
+            GetParam().is_staged ? std::optional(ErrorCode::kSchemaMismatch) : std::nullopt);
+  EXPECT_EQ(read_counts(), GetParam().is_staged ? Counts{} : make_counts(0, 30, 2));
+}
+
 TEST_P(TableChangeTest, a_check_constraint_refuses_a_transaction) {
   check_ok(add_increments());
   change_table(make_check_change());
