@@ -11,5 +11,7 @@
 **Test.** `tests/client/cluster_time_test.cc`.
 
 **Related leads.** Seed 73037897 refused a leased snapshot on a later build. It passes on 0.3.0 and now, so its cause is unknown. Cluster
-time went back in a test that deleted the ceiling files of two voters of three. That is a loss of durable state on a majority, and was not
+time went back 35 s in a test that deleted the ceiling files of two voters of three, rebooted them and set their clocks back. A server now
+[asks all running servers](bug-independent-clients-commit-out-of-order.md) for their time before it admits a write. If none of those has it
+either, no disk has the time any more. That is a loss of durable state on a majority, which no promise covers, and was not
 pursued.

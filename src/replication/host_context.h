@@ -101,6 +101,8 @@ class HostContext {
   /// The host is shutting down, and its replicas no longer campaign.
   bool is_resigning = false;
   bool is_storage_full = false;
+  /// See ReplicaHost::set_time_source. May be null.
+  std::function<std::optional<Timestamp>()> find_cluster_time;
   /// A configuration has changed, so the set of peers may have.
   bool are_members_changed = false;
   /// Of the groups that this server led at the last tick, the number in which each peer votes.

@@ -477,6 +477,14 @@ void HostedReplica::start_campaign() {
   // Any other candidate takes the time of a running cluster from the frames that elect it.
   if (group_.get_configuration().count_voters() == 1 && context_.transport->awaits_peer_clock())
     return;
+  if (group_.get_configuration().count_voters() == 1 && !context_.clock->is_synchronized() &&
+      context_.find_cluster_time) {
+    const std::optional<Timestamp> cluster_time = context_.find_cluster_time();
+    if (!cluster_time) return;
+    if (*cluster_time) {
+      context_.clock->synchronize_with_peer(*cluster_time, HybridClock::kMaxWallClockSkew);
+    }
+  }
   group_.start_campaign();
   context_.schedule_worker(*this);
 }

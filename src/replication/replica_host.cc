@@ -227,6 +227,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return context_->clock->get_physical_timestamp();
   }
 
+  void set_time_source(std::function<std::optional<Timestamp>()> find_time) override {
+    context_->find_cluster_time = std::move(find_time);
+  }
+
   void observe_server_timestamp(Timestamp timestamp) override {
     if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);
   }

@@ -341,6 +341,9 @@ class ReplicaHost {
   virtual Timestamp get_last_timestamp() const = 0;
   /// Returns the clock without the lead of any observed timestamp. Requires a nonzero read_clock.
   virtual Timestamp get_physical_timestamp() const = 0;
+  /// A sole voter that has no peer's time asks `find_time` before it campaigns. That returns the
+  /// time of other running servers, zero if there are none, or nothing while that is unknown.
+  virtual void set_time_source(std::function<std::optional<Timestamp>()> find_time) = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
   /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.

@@ -61,6 +61,7 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
     }
     return addresses;
   });
+  host_.set_time_source([this] { return find_floor(); });
   rpc_server.register_handler(kExchangeClocksMethod, PeerRole::kServer,
                               std::bind_front(&CommitOrder::handle_call, this));
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
@@ -216,15 +217,20 @@ bool CommitOrder::check_answers() {
   return admitted_epoch_ == epoch_;
 }
 
+std::optional<Timestamp> CommitOrder::find_floor() {
+  if (has_paused() || !check_answers()) return std::nullopt;
+  const std::optional<Duration> offset =
+      std::ranges::fold_left(earlier_floor_offsets_, floor_offset_, std::ranges::max);
+  return compute_floor(loop_.get_monotonic_time().time_since_epoch(), offset);
+}
+
 Result<void> CommitOrder::admit_write() {
-  if (has_paused() || !check_answers()) {
+  const std::optional<Timestamp> floor = find_floor();
+  if (!floor) {
     return make_error(ErrorCode::kReplicaLagging,
                       "after a start or a pause, the server waits for the other servers' clocks");
   }
-  const std::optional<Duration> offset =
-      std::ranges::fold_left(earlier_floor_offsets_, floor_offset_, std::ranges::max);
-  host_.observe_server_timestamp(
-      compute_floor(loop_.get_monotonic_time().time_since_epoch(), offset));
+  host_.observe_server_timestamp(*floor);
   return {};
 }
 

@@ -61,6 +61,8 @@ class CommitOrder {
   pb::ClockReport make_report();
   void observe_report(Peer& peer, const pb::ClockReport& report);
   std::optional<Duration> find_own_offset() const;
+  /// Returns nothing while admit_write would fail, and zero if no server has a time.
+  std::optional<Timestamp> find_floor();
   void raise_floor(const Peer& peer);
   void send_report(const Address& address, Peer& peer);
   void handle_tick();

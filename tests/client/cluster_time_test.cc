@@ -53,6 +53,19 @@ TEST_F(ClusterTimeTest, a_restarted_sole_voter_takes_the_time_of_its_peers) {
   EXPECT_LT(increment_rows(0, 30), add_duration(timestamp, 1min));
 }
 
+TEST_F(ClusterTimeTest, a_restarted_server_without_peers_takes_the_time_of_the_others) {
+  CreateTable definition = make_count_table(4);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  const Timestamp timestamp = increment_rows(0, 30);
+  SimulatedNode& node = find_leader(0);
+  node.get_machine().kill_process();
+  node.get_machine().set_wall_clock_offset(1h);
+  check_ok(node.start_server());
+  EXPECT_LT(increment_rows(0, 30), add_duration(timestamp, 1min));
+  EXPECT_EQ(read_counts({Snapshot{timestamp}}), make_counts(0, 30, 1));
+}
+
 TEST_F(ClusterTimeTest, a_resend_applies_once_after_a_start_with_clocks_before_2020) {
   const auto restart_servers = [this](Duration offset) {
     for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
