@@ -24,6 +24,11 @@ ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterCl
   rpc_client_.enable_relays([this](const Address& target) {
     std::vector<Address> addresses;
     for (const RemoteServer* peer : get_server(target).peers) addresses.push_back(peer->address);
+    if (!addresses.empty()) return addresses;
+    if (list_master_addresses_) addresses = list_master_addresses_();
+    for (const RemoteServer& server : servers_) {
+      if (server.address != target) addresses.push_back(server.address);
+    }
     return addresses;
   });
 }

@@ -58,6 +58,10 @@ class ServerPool {
   void set_generation_source(std::function<uint64_t()> source) {
     get_generation_ = std::move(source);
   }
+  /// The masters and all other servers may relay for a server that has no peers.
+  void set_master_source(std::function<std::vector<Address>()> list_addresses) {
+    list_master_addresses_ = std::move(list_addresses);
+  }
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
   }
@@ -116,6 +120,7 @@ class ServerPool {
   uint64_t call_count_ = 0;
   Timestamp catalog_commit_time_;
   std::function<uint64_t()> get_generation_;
+  std::function<std::vector<Address>()> list_master_addresses_;
   RpcCallId last_confirmed_call_;
   int hedge_debt_ = 0;
   RpcClient rpc_client_;

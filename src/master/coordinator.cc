@@ -131,6 +131,12 @@ std::vector<Address> Coordinator::list_peer_addresses(const Address& address) co
       if (observation.is_up && peer != servers.end()) addresses.push_back(peer->second.address());
     }
   }
+  if (!addresses.empty()) return addresses;
+  for (const auto& [server_id, server] : servers) {
+    if (server.address() != address && term_->view.is_server_live(server_id)) {
+      addresses.push_back(server.address());
+    }
+  }
   return addresses;
 }
 

@@ -62,6 +62,12 @@ class MasterServer final : public Server {
     }
     master_client_.add_addresses(core_->list_peer_addresses());
     core_->set_relay_addresses(master_client_.get_addresses());
+    core_->relay_to_tablet_servers([this](const Address& target) {
+      return replica_.is_leader() &&
+             std::ranges::any_of(replica_.get_catalog().get_servers(), [&](const auto& entry) {
+               return !entry.second.is_replaced() && entry.second.address() == target;
+             });
+    });
     register_trust_handler(core_->get_rpc_server(),
                            std::bind_front(&MasterServer::handle_trust_request, this));
     start_disk_check();

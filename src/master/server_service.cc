@@ -229,8 +229,10 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
                                           coordinator_.get_relay_addresses().end());
-  constexpr uint64_t kHeartbeatsPerServerList = 64;
-  if (request.is_full_report() || request.sequence() % kHeartbeatsPerServerList == 0) {
+  constexpr size_t kMaxHeartbeatsPerServerList = 64;
+  if (request.is_full_report() ||
+      request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
+          0) {
     for (const auto& [listed_id, server] : catalog.get_servers()) {
       if (!server.is_replaced()) response.add_server_addresses(server.address());
     }

@@ -210,6 +210,8 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
       {response->relay_addresses().begin(), response->relay_addresses().end()});
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
     service_.set_server_addresses({addresses.begin(), addresses.end()});
+    core_.relay_to_tablet_servers(
+        [addresses](const Address& target) { return std::ranges::contains(addresses, target); });
   }
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {

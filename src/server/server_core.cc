@@ -24,6 +24,7 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
   }
   core->rpc_server_.serve_as_relay([&server = *core](const Address& target) {
     return std::ranges::contains(server.relay_addresses_, target) ||
+           (server.is_tablet_server_ && server.is_tablet_server_(target)) ||
            std::ranges::contains(server.list_peer_addresses(), target);
   });
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));

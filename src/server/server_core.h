@@ -46,6 +46,10 @@ class ServerCore {
   std::vector<Address> list_witness_addresses() const;
   /// Names servers that relay for this one, and to which it relays, although they are no peers.
   void set_relay_addresses(std::vector<Address> addresses);
+  /// Also relays to the addresses that `is_tablet_server` accepts, which may have no peer at all.
+  void relay_to_tablet_servers(std::function<bool(const Address&)> is_tablet_server) {
+    is_tablet_server_ = std::move(is_tablet_server);
+  }
   /// Continues with a new identity and an empty host. Requires that the host is passive.
   Result<void> replace_identity(std::string_view reason);
 
@@ -61,6 +65,7 @@ class ServerCore {
   DataDirectory directory_;
   StateMachineFactory& factory_;
   std::vector<Address> relay_addresses_;
+  std::function<bool(const Address&)> is_tablet_server_;
   std::function<void()> on_superseded_;
   RpcServer rpc_server_;
   std::unique_ptr<ReplicaHost> host_;

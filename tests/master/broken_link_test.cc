@@ -128,6 +128,25 @@ TEST_F(BrokenLinkTest, a_client_writes_and_reads_without_a_link_to_a_leader) {
   expect_progress(100ms);
 }
 
+TEST_F(BrokenLinkTest, a_client_and_the_master_reach_a_server_without_peers) {
+  start_cluster(3, 3);
+  pb::TableChange change = make_create_table("events", 1);
+  change.mutable_create_table()->set_replication_factor(1);
+  ASSERT_TRUE(change_table(change));
+  table_ = open_table("events");
+  const std::string host_name =
+      std::ranges::find(cluster_->get_tservers(), table_->tablets[0].replicas[0],
+                        &SimulatedNode::get_address)
+          ->get_host_name();
+  set_link_broken("client", host_name, true);
+  expect_progress(4s);
+  set_link_broken("client", host_name, false);
+  run_for(30s);
+  set_link_broken(find_leading_master().get_host_name(), host_name, true);
+  change.mutable_truncate_table();
+  EXPECT_TRUE(change_table(change, 15s));
+}
+
 TEST_F(BrokenLinkTest, a_client_and_a_server_reach_the_leading_master_through_another) {
   start_with_table(3, 3);
   const std::string leader = find_leading_master().get_host_name();
