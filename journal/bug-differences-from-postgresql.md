@@ -8,6 +8,6 @@
 | `ROLLBACK` undoes `setval` | It is DDL, so that no gateway keeps an older block | A commit of its own inside the transaction would conflict with that transaction's DDL. No code was tried |
 | A write that a savepoint rolls back does not fail the row's other holder, who has missed the transaction's other changes | Nothing of it reaches the tablet | It could become a [lock](bug-lock-without-change-is-unnoticed.md), but the rollback callback may not fail, and so cannot read spilled rows. No code was tried |
 | In a transaction block, user code can raise its own error on reads that disagree, before the commit would give 40001. The transaction has no effect | Only [duplicate keys and autocommit statements](bug-conflict-surfaces-as-unique-violation.md) ask for conflicts | Asking at every error makes a loop with savepoints quadratic |
-| An insert that a query follows gets 40001 if over 1,024 other rows of its tablet come and go before the commit | The tablet [forgets their keys](bug-lock-without-change-is-unnoticed.md) | Passing the check instead would bring the wrong answer back |
+| A row that is inserted and deleted again does not fail its key's other holder, if 1,024 more rows of its tablet come and go before that commits | The tablet [forgets their keys](bug-lock-without-change-is-unnoticed.md) | Failing every such commit [starved inserts](bug-other-keys-starve-insert.md). Keeping the deleted rows through merges would fill a queue table |
 
 **Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures.

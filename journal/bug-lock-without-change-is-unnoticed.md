@@ -15,8 +15,7 @@ as a function of the log, in its manifest. Ordering them by insertion, and not b
 rows from causing conflicts.
 
 **Cost.** A skipped SQL upsert writes one cell. An inserted row that a query follows becomes a checked row, and that
-query needs its tablet. The commit fails with 40001 although its keys were unused if over 1,024 rows of one of its
-tablets were inserted and deleted meanwhile, or one was over an hour before a deletion.
+query needs its tablet. A key that the store has forgotten [causes no conflict](bug-differences-from-postgresql.md).
 
 **Test.** `test_a_lock_without_a_change_is_a_conflict` in `tests/sql/test_written_row_locks.py`, `deleted_rows_test.cc`
 and the storage model.

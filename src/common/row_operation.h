@@ -74,7 +74,7 @@ struct WriteSpec {
   /// The outcome kSkipped records the operation's timestamp as the row's last lock.
   bool locks_skipped_row = false;
   /// unchanged_since also gives kConflict for a later lock, and for an absent row that was inserted
-  /// after it. The latter can be a false positive: see storage/deleted_rows.h. It requires an
+  /// after it. The latter can be forgotten: see storage/deleted_rows.h. It requires an
   /// update that changes nothing, and a dry run ignores the locks and deletions of its own
   /// operations.
   bool checks_locks = false;

@@ -32,9 +32,9 @@ void DeletedRows::add_row(uint64_t key_hash, Timestamp insertion_time, Timestamp
                     sizeof(*keys_by_time_.begin()));
 }
 
-bool DeletedRows::may_be_inserted_after(uint64_t key_hash, Timestamp timestamp) const {
+bool DeletedRows::was_inserted_after(uint64_t key_hash, Timestamp timestamp) const {
   const auto entry = insertion_times_.find(key_hash);
-  return (entry == insertion_times_.end() ? horizon_ : entry->second) > timestamp;
+  return entry != insertion_times_.end() && entry->second > timestamp;
 }
 
 std::string DeletedRows::encode_rows() const {

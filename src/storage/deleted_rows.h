@@ -21,8 +21,8 @@ class DeletedRows {
   explicit DeletedRows(MemoryAccount& account) : charge_(account) {}
 
   void add_row(uint64_t key_hash, Timestamp insertion_time, Timestamp deletion_time);
-  /// True if a deleted row was inserted after `timestamp`, and has this key or a forgotten one.
-  bool may_be_inserted_after(uint64_t key_hash, Timestamp timestamp) const;
+  /// True if a deleted row with this key was inserted after `timestamp`, and is not forgotten.
+  bool was_inserted_after(uint64_t key_hash, Timestamp timestamp) const;
 
   std::string encode_rows() const;
   /// Returns false if `encoded` is malformed. Requires an object without rows.

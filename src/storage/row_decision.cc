@@ -11,7 +11,7 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
   if (!plan.may_insert()) {
     const bool is_conflict =
         plan.spec.checks_locks && plan.spec.unchanged_since &&
-        deleted_rows.may_be_inserted_after(operation.key.hash, plan.spec.unchanged_since);
+        deleted_rows.was_inserted_after(operation.key.hash, plan.spec.unchanged_since);
     return is_conflict ? RowOutcome::kConflict : RowOutcome::kNotFound;
   }
   inserted_values_.resize(plan.insert_sources.size());

@@ -47,9 +47,10 @@ def test_an_error_of_a_conflict_in_a_block_is_40001(sessions):
     assert_equal("40001", try_statement(session, statement))
 
 
-def test_an_insert_commits_beside_many_short_lived_rows(sessions):
+def test_a_deleted_row_conflicts_after_many_others(sessions):
     session, other_session = sessions
     session.execute("BEGIN; INSERT INTO t VALUES (3); SELECT count(*) FROM t")
+    other_session.execute("INSERT INTO t VALUES (3), (4); DELETE FROM t WHERE id = 3")
     other_session.execute("INSERT INTO t SELECT generate_series(10, 2000)")
     other_session.execute("DELETE FROM t WHERE id >= 10")
-    assert_equal("COMMIT", try_statement(session, "COMMIT"))
+    assert_equal("40001", try_statement(session, "COMMIT"))
