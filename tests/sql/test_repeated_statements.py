@@ -7,6 +7,11 @@ from sql.statements import try_statement
 TAKE_NUMBER = "UPDATE counters SET n = n + 1 WHERE id = 1 RETURNING n"
 ADD_FIRST_INVOICE = f"{TAKE_NUMBER}; INSERT INTO invoices VALUES (1)"
 CONFLICT = f"{TAKE_NUMBER} INTO number; PERFORM {PAUSE};"
+HANDLERS = [
+    "",
+    "EXCEPTION WHEN division_by_zero THEN",
+    "EXCEPTION WHEN no_data_found THEN INSERT INTO invoices VALUES (9);",
+]
 
 
 @pytest.fixture
@@ -67,12 +72,32 @@ def test_a_repeated_key_in_a_truncated_table(session, other_session):
     session.execute("ROLLBACK")
 
 
-def test_a_function_sees_its_update_or_is_retried(run_body):
+@pytest.mark.parametrize("handler", HANDLERS)
+def test_a_function_sees_its_update_or_is_retried(run_body, handler):
     assert run_body(f"""
         UPDATE counters SET n = 7 WHERE id = 1 AND n = 0;
         IF NOT FOUND THEN RETURN; END IF;
         PERFORM {PAUSE};
-        SELECT n INTO STRICT number FROM counters WHERE id = 1 AND n = 7;""") == [1]
+        SELECT n INTO STRICT number FROM counters WHERE id = 1 AND n = 7; {handler}""") == [1]
+
+
+@pytest.mark.parametrize("handler", HANDLERS)
+def test_a_conflicting_update_is_not_taken_for_a_missing_row(run_body, handler):
+    update = f"UPDATE counters SET n = (SELECT n + 1 WHERE {PAUSE}) RETURNING n INTO STRICT number;"
+    assert run_body(f"{update} INSERT INTO invoices VALUES (number); {handler}") == [1, 2]
+
+
+def test_a_blind_increment_does_not_hide_a_duplicate(session, other_session):
+    session.execute("BEGIN; UPDATE counters SET n = n + 1; INSERT INTO invoices VALUES (1)")
+    other_session.execute(ADD_FIRST_INVOICE)
+    assert try_statement(session, "COMMIT") == "23505"
+
+
+def test_an_insert_commits_beside_many_short_lived_rows(session, other_session):
+    session.execute("BEGIN; INSERT INTO invoices VALUES (0); TABLE counters")
+    other_session.execute("INSERT INTO invoices SELECT generate_series(1, 20000)")
+    other_session.execute("DELETE FROM invoices")
+    assert try_statement(session, "COMMIT") == "COMMIT"
 
 
 @pytest.mark.parametrize("position", [1, 2])

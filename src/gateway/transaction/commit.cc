@@ -187,7 +187,8 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
     // key.
     if (rejected->outcome == RowOutcome::kDuplicateKey &&
         chunks[rejected->batch_index]->options.is_predicted &&
-        get_transaction().detect_concurrent_writes()) {
+        get_transaction().detect_concurrent_writes(
+            chunks[rejected->batch_index]->first_operation)) {
       return std::nullopt;
     }
     const OpenRelation relation(chunks[rejected->batch_index]->relation_id, NoLock);

@@ -1,12 +1,15 @@
 #include "gateway/transaction/gateway_transaction.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "gateway/error_bridge.h"
 #include "gateway/local_features.h"
+#include "gateway/relation_table.h"
 #include "gateway/transaction/commit.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/per_row_commit.h"
+#include "gateway/transaction/row_checks.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
@@ -51,6 +54,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   attempt_start_time_ = std::chrono::steady_clock::now();
   sole_write_ = sole_write;
   has_conflict_ = must_retry_ = false;
+  conflicts_.clear_writes();
 }
 
 void GatewayTransaction::end_attempts() {
@@ -65,10 +69,36 @@ std::optional<Duration> GatewayTransaction::get_attempt_duration() const {
                                               attempt_start_time_);
 }
 
-bool GatewayTransaction::detect_concurrent_writes() {
+void GatewayTransaction::require_retry(Relation relation, std::string_view key) {
+  require_retry();
+  const TableHandle table = open_table_for_scan(relation);
+  if (table == nullptr) return;
+  conflicts_.set_stored_table(RelationGetRelid(relation), table);
+  RowChecks checks(table->schema, table, {}, [&](WriteBatch batch, OutcomeSet allowed_outcomes) {
+    conflicts_.append_check(RelationGetRelid(relation), ChunkRole::kStatementCheck,
+                            std::move(batch), allowed_outcomes, 0);
+  });
+  checks.add_conflict(key);
+  checks.flush_checks();
+}
+
+void GatewayTransaction::reserve_conflicting_keys() {
+  if (!is_retriable_ || conflicts_.is_empty() || ddl_.has_changes()) return;
+  has_reserved_keys_ = !evaluate_checks(conflicts_, get_attempt_duration());
+}
+
+bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count) {
+  reserve_conflicting_keys();
   if (must_retry_ || ddl_.has_changes()) return must_retry_;
+  const auto is_conditional = [&](const WriteChunk& chunk) {
+    return chunk.first_operation < operation_count &&
+           (chunk.options.has_condition || chunk.kind == OperationKind::kDelete);
+  };
+  // Otherwise the transaction was told nothing that a write of its rows could have changed.
+  if (writes_.get_checks().empty() && std::ranges::none_of(writes_.get_chunks(), is_conditional))
+    return false;
   WriteBuffer checks;
-  row_locks_.append_checks_of_all_rows(checks);
+  row_locks_.append_checks_since_first_read(operation_count, checks);
   if (checks.is_empty() || evaluate_checks(checks, get_attempt_duration())) return false;
   has_reserved_keys_ = is_retriable_;
   return true;
@@ -80,6 +110,7 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     check_notification_queue();
   });
   if (must_retry_) {
+    reserve_conflicting_keys();
     has_conflict_ = is_retriable_;
     return std::nullopt;
   }
@@ -166,6 +197,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   row_locks_.clear_locks();
   snapshots_ = {};
   is_retriable_ = must_retry_ = false;
+  conflicts_.clear_writes();
   if (std::exchange(is_guard_extended_, false) && is_committed) {
     guard_.guard_statement();
   } else {

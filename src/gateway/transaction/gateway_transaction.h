@@ -63,6 +63,8 @@ class GatewayTransaction {
   void end_attempts();
   /// Makes the commit of the attempt a conflict, whatever is rolled back before it.
   void require_retry() { must_retry_ = true; }
+  /// The same, and the commit reserves `key` for the next attempt. Requires C++ mode.
+  void require_retry(Relation relation, std::string_view key);
   bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_sole_write() const { return sole_write_; }
@@ -71,9 +73,10 @@ class GatewayTransaction {
   /// True from the cluster's commit until the end of the local transaction.
   bool is_committed() const { return guard_.is_active(); }
 
-  /// True if others have written rows that PostgreSQL would have locked for this transaction. Its
-  /// reads may then disagree with each other. An attempt reserves those keys. Requires C++ mode.
-  bool detect_concurrent_writes();
+  /// True if others have written rows that PostgreSQL would have locked for the first
+  /// `operation_count` operations. The transaction's reads may then disagree with each other. An
+  /// attempt reserves those keys. Requires C++ mode.
+  bool detect_concurrent_writes(OperationIndex operation_count);
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
   /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
@@ -88,6 +91,7 @@ class GatewayTransaction {
   void end_transaction(bool is_committed);
 
  private:
+  void reserve_conflicting_keys();
   /// Returns nothing unless the transaction is retriable.
   std::optional<Duration> get_attempt_duration() const;
   /// Returns the number of operations that changed a row, or nothing after a conflict.
@@ -105,6 +109,8 @@ class GatewayTransaction {
   const PlannedStmt* sole_write_ = nullptr;
   bool has_conflict_ = false;
   bool must_retry_ = false;
+  /// A failing check for each key of require_retry.
+  WriteBuffer conflicts_;
   bool has_reserved_keys_ = false;
   CommitGuard guard_;
   bool is_guard_extended_ = false;

@@ -347,6 +347,7 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
   }
 
   PendingRows rows;
+  const bool is_latest = !request.snapshot;
   const bool accepts_stale_rows = request.accepts_stale_rows;
   // The outcomes of a row's earlier operations already show whether it exists.
   const bool is_informative = request.reveals_values || histories.size() < key_count;
@@ -357,6 +358,11 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
   }
   timestamp = apply_histories({local, &schema}, histories, accepts_stale_rows,
                               timestamp ? timestamp : kMaxTimestamp, rows);
+  for (const RowHistory& history : histories) {
+    if (is_latest && rows[history.key].has_conflict && get_transaction().is_retriable()) {
+      get_transaction().require_retry(relation, history.key);
+    }
+  }
   if (is_informative && timestamp != kMaxTimestamp) {
     get_transaction().get_row_locks().record_checked_read(check_subtransaction_id, timestamp);
   }

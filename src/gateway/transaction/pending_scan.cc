@@ -105,9 +105,10 @@ bool PendingScan::can_outlive_operations() const {
 }
 
 void PendingScan::check_row(const std::string& key, const PendingRow& pending) {
-  // The query would not show the transaction's own write. A retriable one fails at its commit.
-  if (pending.has_conflict && !get_transaction().is_retriable() && !has_requested_timestamp()) {
-    throw make_conflict_error();
+  // The query would not show the transaction's own write.
+  if (pending.has_conflict && !has_requested_timestamp()) {
+    if (!get_transaction().is_retriable()) throw make_conflict_error();
+    get_transaction().require_retry(relation_, key);
   }
   // The outcome of a write already shows that the row exists.
   if (pending.is_determined || (pending.row && !checks_->has_columns())) return;

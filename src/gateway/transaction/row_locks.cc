@@ -142,9 +142,9 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
   for (auto& [relation_id, group] : groups) append_lock_checks(checks, std::move(group), timestamp);
 }
 
-void RowLocks::append_checks_of_all_rows(WriteBuffer& checks) {
+void RowLocks::append_checks_since_first_read(OperationIndex operation_count, WriteBuffer& checks) {
   if (!are_row_locks_checked() || first_read_time_ == kMaxTimestamp) return;
-  append_checks(0, buffer_.get_operation_count(), first_read_time_, checks);
+  append_checks(0, operation_count, first_read_time_, checks);
 }
 
 void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp) {

@@ -25,6 +25,8 @@ struct ChunkOptions {
   bool is_plain_insert = false;
   /// The outcomes were computed from a read, so only a concurrent write can cause another.
   bool is_predicted = false;
+  /// Those outcomes depend on stored values, which no check covers.
+  bool has_condition = false;
   /// The operations change nothing, but their rows count as written. See RowLocks.
   bool is_lock_only = false;
   /// False if the transaction had created or truncated the relation before.

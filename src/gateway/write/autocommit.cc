@@ -193,7 +193,9 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
     MemoryContextSwitchTo(caller_memory);
     ErrorData* error = CopyErrorData();
     FlushErrorState();
-    has_conflict = cpp_call([&] { return transaction.detect_concurrent_writes(); });
+    has_conflict = cpp_call([&] {
+      return transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count());
+    });
     if (!has_conflict) ReThrowError(error);
     record_conflict();
   }

@@ -274,7 +274,7 @@ void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
   if (action == RowAction::kIgnore) return;
   if (action == RowAction::kConflict) {
     if (!get_transaction().is_retriable()) throw make_conflict_error();
-    return checks_->written.add_conflict(queued.key);
+    return get_transaction().require_retry(writes_.get_relation(), queued.key);
   }
   if (action == RowAction::kSkip) {
     if (!writes_.is_written_by_function(queued.key, next_operation))

@@ -209,7 +209,8 @@ bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp
       !find_existing_keys(table_, {key}, locks.get_first_read_time()).empty()) {
     return false;
   }
-  if (transaction.detect_concurrent_writes()) return true;
+  if (transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count()))
+    return true;
   locks.advance_first_read_time(read_timestamp);
   return false;
 }
@@ -339,6 +340,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
   if (needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full));
     full.options.is_predicted = true;
+    full.options.has_condition = has_condition(full.batch.spec);
     if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);
   }
   row_count_ += full.batch.rows.row_count;
