@@ -14,11 +14,14 @@ index of its own. `LongWorkScheduler` delays the next slice while the tablet's m
 delay has a limit, because the tablet serves nothing until the end, and other tablets can keep the merge threads or the buffers busy.
 Such a tablet adds nothing to the server's backlog. The script commits in 66 s (one run, on a busy machine).
 
+The first version limited the delay for pressure to 250 ms. With flushes limited to 8 MiB/s, that still filled the buffers, and a write to another
+table waited 21.6 s. The delay now follows the throttle's curve, and counts the slices that are running.
+
 An external sort of the whole transaction would avoid the merges too. It was not built, because it needs up to twice the staged size on disk
 after the commit is decided.
 
 **Cost.** At most one tablet per thread, and at least one per table, checks or executes staged chunks at a time. The table itself is still
 unavailable until its transaction has executed.
 
-**Test.** `UnorderedTransactionTest.does_not_outrun_the_merges` in `tests/client/long_transaction_test.cc`. On real processes the failure takes
+**Test.** `does_not_outrun_the_merges` and `does_not_outrun_the_flushes` in `tests/client/long_transaction_test.cc`. On real processes the failure takes
 minutes to develop, so `test_insert_of_unordered_keys` in `tests/sql/test_large_transactions.py` only checks the rows.

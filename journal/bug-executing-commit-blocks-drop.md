@@ -19,7 +19,7 @@ recovery gets true answers. Everything that does is withheld:
 A placeholder file would not reserve the space. It must shrink before each flush, and the other program then takes what it frees.
 
 **Limits.** By reading, the drop still waits for space if such a vote or write entered the log just before the execution began, or if the commit also
-has stalled rows in a table that is not dropped. Slices that are running when the disk fills can together pass the pressure of 1.1.
+has stalled rows in a table that is not dropped.
 
 **Test.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` in `tests/python/test_full_disks.py`;
 `reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.

@@ -12,6 +12,8 @@ namespace nyala::storage {
 /// Not thread-safe.
 class Slice {
  public:
+  static constexpr size_t kMaxGrowthBytes = 4 << 20;
+
   explicit Slice(const MemoryAccounts& accounts) : min_buffer_bytes_(accounts.get_buffer_bytes()) {}
 
   /// Call it after each row.
@@ -30,7 +32,6 @@ class Slice {
   bool has_ended() const { return has_ended_; }
 
  private:
-  static constexpr size_t kMaxGrowthBytes = 4 << 20;
   static constexpr Duration kMaxDuration = std::chrono::milliseconds(100);
 
   std::optional<MonotonicTime> end_time_;

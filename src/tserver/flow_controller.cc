@@ -23,16 +23,20 @@ constexpr double kApplyPressureStep = 0.005;
 constexpr double kMaxRemainingShare = 0.995;
 
 Duration get_admission_interval(size_t size_bytes, double write_pressure) {
-  if (write_pressure < kThrottlePressure) return {};
-  const double fraction =
-      (write_pressure - kThrottlePressure) / (kRejectPressure - kThrottlePressure);
-  const double bytes_per_second =
-      kMaxBytesPerSecond * std::pow(kMinBytesPerSecond / kMaxBytesPerSecond, fraction);
-  const std::chrono::duration<double> interval(static_cast<double>(size_bytes) / bytes_per_second);
-  return std::min(std::chrono::duration_cast<Duration>(interval), FlowController::kMaxDelay);
+  return std::min(get_throttled_duration(size_bytes, write_pressure), FlowController::kMaxDelay);
 }
 
 }  // namespace
+
+Duration get_throttled_duration(size_t size_bytes, double write_pressure) {
+  if (write_pressure < kThrottlePressure) return {};
+  const double fraction = (std::min(write_pressure, kRejectPressure) - kThrottlePressure) /
+                          (kRejectPressure - kThrottlePressure);
+  const double bytes_per_second =
+      kMaxBytesPerSecond * std::pow(kMinBytesPerSecond / kMaxBytesPerSecond, fraction);
+  const std::chrono::duration<double> interval(static_cast<double>(size_bytes) / bytes_per_second);
+  return std::chrono::duration_cast<Duration>(interval);
+}
 
 void FlowController::observe_backlog(const Backlog& backlog) {
   // The trend and not the size, because a server that catches up after a restart is far behind and

@@ -31,6 +31,9 @@ struct FlowState {
   bool is_queue_full = false;
 };
 
+/// Returns the time that writes of `size_bytes` take at the rate that `write_pressure` admits.
+Duration get_throttled_duration(size_t size_bytes, double write_pressure);
+
 /// Spaces requests so that the admitted bytes per second fall geometrically as the pressure rises
 /// from kThrottlePressure to kRejectPressure. The pressure then settles where admission equals the
 /// rate of the slowest stage, instead of alternating between full speed and rejection. Performs no

@@ -3,16 +3,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "storage/slice.h"
+#include "tserver/flow_controller.h"
+
 namespace nyala {
 namespace {
 
-/// At this pressure, FlowController still admits 50 MB/s.
+/// From this pressure on, executions share the rate that FlowController admits, at first 50 MB/s.
 constexpr double kDelayPressure = 0.8;
 /// Each inserted key is looked up in this many rowsets. Random keys alone keep the backlog
 /// below 20.
 constexpr size_t kDelayMergeBacklog = 24;
 /// The work's own tablet serves nothing meanwhile, so other tablets' backlog must not starve it.
-constexpr Duration kMaxPressureDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxPressureDelay = std::chrono::seconds(8);
 constexpr Duration kMaxMergeDelay = std::chrono::seconds(2);
 /// Work without a slice for this long is stalled.
 constexpr Duration kStallTimeout = std::chrono::seconds(10);
@@ -54,20 +57,31 @@ void LongWorkScheduler::assign_slots() {
   }
 }
 
-bool LongWorkScheduler::admit_slice(const Tablet& tablet, double write_pressure) {
+Duration LongWorkScheduler::get_pressure_delay() const {
+  constexpr size_t kSliceBytes = storage::Slice::kMaxGrowthBytes;
+  const size_t executing_count = std::ranges::count_if(
+      slot_holder_ids_, [this](TabletId tablet_id) { return tablets_.at(tablet_id).is_executing; });
+  const double pressure = get_write_pressure_(withheld_bytes_ + executing_count * kSliceBytes);
+  if (pressure < kDelayPressure) return {};
+  if (are_flushes_failing_) return Duration::max();
+  return std::min(get_throttled_duration(slot_holder_ids_.size() * kSliceBytes, pressure),
+                  kMaxPressureDelay);
+}
+
+bool LongWorkScheduler::admit_slice(const Tablet& tablet) {
   if (!slot_holder_ids_.contains(tablet.get_tablet_id())) return false;
   TabletEntry& entry = tablets_.at(tablet.get_tablet_id());
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   const StoreStatus status = tablet.get_store()->get_status();
+  entry.is_executing = false;
   if (!tablet.get_summary().running_work->is_dry_run) {
     const Duration delay = now - entry.slice_time;
-    if (write_pressure >= kDelayPressure && (are_flushes_failing_ || delay < kMaxPressureDelay)) {
-      return false;
-    }
+    if (delay < get_pressure_delay()) return false;
     const bool has_inserted = status.row_count_bound > entry.row_count;
     if (has_inserted && status.merge_backlog >= kDelayMergeBacklog && delay < kMaxMergeDelay) {
       return false;
     }
+    entry.is_executing = true;
   }
   entry.row_count = status.row_count_bound;
   entry.slice_time = tables_.at(entry.table_id).slice_time = now;

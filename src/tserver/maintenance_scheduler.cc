@@ -118,10 +118,13 @@ double MaintenanceScheduler::get_withheld_share() const {
          (rate_limit_time_ - last_release_.time);
 }
 
+size_t MaintenanceScheduler::get_withheld_buffer_bytes() const {
+  return static_cast<size_t>(get_withheld_share() *
+                             static_cast<double>(last_release_.buffer_bytes));
+}
+
 double MaintenanceScheduler::get_buffer_pressure() const {
-  const double withheld_bytes =
-      get_withheld_share() * static_cast<double>(last_release_.buffer_bytes);
-  return registry_.get_write_pressure(static_cast<size_t>(withheld_bytes));
+  return registry_.get_write_pressure(get_withheld_buffer_bytes());
 }
 
 void MaintenanceScheduler::handle_write_pressure() {
@@ -168,9 +171,11 @@ void MaintenanceScheduler::start_operations() {
   if (is_ranking_expired_ || registry_.get_tablets().size() <= kMaxUnrankedTabletCount) {
     rank_tablets(now);
   }
-  registry_.get_long_work().set_flushes_failing(flush_retry_time_.has_value());
+  const bool must_pause = is_rate_limited(now);
+  registry_.get_long_work().observe_flushes(flush_retry_time_.has_value(),
+                                            get_withheld_buffer_bytes());
   registry_.resume_applies();
-  if ((flush_retry_time_ && now < *flush_retry_time_) || is_rate_limited(now)) return;
+  if ((flush_retry_time_ && now < *flush_retry_time_) || must_pause) return;
 
   std::vector<Tablet*> tablets;
   std::vector<MaintenanceCandidate> candidates;

@@ -65,6 +65,7 @@ class MaintenanceScheduler {
   bool is_rate_limited(MonotonicTime now);
   /// Returns the share of last_release_ that writers do not get yet.
   double get_withheld_share() const;
+  size_t get_withheld_buffer_bytes() const;
   void rank_tablets(MonotonicTime now);
   /// Adds the tablet to the ranking if it has no operation in progress.
   void rank_tablet(const Tablet* tablet, MonotonicTime now);

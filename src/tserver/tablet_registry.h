@@ -52,9 +52,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   void reserve_apply_memory(size_t size_bytes) override { reserved_apply_bytes_ += size_bytes; }
   void release_apply_memory(size_t size_bytes) override;
   void handle_long_work_change(Tablet& tablet) override;
-  bool admit_long_slice(const Tablet& tablet) override {
-    return long_work_.admit_slice(tablet, get_write_pressure());
-  }
+  bool admit_long_slice(const Tablet& tablet) override { return long_work_.admit_slice(tablet); }
   bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
@@ -78,7 +76,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   TabletServerMetrics& metrics_;
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
-  LongWorkScheduler long_work_{environment_};
+  LongWorkScheduler long_work_{environment_,
+                               std::bind_front(&TabletRegistry::get_write_pressure, this)};
   size_t retry_record_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t reserved_apply_bytes_ = 0;

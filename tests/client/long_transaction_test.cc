@@ -145,6 +145,16 @@ TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges) {
   EXPECT_GT(find_leader(0).get_metric("nyala_compactions_total"), 10);
 }
 
+TEST_F(UnorderedTransactionTest, does_not_outrun_the_flushes) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.tserver.memory_limit_bytes = 64 << 20;
+  cluster_options_.tserver.maintenance.max_bytes_per_second = 200'000;
+  start_cluster(make_count_table(2));
+  EXPECT_FALSE(
+      commit_batch(make_inserts(make_unordered_keys(1'500'000)), {kInserted}).rejected_row);
+  EXPECT_EQ(find_leader(0).get_metric("nyala_apply_suspensions_total"), 0);
+}
+
 TEST_F(UnorderedTransactionTest, reports_outcomes_and_the_rejection_in_the_order_of_its_rows) {
   cluster_options_.tserver.memory_limit_bytes = 32 << 20;
   start_cluster(make_count_table(1));
