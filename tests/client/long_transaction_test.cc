@@ -13,6 +13,7 @@ class LongTransactionTest : public ClientTest, public testing::WithParamInterfac
     cluster_options_.tserver_count = 3;
     cluster_options_.simulation.executor_thread_count = 1;
     cluster_options_.replication.max_unapplied_bytes = 1 << 20;
+    cluster_options_.tserver.maintenance.max_unflushed_age = 1min;
     client_options_.max_tablet_write_bytes = 256 << 10;
     start_cluster(make_count_table(GetParam()));
   }
@@ -21,7 +22,8 @@ class LongTransactionTest : public ClientTest, public testing::WithParamInterfac
     transaction_ = client_->create_transaction();
     check_ok(transaction_->add_writes(table_, make_increments(0, row_count_)));
     check_ok(run_operation<void>([&](auto on_result) { transaction_->stage_writes(on_result); }));
-    get_simulation().run_for(1s);
+    // A flush saves the staged chunks. A restart would otherwise replay each in a slow task.
+    get_simulation().run_for(100s);
     set_task_duration(task_duration);
     transaction_->commit_writes(
         std::move(options), [this](Result<CommitResult> result) { result_ = std::move(result); });
@@ -51,7 +53,7 @@ class LongTransactionTest : public ClientTest, public testing::WithParamInterfac
   std::optional<Result<CommitResult>> result_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, LongTransactionTest, testing::Values(1, 24));
+INSTANTIATE_TEST_SUITE_P(, LongTransactionTest, testing::Values(1, 6));
 
 TEST_P(LongTransactionTest, commits_although_its_work_outlasts_its_timeout_and_the_retry_window) {
   row_count_ = 2'400'000;
@@ -81,6 +83,7 @@ TEST_P(LongTransactionTest, times_out_when_its_work_stalls) {
 TEST_P(LongTransactionTest, leaves_the_log_memory_to_other_tables_also_after_a_restart) {
   CreateTable definition = make_count_table(6);
   definition.name = "other";
+  row_count_ = 2'400'000;
   const TableHandle other_table = check_ok(run_operation<TableHandle>(
       [&](auto on_result) { client_->create_table(definition, on_result); }));
   start_slow_commit(1s);
