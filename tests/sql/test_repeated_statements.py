@@ -125,6 +125,14 @@ def test_a_retry_has_the_first_current_value(session, run_body, call, kind, expe
     assert run_body(body) == expected
 
 
+@pytest.mark.parametrize("change", ["setval('numbers', 77)", "nextval('numbers')"])
+def test_each_temporary_sequence_is_tracked(session, run_body, change):
+    session.execute("CREATE TEMPORARY SEQUENCE numbers; CREATE TEMPORARY SEQUENCE others")
+    session.execute("SELECT nextval('numbers')")
+    body = f"PERFORM nextval('others'); PERFORM currval('numbers'); PERFORM {change}; {CONFLICT}"
+    assert run_body(body) == "40001"
+
+
 @pytest.mark.parametrize(
     ("command", "expected"),
     [

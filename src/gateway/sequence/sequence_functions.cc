@@ -1,6 +1,7 @@
 #include "gateway/sequence/sequence_functions.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 
@@ -55,12 +56,20 @@ Oid last_sequence_id = InvalidOid;
 struct SavedValues {
   absl::flat_hash_map<Oid, int64_t> current_values;
   Oid last_sequence_id = InvalidOid;
-  bool has_advanced_temporary_sequence = false;
-  bool has_read_earlier_temporary_value = false;
+  /// The temporary sequences that were changed since, and those that were read before that.
+  /// InvalidOid stands for lastval.
+  absl::flat_hash_set<Oid> changed_ids;
+  absl::flat_hash_set<Oid> read_ids;
 } saved_values;
 
-void record_temporary_read() {
-  saved_values.has_read_earlier_temporary_value |= !saved_values.has_advanced_temporary_sequence;
+/// These two require PostgreSQL mode.
+void record_temporary_read(Oid sequence_id) {
+  if (saved_values.changed_ids.contains(sequence_id)) return;
+  cpp_call([&] { saved_values.read_ids.insert(sequence_id); });
+}
+
+void record_temporary_change(Oid sequence_id) {
+  cpp_call([&] { saved_values.changed_ids.insert(sequence_id); });
 }
 
 /// Runs ALTER SEQUENCE ... RESTART as the owner, so the caller checks privileges. Requires C++
@@ -122,7 +131,7 @@ int64_t get_current_value(Oid sequence_id) {
   const auto current = current_values.find(sequence_id);
   // The original also raises the error for a sequence that has no current value.
   if (current == current_values.end() || !is_permanent_sequence(sequence_id)) {
-    record_temporary_read();
+    record_temporary_read(sequence_id);
     return DatumGetInt64(DirectFunctionCall1(currval_oid, ObjectIdGetDatum(sequence_id)));
   }
   require_any_privilege(sequence_id, ACL_SELECT | ACL_USAGE);
@@ -167,8 +176,10 @@ void discard_sequence_state() {
 void save_current_values() { saved_values = {current_values, last_sequence_id}; }
 
 bool restore_current_values() {
-  if (saved_values.has_read_earlier_temporary_value && saved_values.has_advanced_temporary_sequence)
-    return false;
+  for (const Oid id : saved_values.changed_ids) {
+    if (saved_values.read_ids.contains(id) || saved_values.read_ids.contains(InvalidOid))
+      return false;
+  }
   current_values = saved_values.current_values;
   last_sequence_id = saved_values.last_sequence_id;
   return true;
@@ -187,7 +198,7 @@ Datum nyala_nextval(PG_FUNCTION_ARGS) {
   if (!is_permanent_sequence(sequence_id)) {
     const Datum value = nextval_oid(fcinfo);
     last_sequence_id = InvalidOid;
-    saved_values.has_advanced_temporary_sequence = true;
+    for (const Oid id : {sequence_id, InvalidOid}) record_temporary_change(id);
     return value;
   }
   require_any_privilege(sequence_id, ACL_USAGE | ACL_UPDATE);
@@ -205,7 +216,7 @@ Datum nyala_currval(PG_FUNCTION_ARGS) { PG_RETURN_INT64(get_current_value(PG_GET
 PG_FUNCTION_INFO_V1(nyala_lastval);
 Datum nyala_lastval(PG_FUNCTION_ARGS) {
   if (!is_permanent_sequence(last_sequence_id)) {
-    record_temporary_read();
+    record_temporary_read(InvalidOid);
     return lastval(fcinfo);
   }
   PG_RETURN_INT64(get_current_value(last_sequence_id));
@@ -216,7 +227,10 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
   const Oid sequence_id = PG_GETARG_OID(0);
   const int64_t value = PG_GETARG_INT64(1);
   const bool has_flag = PG_NARGS() == 3;
-  if (!is_permanent_sequence(sequence_id)) return (has_flag ? setval3_oid : setval_oid)(fcinfo);
+  if (!is_permanent_sequence(sequence_id)) {
+    record_temporary_change(sequence_id);
+    return (has_flag ? setval3_oid : setval_oid)(fcinfo);
+  }
   require_any_privilege(sequence_id, ACL_UPDATE);
   const bool is_called = !has_flag || PG_GETARG_BOOL(2);
   cpp_call([&] {
