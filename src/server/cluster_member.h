@@ -34,8 +34,10 @@ class TabletService {
                                                       const pb::Partition& partition) = 0;
   /// Proposes the schema and history window of `table` on a leader, unless it has that version or
   /// a later one. Versions may be skipped. The master repeats the command until it has an effect.
+  /// `on_done` runs once that entry has been applied or has failed, or at once without an entry.
   virtual void alter_schema(Replica& replica, const pb::TableDefinition& table,
-                            const pb::AlterSchema& command) = 0;
+                            const pb::AlterSchema& command,
+                            const std::function<void()>& on_done) = 0;
   /// Calls `on_drained` once the tablet may be deleted, because no other tablet depends on its
   /// transactions. It may never do so: the master repeats the command.
   virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;

@@ -5,26 +5,17 @@
 #include "server/membership_conversion.h"
 
 namespace nyala {
-namespace {
-
-Result<const pb::TableDefinition*> find_table(const pb::ExecuteCommandsRequest& request,
-                                              uint32_t table_index) {
-  if (table_index < static_cast<uint32_t>(request.tables_size())) {
-    return &request.tables(static_cast<int>(table_index));
-  }
-  return make_error(ErrorCode::kInvalidArgument, "table_index={} table_count={}", table_index,
-                    request.tables_size());
-}
-
-}  // namespace
 
 CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater)
-    : core_(core), service_(service), heartbeater_(heartbeater) {
+    : core_(core),
+      service_(service),
+      heartbeater_(heartbeater),
+      queue_(core.get_environment().get_loop()) {
   core.get_rpc_server().register_handler(
       kExecuteCommandsMethod, PeerRole::kServer, [this](SharedBytes bytes, RpcResponder) {
-        const auto request = parse_message<pb::ExecuteCommandsRequest>(bytes.get_view());
+        auto request = parse_message<pb::ExecuteCommandsRequest>(bytes.get_view());
         if (request && request->server_id() == core_.get_server_id().value) {
-          execute_commands(*request);
+          execute_commands(*std::move(request));
         }
       });
   core.get_rpc_server().register_handler(kRaiseFenceMethod, PeerRole::kServer,
@@ -43,42 +34,36 @@ void CommandExecutor::raise_fence(const SharedBytes& bytes, RpcResponder respond
   responder.send_response(response.SerializeAsString());
 }
 
-void CommandExecutor::execute_commands(const pb::ExecuteCommandsRequest& request) {
+void CommandExecutor::execute_commands(pb::ExecuteCommandsRequest request) {
   core_.get_witness().observe_catalog_version(request.catalog_version());
   // New tablets must stamp their writes above those of the tablets that they replace or extend.
   core_.get_host().observe_server_timestamp({request.timestamp()});
-  for (const pb::TableDefinition& table : request.tables()) {
+  std::vector<SharedTable> tables;
+  for (pb::TableDefinition& table : *request.mutable_tables()) {
     core_.get_host().observe_server_timestamp(
         {std::max(table.earliest_snapshot(), table.change_timestamp())});
+    tables.push_back(std::make_shared<const pb::TableDefinition>(std::move(table)));
   }
   for (const pb::TabletCommand& command : request.commands()) {
     if (command.tablet_id() <= kCatalogTabletId.value) continue;
-    if (Result<void> started = execute_command(request, command); !started) {
+    if (Result<void> started = execute_command(tables, command); !started) {
       make_completion({command.tablet_id()})(std::move(started));
     }
   }
 }
 
-Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& request,
+Result<void> CommandExecutor::execute_command(std::span<const SharedTable> tables,
                                               const pb::TabletCommand& command) {
   const TabletId tablet_id{command.tablet_id()};
   switch (command.command_case()) {
-    case pb::TabletCommand::kCreateReplica: {
-      ASSIGN_OR_RETURN(const auto* table,
-                       find_table(request, command.create_replica().table_index()));
-      return create_replica(tablet_id, *table, command.create_replica());
-    }
+    case pb::TabletCommand::kCreateReplica:
+      return enqueue_command(tables, command.create_replica().table_index(), command);
     case pb::TabletCommand::kDeleteReplica:
+      queue_.cancel_command(tablet_id);
       delete_replica(tablet_id, command.delete_replica());
       return {};
-    case pb::TabletCommand::kAlterSchema: {
-      ASSIGN_OR_RETURN(const auto* table,
-                       find_table(request, command.alter_schema().table_index()));
-      ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
-      service_.alter_schema(*leader, *table, command.alter_schema());
-      heartbeater_.report_tablet(tablet_id);
-      return {};
-    }
+    case pb::TabletCommand::kAlterSchema:
+      return enqueue_command(tables, command.alter_schema().table_index(), command);
     case pb::TabletCommand::kChangeMembership: {
       ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
@@ -98,14 +83,50 @@ Result<void> CommandExecutor::execute_command(const pb::ExecuteCommandsRequest& 
   }
 }
 
+Result<void> CommandExecutor::enqueue_command(std::span<const SharedTable> tables,
+                                              uint32_t table_index,
+                                              const pb::TabletCommand& command) {
+  if (table_index >= tables.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "table_index={} table_count={}", table_index,
+                      tables.size());
+  }
+  const TabletId tablet_id{command.tablet_id()};
+  const SharedTable& table = tables[table_index];
+  queue_.add_command(tablet_id, table->schema().size(),
+                     [this, tablet_id, table, command](const std::function<void()>& on_done) {
+                       Result<void> started =
+                           command.has_create_replica()
+                               ? create_replica(tablet_id, *table, command.create_replica(),
+                                                on_done)
+                               : alter_schema(tablet_id, *table, command.alter_schema(), on_done);
+                       if (started) return;
+                       make_completion(tablet_id)(std::move(started));
+                       on_done();
+                     });
+  return {};
+}
+
+Result<void> CommandExecutor::alter_schema(TabletId tablet_id, const pb::TableDefinition& table,
+                                           const pb::AlterSchema& command,
+                                           const std::function<void()>& on_done) {
+  ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
+  service_.alter_schema(*leader, table, command, on_done);
+  heartbeater_.report_tablet(tablet_id);
+  return {};
+}
+
 Result<void> CommandExecutor::create_replica(TabletId tablet_id, const pb::TableDefinition& table,
-                                             const pb::CreateReplica& command) {
+                                             const pb::CreateReplica& command,
+                                             const std::function<void()>& on_done) {
   Configuration configuration = convert_from_message(command.membership());
   RETURN_IF_ERROR(validate_configuration(configuration));
   ASSIGN_OR_RETURN(std::string metadata,
                    service_.encode_replica_metadata(table, command.partition()));
   core_.get_host().create_replica(tablet_id, std::move(configuration), std::move(metadata),
-                                  make_completion(tablet_id));
+                                  [this, tablet_id, on_done](Result<void> created) {
+                                    make_completion(tablet_id)(std::move(created));
+                                    on_done();
+                                  });
   return {};
 }
 

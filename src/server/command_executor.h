@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/heartbeater.h"
+#include "server/table_command_queue.h"
 
 namespace nyala {
 
@@ -13,12 +14,21 @@ class CommandExecutor {
   CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater);
 
  private:
+  using SharedTable = std::shared_ptr<const pb::TableDefinition>;
+
   void raise_fence(const SharedBytes& bytes, RpcResponder responder);
-  void execute_commands(const pb::ExecuteCommandsRequest& request);
-  Result<void> execute_command(const pb::ExecuteCommandsRequest& request,
+  void execute_commands(pb::ExecuteCommandsRequest request);
+  Result<void> execute_command(std::span<const SharedTable> tables,
                                const pb::TabletCommand& command);
+  /// For a creation or a schema change.
+  Result<void> enqueue_command(std::span<const SharedTable> tables, uint32_t table_index,
+                               const pb::TabletCommand& command);
+  // These two call `on_done` unless they return an error.
   Result<void> create_replica(TabletId tablet_id, const pb::TableDefinition& table,
-                              const pb::CreateReplica& command);
+                              const pb::CreateReplica& command,
+                              const std::function<void()>& on_done);
+  Result<void> alter_schema(TabletId tablet_id, const pb::TableDefinition& table,
+                            const pb::AlterSchema& command, const std::function<void()>& on_done);
   void delete_replica(TabletId tablet_id, const pb::DeleteReplica& command);
   Result<Replica*> find_leader(TabletId tablet_id);
   /// Returns a callback that logs a failure and reports the tablet.
@@ -27,6 +37,7 @@ class CommandExecutor {
   ServerCore& core_;
   TabletService& service_;
   Heartbeater& heartbeater_;
+  TableCommandQueue queue_;
 };
 
 }  // namespace nyala

@@ -30,6 +30,7 @@ class Flush final : public FlushJob {
 
   const std::shared_ptr<StoreState> state_;
   CallerStateEncoder finish_state_;
+  FlushMark mark_;
   std::optional<Error> failure_;
   std::shared_ptr<const ColumnLayout> layout_;
   Timestamp timestamp_;
@@ -50,7 +51,7 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
              CallerStateEncoder finish_state)
     : state_(std::move(shared_state)),
       finish_state_(std::move(finish_state)),
-      result_{.mark = std::move(mark)} {
+      mark_(std::move(mark)) {
   StoreState& state = *state_;
   const StoreLock lock(state.mutex);
   if (state.failure != nullptr) failure_ = *state.failure;
@@ -86,7 +87,7 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
 Result<void> Flush::run_flush() {
   if (failure_) return std::unexpected(*failure_);
   expired_rowsets_.clear();
-  if (finish_state_) std::exchange(finish_state_, nullptr)(result_.mark.caller_state);
+  if (finish_state_) std::exchange(finish_state_, nullptr)(mark_.caller_state);
   SharedContext& context = state_->context;
   FileSystem& file_system = context.environment.get_file_system();
   if (state_->get_durable_state().manifest_file_number == 0) {
@@ -116,7 +117,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
                            state_->get_durable_state().file_usage.choose_files_to_empty(),
                            writer};
   BlockFlusher flusher(*state_, target);
-  Manifest manifest{layout_->get_schema(), result_.mark, timestamp_, servable_,
+  Manifest manifest{layout_->get_schema(), std::move(mark_), timestamp_, servable_,
                     timestamps_,           deleted_rows_};
   result_.log_time = timestamp_;
   result_.manifest_file_number = writer.get_file()->number;

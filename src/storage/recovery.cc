@@ -92,8 +92,7 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
                       "the manifest's deleted rows are malformed: directory={}", state->directory);
   }
   state->last_file_number = entries.back().number;
-  state->durable = {.mark = std::move(manifest.mark),
-                    .log_time = manifest.log_time,
+  state->durable = {.log_time = manifest.log_time,
                     .manifest_file_number = newest.front().number,
                     .retained_timestamps =
                         manifest.timestamps.map_timestamps(manifest.servable).earlier_timestamps};

@@ -225,7 +225,7 @@ class ModelRun {
     if (random_.draw_bool(0.03)) return {};
     RETURN_IF_ERROR(run_with_concurrent_writes([&] { return job->run_flush(); }));
     flushed_index_ = index;
-    EXPECT_EQ(index, store_->get_flush_mark().applied_index);
+    EXPECT_EQ(index, check_ok(store_->get_checkpoint()).mark.applied_index);
     return {};
   }
 
@@ -300,7 +300,7 @@ class ModelRun {
   }
 
   void replay_log() {
-    const FlushMark mark = store_->get_flush_mark();
+    const FlushMark mark = store_->get_checkpoint().value_or({}).mark;
     ASSERT_GE(mark.applied_index, flushed_index_);
     flushed_index_ = mark.applied_index;
     if (flushed_index_) {

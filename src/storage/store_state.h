@@ -20,7 +20,6 @@ namespace nyala::storage {
 
 /// What the last successful flush saved.
 struct DurableState {
-  FlushMark mark;
   Timestamp log_time;
   /// The number of the file with the manifest, or 0 before the first flush.
   uint64_t manifest_file_number = 0;

@@ -147,23 +147,21 @@ class Store final : public TabletStore {
     return {state_->layout, &state_->layout->get_schema()};
   }
 
-  FlushMark get_flush_mark() const override {
-    const StoreLock lock(state_->mutex);
-    return state_->durable.mark;
-  }
-
   Result<StoreCheckpoint> get_checkpoint() const override {
-    const StoreLock lock(state_->mutex);
+    StoreLock lock(state_->mutex);
     const DurableState& durable = state_->durable;
     if (durable.manifest_file_number == 0) {
       return make_error(ErrorCode::kNotFound,
                         "get_checkpoint: no flush has completed: directory={}", state_->directory);
     }
     const auto files = std::make_shared<const FileMap>(durable.file_usage.get_files());
-    StoreCheckpoint checkpoint{
-        .mark = durable.mark,
-        .manifest = get_file_name(durable.manifest_file_number, FileKind::kFlush),
-        .file_pin = files};
+    const uint64_t manifest_file_number = durable.manifest_file_number;
+    lock.unlock();
+    ASSIGN_OR_RETURN(Manifest manifest, read_manifest(state_->context.open_files, state_->directory,
+                                                      manifest_file_number));
+    StoreCheckpoint checkpoint{.mark = std::move(manifest.mark),
+                               .manifest = get_file_name(manifest_file_number, FileKind::kFlush),
+                               .file_pin = files};
     for (const auto& [number, file] : *files) {
       checkpoint.files.push_back({get_file_name(number, file->kind), file->size_bytes});
     }

@@ -219,7 +219,7 @@ class OperationEvaluator {
 /// - Writer methods run one at a time, on any thread, in log order.
 /// - At most one maintenance operation (begin_flush until its job is destroyed, or run_compaction)
 ///   is in progress. It may overlap writer methods.
-/// - The other methods are thread-safe and read no file.
+/// - The other methods are thread-safe, and only get_checkpoint reads a file.
 /// Snapshots and jobs may outlive the store. Destroying the store writes nothing. To delete it,
 /// wait for its maintenance operation, destroy it and remove the directory; snapshots that are
 /// still open then return the right rows or an error.
@@ -307,9 +307,8 @@ class TabletStore {
   virtual void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const = 0;
   static constexpr size_t kColumnDepth = 6;
   virtual std::shared_ptr<const Schema> get_schema() const = 0;
-  /// The mark of the last successful flush, or an empty one.
-  virtual FlushMark get_flush_mark() const = 0;
-  /// Returns kNotFound if no flush has completed.
+  /// Blocks, to read the mark, which is too large to keep in memory.
+  /// Errors: kNotFound if no flush has completed, and those of open_store.
   virtual Result<StoreCheckpoint> get_checkpoint() const = 0;
   /// Returns about the size of the largest block, which one row may make dirty.
   virtual size_t estimate_block_bytes() const = 0;

@@ -29,7 +29,7 @@ std::string encode_descriptor(const TabletDescriptor& descriptor) {
   ByteWriter writer(encoded);
   writer.write_fixed(kFormatVersion);
   writer.write_fixed(descriptor.table_id);
-  writer.write_string(encode_schema(descriptor.schema));
+  writer.write_string(encode_schema(*descriptor.schema));
   writer.write_fixed(descriptor.partition_schema.bucket_count);
   writer.write_fixed(descriptor.partition_schema.hash_column_count);
   const std::optional<uint32_t> range_key_index = descriptor.partition_schema.range_key_index;
@@ -52,8 +52,9 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
   }
   TabletDescriptor descriptor;
   descriptor.table_id = reader.read_fixed<TableId>();
-  ASSIGN_OR_RETURN(descriptor.schema, decode_schema(reader.read_string()));
-  descriptor.key_types = descriptor.schema.get_key_types();
+  ASSIGN_OR_RETURN(Schema schema, decode_schema(reader.read_string()));
+  descriptor.schema = std::make_shared<const Schema>(std::move(schema));
+  descriptor.key_types = descriptor.schema->get_key_types();
   descriptor.partition_schema.bucket_count = reader.read_fixed<uint32_t>();
   descriptor.partition_schema.hash_column_count = reader.read_fixed<uint32_t>();
   if (const auto range_key_number = reader.read_fixed<uint32_t>(); range_key_number != 0) {
@@ -74,15 +75,14 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
 }
 
 Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
-                                          std::string_view operations, const Schema* equal_schema) {
+                                          std::string_view operations) {
   const auto validate_key = [&](std::string_view key) -> Result<void> {
     if (descriptor.contains_key(key)) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "a key is outside the tablet's partition: table_id={} bucket={}",
                       descriptor.table_id, descriptor.partition.bucket);
   };
-  return validate_operations(equal_schema != nullptr ? *equal_schema : descriptor.schema,
-                             operations, validate_key);
+  return validate_operations(*descriptor.schema, operations, validate_key);
 }
 
 }  // namespace nyala

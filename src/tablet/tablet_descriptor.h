@@ -1,6 +1,7 @@
 // What a replica knows about its table.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,7 +14,8 @@ namespace nyala {
 /// Only `schema` and `history_window` change, together with Schema::version.
 struct TabletDescriptor {
   TableId table_id;
-  Schema schema;
+  /// A TabletState shares it with its store, and so with the table's other tablets.
+  std::shared_ptr<const Schema> schema;
   PartitionSchema partition_schema;
   Partition partition;
   Duration history_window{};
@@ -22,13 +24,11 @@ struct TabletDescriptor {
   /// The same bound for the version under which a leader validated a logged write. Zero before
   /// format version 3, so that the entries which follow such a descriptor replay as they first did.
   uint32_t min_logged_version = 0;
-  /// schema.get_key_types(). Not encoded.
+  /// schema->get_key_types(). Not encoded.
   std::vector<Type> key_types;
 
   /// Requires a well-formed, complete key.
   bool contains_key(std::string_view key) const;
-
-  friend bool operator==(const TabletDescriptor&, const TabletDescriptor&) = default;
 };
 
 std::string encode_descriptor(const TabletDescriptor& descriptor);
@@ -36,9 +36,8 @@ std::string encode_descriptor(const TabletDescriptor& descriptor);
 Result<TabletDescriptor> decode_descriptor(std::string_view encoded);
 
 /// Checks untrusted operations as validate_operations does, and that the tablet contains each key.
-/// Returns the row count. `equal_schema`, unless null, is read instead of `descriptor.schema`.
+/// Returns the row count.
 Result<size_t> validate_tablet_operations(const TabletDescriptor& descriptor,
-                                          std::string_view operations,
-                                          const Schema* equal_schema = nullptr);
+                                          std::string_view operations);
 
 }  // namespace nyala

@@ -92,15 +92,21 @@ TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor de
                          FileSystem& file_system, const std::string& directory,
                          std::vector<RecordFile> producer_files)
     : store_(std::move(store)),
-      descriptor_(std::make_shared<const TabletDescriptor>(std::move(descriptor))),
       producer_files_(
           std::make_shared<ProducerFiles>(file_system, directory, std::move(producer_files))),
-      staging_(file_system, directory) {}
+      staging_(file_system, directory) {
+  set_descriptor(std::move(descriptor));
+}
+
+void TabletState::set_descriptor(TabletDescriptor descriptor) {
+  descriptor.schema = store_->get_schema();
+  descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
+}
 
 Result<void> TabletState::create_state(StorageContext& context, FileSystem& file_system,
                                        const std::string& directory, TabletDescriptor descriptor) {
   std::unique_ptr<TabletStore> store =
-      TabletStore::create_store(context, directory, descriptor.schema);
+      TabletStore::create_store(context, directory, *descriptor.schema);
   TabletState state(std::move(store), std::move(descriptor), file_system, directory);
   if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
   state.update_history_policy();
@@ -110,7 +116,8 @@ Result<void> TabletState::create_state(StorageContext& context, FileSystem& file
 Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem& file_system,
                                             const std::string& directory) {
   ASSIGN_OR_RETURN(std::unique_ptr<TabletStore> store, TabletStore::open_store(context, directory));
-  const FlushMark mark = store->get_flush_mark();
+  ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
+  const FlushMark& mark = checkpoint.mark;
   ByteReader reader(mark.caller_state);
   Result<StatePrefix> prefix = read_prefix(reader);
   if (!prefix) return add_context(prefix.error(), "open_state: directory=" + directory);
@@ -347,8 +354,8 @@ void TabletState::finish_entry() {
   const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
   store_->advance_log_time(std::min(log_time_, first_undecided_time));
   if (!pending_descriptor_ || first_undecided_time != kMaxTimestamp) return;
-  store_->alter_schema(pending_descriptor_->schema);
-  descriptor_ = std::make_shared<const TabletDescriptor>(*std::exchange(pending_descriptor_, {}));
+  store_->alter_schema(*pending_descriptor_->schema);
+  set_descriptor(*std::exchange(pending_descriptor_, {}));
   update_history_policy();
 }
 
@@ -356,7 +363,7 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
                                                       Timestamp timestamp) const {
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
     if (earlier_result->status == WriteStatus::kForgotten &&
-        is_never_rejected(descriptor_->schema, command.operations)) {
+        is_never_rejected(*descriptor_->schema, command.operations)) {
       earlier_result = retry_records_.check_write(command.identity, timestamp, true);
     }
     return CommandReply{*std::move(earlier_result)};
@@ -370,8 +377,8 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
     return std::unexpected(make_outdated_rules_error(command.schema_version));
   }
   // A schema change was appended before this write, and applied after its validation.
-  if (command.schema_version != descriptor_->schema.version) {
-    if (auto valid = validate_operations(descriptor_->schema, command.operations); !valid) {
+  if (command.schema_version != descriptor_->schema->version) {
+    if (auto valid = validate_operations(*descriptor_->schema, command.operations); !valid) {
       return std::unexpected(std::move(valid).error());
     }
   }
@@ -416,7 +423,7 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
 }
 
 void TabletState::apply_alter(AlterCommand command) {
-  if (command.descriptor.schema.version <= get_newest_descriptor().schema.version) return;
+  if (command.descriptor.schema->version <= get_newest_descriptor().schema->version) return;
   pending_descriptor_ = std::move(command.descriptor);
 }
 
@@ -436,7 +443,7 @@ StateSummary TabletState::get_summary() const {
   return {
       .applied_index = applied_index_,
       .log_time = log_time_,
-      .newest_schema_version = get_newest_descriptor().schema.version,
+      .newest_schema_version = get_newest_descriptor().schema->version,
       .empty_until = empty_until_,
       .applied_row_count = applied_row_count_,
       .applied_bytes = applied_bytes_,

@@ -137,6 +137,8 @@ class TabletState {
   std::optional<CommandResult> check_write(const WriteCommand& command, Timestamp timestamp) const;
   /// Returns the least version for writes that the commit of `id` would set, or 0.
   uint32_t find_min_write_version(TransactionId id) const;
+  /// Requires that the store has the schema of `descriptor`.
+  void set_descriptor(TabletDescriptor descriptor);
   void apply_alter(AlterCommand command);
   const TabletDescriptor& get_newest_descriptor() const {
     return pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
@@ -146,7 +148,7 @@ class TabletState {
                              std::vector<DeferredResult>& results);
   ExecutionContext make_context(ApplyMode mode) {
     return {*store_,
-            descriptor_->schema,
+            *descriptor_->schema,
             staging_,
             mode,
             catalog_commit_time_,

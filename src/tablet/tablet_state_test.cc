@@ -16,11 +16,17 @@ constexpr ColumnId kKeyColumn{1};
 constexpr ColumnId kCountColumn{2};
 constexpr Duration kHistoryWindow = 10s;
 
-TabletDescriptor make_descriptor() {
-  const Schema schema{.columns = {{kKeyColumn, "key", {}, false}, {kCountColumn, "count"}},
-                      .key_columns = {kKeyColumn}};
+/// With `alter_columns`, returns the second version.
+TabletDescriptor make_descriptor(
+    const std::function<void(std::vector<ColumnSchema>&)>& alter_columns = nullptr) {
+  Schema schema{.columns = {{kKeyColumn, "key", {}, false}, {kCountColumn, "count"}},
+                .key_columns = {kKeyColumn}};
+  if (alter_columns) {
+    schema.version = 2;
+    alter_columns(schema.columns);
+  }
   return {.table_id = TableId{5},
-          .schema = schema,
+          .schema = std::make_shared<const Schema>(schema),
           .history_window = kHistoryWindow,
           .key_types = schema.get_key_types()};
 }
@@ -95,13 +101,11 @@ TEST_F(TabletStateTest, loses_an_unflushed_write_together_with_its_retry_record)
 
 TEST_F(TabletStateTest, refuses_a_write_whose_column_was_dropped_after_its_validation) {
   check_ok(apply_increment(1));
-  TabletDescriptor altered = make_descriptor();
-  altered.schema.version = 2;
-  altered.schema.columns.pop_back();
+  const TabletDescriptor altered = make_descriptor([](auto& columns) { columns.pop_back(); });
   check_ok(apply_command(AlterCommand{altered}));
   check_ok(apply_command(AlterCommand{make_descriptor()}));
   flush_and_reopen_state();
-  EXPECT_EQ(*state_->get_descriptor(), altered);
+  EXPECT_EQ(encode_descriptor(*state_->get_descriptor()), encode_descriptor(altered));
   EXPECT_EQ(check_ok(apply_increment(1)).status, WriteStatus::kApplied);
   EXPECT_EQ(apply_increment(2).error().code, ErrorCode::kSchemaMismatch);
 }
@@ -193,12 +197,12 @@ class SlicedApplyTest : public TabletTransactionTest {
   static constexpr ColumnId kTextColumn{3};
 
   SlicedApplyTest() {
-    TabletDescriptor altered = make_descriptor();
-    altered.schema.version = 2;
-    altered.schema.columns.push_back({.id = kTextColumn,
-                                      .name = "text",
-                                      .type = {TypeKind::kText},
-                                      .default_value = std::string(1 << 20, 'x')});
+    const TabletDescriptor altered = make_descriptor([](auto& columns) {
+      columns.push_back({.id = kTextColumn,
+                         .name = "text",
+                         .type = {TypeKind::kText},
+                         .default_value = std::string(1 << 20, 'x')});
+    });
     check_ok(apply_command(AlterCommand{altered}));
     // A row that is applied twice would have another outcome.
     for (int64_t key = 0; key < kRowCount; ++key) {
@@ -355,12 +359,11 @@ TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flus
 }
 
 TEST_F(TabletTransactionTest, refuses_an_unchecked_row_that_a_new_column_can_make_too_large) {
-  TabletDescriptor descriptor = make_descriptor();
-  descriptor.schema.version = 2;
-  for (uint32_t id = 3; id <= 5; ++id) {
-    descriptor.schema.columns.push_back(
-        {ColumnId{id}, fmt::format("text{}", id), {TypeKind::kText}});
-  }
+  const TabletDescriptor descriptor = make_descriptor([](auto& columns) {
+    for (uint32_t id = 3; id <= 5; ++id) {
+      columns.push_back({ColumnId{id}, fmt::format("text{}", id), {TypeKind::kText}});
+    }
+  });
   check_ok(apply_command(AlterCommand{descriptor}));
 
   WriteBatch batch{.spec = {.assignments = {{ColumnId{3}}}},

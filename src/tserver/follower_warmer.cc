@@ -66,7 +66,7 @@ std::vector<TabletId> FollowerWarmer::list_followers(const TabletDescriptor& des
     disk_bytes += tablet->get_store()->get_status().disk_bytes;
   }
   const uint64_t column_bytes =
-      disk_bytes / descriptor.schema.columns.size() * get_referenced_columns(plan).size();
+      disk_bytes / descriptor.schema->columns.size() * get_referenced_columns(plan).size();
   if (column_bytes > resources_.memory.get_limit_bytes()) tablet_ids.clear();
   return tablet_ids;
 }

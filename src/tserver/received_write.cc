@@ -12,24 +12,24 @@ constexpr size_t kMaxSharedBytes = 4 << 10;
 
 Result<void> check_schema_version(const TabletDescriptor& descriptor, TabletId tablet_id,
                                   uint32_t schema_version) {
-  const bool is_newer = schema_version > descriptor.schema.version;
+  const bool is_newer = schema_version > descriptor.schema->version;
   if (!is_newer && schema_version >= descriptor.min_write_version) return {};
   return make_error(is_newer ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,
                     "tablet {} has schema version {} and the write has version {}", tablet_id,
-                    descriptor.schema.version, schema_version);
+                    descriptor.schema->version, schema_version);
 }
 
 Result<void> append_write(std::string& output, const TabletDescriptor& descriptor,
-                          const Schema& schema, const TabletWrite& write) {
+                          const TabletWrite& write) {
   RETURN_IF_ERROR(check_schema_version(descriptor, write.tablet_id, write.schema_version));
-  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view(), &schema));
-  append_command(
-      output, WriteCommand{write.identity, descriptor.schema.version, write.operations.get_view()});
+  RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view()));
+  append_command(output, WriteCommand{write.identity, descriptor.schema->version,
+                                      write.operations.get_view()});
   return {};
 }
 
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
-                         const Schema& schema, const TransactionHeader& header, TabletStep step) {
+                         const TransactionHeader& header, TabletStep step) {
   if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
     RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
   } else {
@@ -42,12 +42,12 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
       return make_error(ErrorCode::kInvalidArgument, "malformed operation group: tablet_id={}",
                         step.tablet_id);
     }
-    RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations, &schema));
-    if (step.schema_version != descriptor.schema.version) {
-      RETURN_IF_ERROR(validate_outdated_group(descriptor.schema, group));
+    RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
+    if (step.schema_version != descriptor.schema->version) {
+      RETURN_IF_ERROR(validate_outdated_group(*descriptor.schema, group));
     }
   }
-  step.schema_version = descriptor.schema.version;
+  step.schema_version = descriptor.schema->version;
   append_command(output, TransactionCommand{header, std::move(step)});
   return {};
 }
@@ -103,19 +103,18 @@ bool ReceivedWrite::stores_values() const {
 }
 
 Result<void> ReceivedWrite::append_payload(std::string& output, size_t index,
-                                           const TabletDescriptor& descriptor,
-                                           const Schema& schema) const {
+                                           const TabletDescriptor& descriptor) const {
   if (const auto* writes = std::get_if<WriteRequest>(&request)) {
-    return append_write(output, descriptor, schema, writes->writes[index]);
+    return append_write(output, descriptor, writes->writes[index]);
   }
   const auto& transaction = std::get<TransactionRequest>(request);
-  return append_step(output, descriptor, schema, transaction.header, transaction.steps[index]);
+  return append_step(output, descriptor, transaction.header, transaction.steps[index]);
 }
 
 Result<SharedBytes> ReceivedWrite::make_compressed_payload(
     size_t index, const TabletDescriptor& descriptor) const {
   std::string payload;
-  RETURN_IF_ERROR(append_payload(payload, index, descriptor, descriptor.schema));
+  RETURN_IF_ERROR(append_payload(payload, index, descriptor));
   return compress_payload(payload);
 }
 
@@ -140,11 +139,7 @@ Result<SharedBytes> PayloadBuilder::make_payload(size_t index, const TabletDescr
   if (is_prepared(index)) return *std::move(write_.payloads[index]);
   const auto output = is_shared(index) ? shared_payloads_ : std::make_shared<std::string>();
   const size_t offset = output->size();
-  if (schema_source_ == nullptr || schema_source_->table_id != descriptor.table_id ||
-      schema_source_->schema.version != descriptor.schema.version) {
-    schema_source_ = &descriptor;
-  }
-  RETURN_IF_ERROR(write_.append_payload(*output, index, descriptor, schema_source_->schema));
+  RETURN_IF_ERROR(write_.append_payload(*output, index, descriptor));
   return SharedBytes(output, std::string_view(*output).substr(offset));
 }
 

@@ -18,10 +18,9 @@ struct ReceivedWrite {
   std::string_view get_operations(size_t index) const;
   /// False if every operation is a deletion or only checks its row.
   bool stores_values() const;
-  /// Validates a command and appends the payload of its log entry. `schema` equals the
-  /// descriptor's.
-  Result<void> append_payload(std::string& output, size_t index, const TabletDescriptor& descriptor,
-                              const Schema& schema) const;
+  /// Validates a command and appends the payload of its log entry.
+  Result<void> append_payload(std::string& output, size_t index,
+                              const TabletDescriptor& descriptor) const;
   Result<SharedBytes> make_compressed_payload(size_t index,
                                               const TabletDescriptor& descriptor) const;
 
@@ -40,7 +39,7 @@ class PayloadBuilder {
  public:
   explicit PayloadBuilder(ReceivedWrite& write);
 
-  /// Call it at most once for each index. `descriptor` must outlive the later calls.
+  /// Call it at most once for each index.
   Result<SharedBytes> make_payload(size_t index, const TabletDescriptor& descriptor);
 
  private:
@@ -48,9 +47,6 @@ class PayloadBuilder {
   bool is_shared(size_t index) const;
 
   ReceivedWrite& write_;
-  /// Every tablet has a copy of its table's schema. One serves the whole request, and so stays in
-  /// the CPU's cache.
-  const TabletDescriptor* schema_source_ = nullptr;
   /// Never grows past its capacity, so the slices stay valid.
   const std::shared_ptr<std::string> shared_payloads_ = std::make_shared<std::string>();
 };

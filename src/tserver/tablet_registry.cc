@@ -39,7 +39,8 @@ Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::s
                                                 LogIndex index, std::string_view metadata) {
   ASSIGN_OR_RETURN(const auto store,
                    TabletStore::install_checkpoint(storage_, directory, metadata));
-  const LogIndex installed_index = store->get_flush_mark().applied_index;
+  ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
+  const LogIndex installed_index = checkpoint.mark.applied_index;
   if (installed_index == index) return {};
   return make_error(ErrorCode::kCorruption,
                     "install_checkpoint: tablet_id={} expected_index={} actual_index={}", tablet_id,

@@ -29,7 +29,7 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
   std::vector<Type> key_types = schema.get_key_types();
   return TabletDescriptor{.table_id = TableId{table.table_id()},
-                          .schema = std::move(schema),
+                          .schema = std::make_shared<const Schema>(std::move(schema)),
                           .partition_schema = convert_from_message(table.partition_schema()),
                           .partition = std::move(partition),
                           .history_window = std::chrono::milliseconds(table.history_window_ms()),
@@ -144,24 +144,25 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void alter_schema(Replica& replica, const pb::TableDefinition& table,
-                    const pb::AlterSchema& command) override {
+                    const pb::AlterSchema& command, const std::function<void()>& on_done) override {
     Tablet* tablet = registry_.find_tablet(replica.get_tablet_id());
-    if (tablet == nullptr) return;
+    if (tablet == nullptr) return on_done();
     const TabletDescriptor& current = *tablet->get_descriptor();
     Result<TabletDescriptor> altered = make_descriptor(table, current.partition);
-    if (altered && altered->schema.version <= current.schema.version) return;
+    if (altered && altered->schema->version <= current.schema->version) return on_done();
     if (altered && command.reverts_lost_changes() &&
-        !can_revert_to(current.schema, altered->schema)) {
-      return;
+        !can_revert_to(*current.schema, *altered->schema)) {
+      return on_done();
     }
     const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
       return tablet->propose_command(
-          encode_command(AlterCommand{std::move(descriptor)}), [](const CommandResult&) {},
-          ProposalClass::kSchemaChange);
+          encode_command(AlterCommand{std::move(descriptor)}),
+          [on_done](const CommandResult&) { on_done(); }, ProposalClass::kSchemaChange);
     });
     if (!proposed) {
       spdlog::info("tablet {}: schema change deferred: {}", replica.get_tablet_id(),
                    proposed.error());
+      on_done();
     }
   }
 
@@ -170,7 +171,7 @@ class TabletServer final : public Server, public TabletService {
     commit_order_->announce_first_floor();
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
-    return {tablet.get_descriptor()->schema.version, status.row_count_bound, status.disk_bytes,
+    return {tablet.get_descriptor()->schema->version, status.row_count_bound, status.disk_bytes,
             closed_ids_.contains(tablet.get_tablet_id())};
   }
 
