@@ -149,12 +149,13 @@ TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges) {
 }
 
 TEST_F(UnorderedTransactionTest, does_not_outrun_the_flushes) {
-  cluster_options_.tserver_count = 3;
-  cluster_options_.tserver.memory_limit_bytes = 64 << 20;
-  cluster_options_.tserver.maintenance.max_bytes_per_second = 200'000;
-  start_cluster(make_count_table(2));
-  EXPECT_FALSE(
-      commit_batch(make_inserts(make_unordered_keys(1'500'000)), {kInserted}).rejected_row);
+  cluster_options_.tserver.memory_limit_bytes = 128 << 20;
+  cluster_options_.tserver.maintenance.max_bytes_per_second = 1'000'000;
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  EXPECT_FALSE(commit_batch(make_increments(0, 4'000'000), {kInserted}).rejected_row);
+  EXPECT_GT(find_leader(0).get_metric("nyala_flushes_total"), 1);
   EXPECT_EQ(find_leader(0).get_metric("nyala_apply_suspensions_total"), 0);
 }
 
