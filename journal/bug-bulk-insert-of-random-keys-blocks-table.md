@@ -23,5 +23,5 @@ after the commit is decided.
 **Cost.** At most one tablet per thread, and at least one per table, checks or executes staged chunks at a time. The table itself is still
 unavailable until its transaction has executed.
 
-**Test.** `does_not_outrun_the_merges` and `does_not_outrun_the_flushes` in `tests/client/long_transaction_test.cc`. On real processes the failure takes
-minutes to develop, so `test_insert_of_unordered_keys` in `tests/sql/test_large_transactions.py` only checks the rows.
+**Test.** `does_not_outrun_the_merges` and `does_not_outrun_the_flushes` in `tests/client/long_transaction_test.cc`.
+`test_insert_of_unordered_keys` in `tests/sql/test_large_transactions.py` has the original case.

@@ -343,6 +343,28 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
             ErrorCode::kDiskFull);
 }
 
+TEST_F(TabletTransactionTest, keeps_the_record_of_a_late_prepare_between_its_slices) {
+  // Only these chunks keep the record, and the prepare discards them for its other first_sequence.
+  const Timestamp attempt_time = now_;
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  LogEntry entry;
+  entry.index = state_->get_summary().applied_index + 1;
+  entry.timestamp = add_duration(now_, 2 * kRetryWindow);
+  entry.kind = EntryKind::kCommand;
+  entry.payload = encode_command(TransactionCommand{
+      {.step = kPrepare, .id = kFirstId, .attempt_time = attempt_time, .first_sequence = 2},
+      {.schema_version = 1, .operations = encode_checked_group(1)}});
+  TabletStore& store = *state_->get_store();
+  store.observe_slice_time();
+  simulation_->run_for(1s);
+  CommandResult result;
+  ASSERT_FALSE(check_ok(state_->apply_entry(entry, ApplyMode::kMayBlock, result)));
+  store.start_slice();
+  ASSERT_TRUE(check_ok(state_->apply_entry(entry, ApplyMode::kMayBlock, result)));
+  EXPECT_EQ(result->transaction->state, kPrepared);
+  EXPECT_FALSE(state_->get_summary().running_work);
+}
+
 TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flush) {
   SimulatedMachine& machine = simulation_->get_machine("server");
   machine.set_disk_full(true);

@@ -221,9 +221,10 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
   work.body.add_last_chunk(step.tablet_step);
   const int64_t counted_bytes = std::min(static_cast<int64_t>(work.body.get_size_bytes()),
                                          kMaxRecordDuration / kRecordDurationPerByte);
+  // The next slice of the same entry must find the record again.
   step.record.expiry_time =
-      std::max(step.record.expiry_time,
-               add_duration(step.header.attempt_time, counted_bytes * kRecordDurationPerByte));
+      std::max({step.record.expiry_time, step.timestamp,
+                add_duration(step.header.attempt_time, counted_bytes * kRecordDurationPerByte)});
   return work;
 }
 

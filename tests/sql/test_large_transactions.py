@@ -30,8 +30,8 @@ def create_notes(session, row_count):
 
 def test_update_of_unordered_keys_in_a_table_larger_than_memory(small_cluster):
     session = small_cluster.open_connection()
-    create_notes(session, 500_000)
-    ids = random.Random(1).sample(range(500_000), 100_000)
+    create_notes(session, 1_000_000)
+    ids = random.Random(1).sample(range(1_000_000), 30_000)
     result = session.execute(
         "UPDATE notes SET body = body || 'x' FROM unnest(%s::int[]) u (id) WHERE notes.id = u.id",
         [ids],
@@ -43,13 +43,17 @@ def test_update_of_unordered_keys_in_a_table_larger_than_memory(small_cluster):
 
 def test_insert_of_unordered_keys(small_cluster):
     session = small_cluster.open_connection()
-    session.execute("CREATE TABLE parcels (id int PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("CREATE TABLE parcels (id int PRIMARY KEY)")
     client = nyala.connect(small_cluster.directory)
-    ids = numpy.arange(3_000_000) * 1_327_217_885 % 2**31
+    table = client.open_table("parcels")
+    row_count, batch_row_count, id_sum = 36_000_000, 1_000_000, 0
     with client.create_transaction() as transaction:
-        transaction.insert(client.open_table("parcels"), {"id": ids})
+        for first_index in range(0, row_count, batch_row_count):
+            ids = numpy.arange(first_index, first_index + batch_row_count) * 1_327_217_885 % 2**31
+            transaction.insert(table, {"id": ids})
+            id_sum += ids.sum()
     result = session.execute("SELECT count(*), sum(id) FROM parcels").fetchone()
-    assert result == (len(ids), ids.sum())
+    assert result == (row_count, id_sum)
 
 
 @pytest.mark.parametrize("assignment", ["tag = tag + 1", "tag = length(body || 'x') - 4096"])
