@@ -24,7 +24,8 @@ check of this fix made a tablet wait for a merge of 100 GB, from 250,000 narrow 
 a page that has nothing else is not stored.
 
 **Cost.** Such writes wait for a rewrite of their rowset, and reads of the tablet at later timestamps wait with them.
-Under a limit of 256 MiB, rows that grow in key order cause one merge per 12 MiB. Merges read the string pages of blocks
+Under a limit of 256 MiB, rows that grow in key order cause one merge per 12 MiB. Such a merge starts
+whatever the maintenance rate limit says, and the next flush waits for its bytes instead. Merges read the string pages of blocks
 above 1 MiB twice.
 
 **Test.** `test_existing_rows_grow` and `test_split_shares_a_long_default` in `tests/sql/test_growing_rows_memory.py`.

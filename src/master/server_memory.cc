@@ -34,21 +34,27 @@ size_t count_range_replicas(const auto& table) {
   return size_t{table.partition_schema().bucket_count()} * table.replication_factor();
 }
 
-TableSize measure_table(const pb::TableRecord& table) {
+size_t count_columns(const std::string& encoded_schema) {
+  const Result<Schema> schema = decode_schema(encoded_schema);
+  return schema ? schema->columns.size() : 0;
+}
+
+/// Unless `is_exact`, it counts dropped columns too, which spares decoding the schema.
+TableSize measure_table(const pb::TableRecord& table, bool is_exact = true) {
   const pb::TableDefinition& definition = table.definition();
   return {count_range_replicas(definition) * table.ranges_size(),
-          std::min<size_t>(definition.max_column_id(), kMaxColumnCount),
+          is_exact ? count_columns(definition.schema()) : definition.max_column_id(),
           definition.schema().size()};
 }
 
 TableSize measure_table(const pb::CreateTable& table) {
-  const Result<Schema> schema = decode_schema(table.schema());
   return {count_range_replicas(table) * std::max(table.ranges_size(), 1),
-          schema ? schema->columns.size() : 0, table.schema().size()};
+          count_columns(table.schema()), table.schema().size()};
 }
 
 struct Growth {
-  size_t total_bytes = 0;
+  /// Negative if the request drops more than it adds.
+  int64_t total_bytes = 0;
   /// The largest of the schemas that are created or extended.
   size_t max_schema_bytes = 0;
 };
@@ -75,11 +81,14 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
     const size_t previous_bytes = size.estimate_bytes(server_count);
     if (change.has_create_table()) size = measure_table(change.create_table());
     if (change.has_add_range()) size.replica_count += range_replica_count;
+    if (change.has_drop_range())
+      size.replica_count -= std::min(size.replica_count, range_replica_count);
+    if (change.has_drop_table()) size = {};
     if (change.has_add_column()) {
       ++size.column_count;
       size.schema_bytes += change.add_column().ByteSizeLong();
     }
-    growth.total_bytes += size.estimate_bytes(server_count) - previous_bytes;
+    growth.total_bytes += static_cast<int64_t>(size.estimate_bytes(server_count) - previous_bytes);
     if (change.has_create_table() || change.has_add_column()) {
       growth.max_schema_bytes = std::max(growth.max_schema_bytes, size.schema_bytes);
     }
@@ -104,7 +113,7 @@ Result<void> check_server_memory(const Catalog& catalog, const ClusterView& view
     }
   }
   const Growth growth = estimate_growth(catalog, request, server_count);
-  if (growth.total_bytes == 0 || limit_bytes == SIZE_MAX) return {};
+  if (limit_bytes == SIZE_MAX) return {};
   if (growth.max_schema_bytes > limit_bytes / kSchemaShareDivisor) {
     return make_error(ErrorCode::kLimitExceeded,
                       "a table's columns and defaults would have {} bytes; a tablet server with "
@@ -112,18 +121,24 @@ Result<void> check_server_memory(const Catalog& catalog, const ClusterView& view
                       growth.max_schema_bytes, limit_bytes >> 20,
                       limit_bytes / kSchemaShareDivisor);
   }
-  size_t total_bytes = growth.total_bytes;
-  for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
-    total_bytes += measure_table(table).estimate_bytes(server_count);
-  }
+  if (growth.total_bytes <= 0) return {};
+  const auto estimate_mean_bytes = [&](bool is_exact) {
+    size_t total_bytes = growth.total_bytes;
+    for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+      total_bytes += measure_table(table, is_exact).estimate_bytes(server_count);
+    }
+    return total_bytes / server_count;
+  };
   // The rest is for the metadata of rows.
   const size_t max_bytes = get_max_pinned_bytes(limit_bytes) / 4 * 3;
-  if (total_bytes / server_count <= max_bytes) return {};
+  if (estimate_mean_bytes(false) <= max_bytes) return {};
+  const size_t mean_bytes = estimate_mean_bytes(true);
+  if (mean_bytes <= max_bytes) return {};
   return make_error(
       ErrorCode::kLimitExceeded,
       "the tablets and columns of all tables would need {} MiB on each tablet server; "
       "--memory-limit={}MiB allows {} MiB",
-      (total_bytes / server_count >> 20) + 1, limit_bytes >> 20, max_bytes >> 20);
+      (mean_bytes >> 20) + 1, limit_bytes >> 20, max_bytes >> 20);
 }
 
 }  // namespace nyala

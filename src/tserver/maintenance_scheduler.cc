@@ -175,7 +175,7 @@ void MaintenanceScheduler::start_operations() {
   registry_.get_long_work().observe_flushes(flush_retry_time_.has_value(),
                                             get_withheld_buffer_bytes());
   registry_.resume_applies();
-  if ((flush_retry_time_ && now < *flush_retry_time_) || must_pause) return;
+  if (flush_retry_time_ && now < *flush_retry_time_) return;
 
   std::vector<Tablet*> tablets;
   std::vector<MaintenanceCandidate> candidates;
@@ -198,11 +198,12 @@ void MaintenanceScheduler::start_operations() {
   const double write_pressure = registry_.get_write_pressure();
   while (may_compact(now) && running_compaction_count_ < max_compaction_count_) {
     const std::optional<size_t> index = choose_compaction(candidates);
-    if (!index) break;
+    // Reads wait for a split too. Its bytes delay the next flush instead, and so only the writers.
+    if (!index || (must_pause && !candidates[*index].store.needs_split)) break;
     start_compaction(*tablets[*index]);
     candidates[*index] = {};
   }
-  while (running_flush_count_ < max_flush_count_) {
+  while (!must_pause && running_flush_count_ < max_flush_count_) {
     const std::optional<FlushChoice> choice =
         choose_flush(candidates, write_pressure, options_, other_unflushed_bytes);
     if (!choice || (running_flush_count_ != 0 && !choice->is_urgent)) break;
@@ -214,7 +215,7 @@ void MaintenanceScheduler::start_operations() {
     ranking_.set_tablet(tablets[index]->get_tablet_id(), examined[index],
                         get_flush_score(examined[index], options_));
   }
-  if (running_flush_count_ == 0) {
+  if (!must_pause && running_flush_count_ == 0) {
     flush_retry_time_.reset();
     is_disk_full_ = false;
   }

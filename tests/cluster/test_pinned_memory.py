@@ -40,7 +40,14 @@ def test_tables_that_cannot_fit_are_refused(create_cluster):
     ]:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="--memory-limit"):
             session.execute(statement)
-    session.execute("DROP TABLE readings")
+    for has_rows in (False, True):
+        with session.transaction():
+            session.execute("DROP TABLE readings")
+            create_wide_table(session, "readings", 400)
+            if has_rows:
+                session.execute("INSERT INTO readings VALUES (1)")
+    removals = ", ".join(f"DROP value_{index}" for index in range(800))
+    session.execute(f"ALTER TABLE readings {removals}")
     create_wide_table(session, "forecasts", 400)
     assert_nodes_within(cluster, LIMIT_MIB)
 

@@ -1,6 +1,7 @@
 """Updates that grow rows, or that replace much more than they store, keep the memory limit."""
 
 import hashlib
+import os
 
 import pytest
 from faults.memory import assert_nodes_within
@@ -29,10 +30,18 @@ def open_session(cluster):
 
 
 @pytest.mark.parametrize(
-    ("tablet_count", "is_one_statement"), [(1, False), (8, False), (1, True), (8, True)]
+    ("thread_count", "tablet_count", "row_count", "is_one_statement"),
+    [(4, 4, 1000, False), (8, 1, 500, False), (8, 1, 500, True), (8, 8, 500, True)],
 )
-def test_existing_rows_grow(small_cluster, tablet_count, is_one_statement):
-    row_count = 500
+def test_existing_rows_grow(
+    create_cluster, thread_count, tablet_count, row_count, is_one_statement
+):
+    small_cluster = create_cluster(
+        f"--tserver-flag=--threads={thread_count}",
+        tservers=1,
+        masters=1,
+        memory_limit=f"{LIMIT_MIB}MiB",
+    )
     session = open_session(small_cluster)
     session.execute(
         f"CREATE TABLE shipments (id int PRIMARY KEY, receipt text) WITH (tablets = {tablet_count})"
@@ -64,7 +73,7 @@ def test_existing_rows_grow(small_cluster, tablet_count, is_one_statement):
 def test_long_default_is_overwritten(small_cluster, value, expected_size):
     session = open_session(small_cluster)
     session.execute("CREATE TABLE users (id int PRIMARY KEY) WITH (tablets = 1)")
-    session.execute("INSERT INTO users SELECT generate_series(1, 2000)")
+    session.execute("INSERT INTO users SELECT generate_series(1, 4000)")
     session.execute("ALTER TABLE users ADD avatar text DEFAULT repeat('d', 200000)")
     reader = small_cluster.open_connection()
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
@@ -76,7 +85,7 @@ def test_long_default_is_overwritten(small_cluster, value, expected_size):
         small_cluster,
         session,
         "SELECT length(avatar), count(*) FROM users GROUP BY 1",
-        [(expected_size, 2000)],
+        [(expected_size, 4000)],
     )
 
 
@@ -150,3 +159,19 @@ def test_split_shares_a_long_default(small_cluster):
         f"SELECT id, avatar FROM users WHERE id IN {tuple(expected)} ORDER BY id",
         list(expected.items()),
     )
+
+
+def test_split_does_not_wait_for_the_rate_limit(create_cluster):
+    """At this rate, the second split would follow the first after 10 minutes."""
+    cluster = create_cluster(
+        "--tserver-flag=--maintenance-rate-limit=20KiB",
+        tservers=1,
+        masters=1,
+        memory_limit=f"{LIMIT_MIB}MiB",
+    )
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE files (id int PRIMARY KEY, body bytea) WITH (tablets = 1)")
+    session.execute("INSERT INTO files SELECT generate_series(0, 100)")
+    for row_id in range(30):
+        session.execute("UPDATE files SET body = %s WHERE id = %s", [os.urandom(1 << 20), row_id])
+    assert session.execute("SELECT sum(length(body)) FROM files").fetchone() == (30 << 20,)
