@@ -2,7 +2,7 @@
 
 **Found by.** An independent check, as a lead. It was reproduced on the simulator.
 
-**Symptom.** A repair skipped a damaged replica, which then counted as healthy until its next scrub, up to a day later.
+**Symptom.** A repair skipped a damaged replica, which then counted as healthy until it read those files or scrubbed them, up to a day later.
 
 **Cause.** The target only tried another source.
 

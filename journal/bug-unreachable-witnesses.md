@@ -20,7 +20,8 @@ A change is still acknowledged if no tablet server answers within 3 s. Like a ch
 it then falls under the [limit for images](bug-limits-of-disk-checks.md).
 
 **Cost.** After a reboot of a sole master or of most masters, one missing tablet server makes them wait for the operator, unless it
-was decommissioned. Each DDL statement and block of sequence values takes one more round trip and file replacement.
+was decommissioned. Each DDL statement and block of sequence values takes one more round trip and file replacement. On a busy machine,
+in three alternating runs, a block of 1,000 values took 5.7 to 6.6 ms instead of 1.9 to 2.7 ms.
 
 **Test.** The first four in `tests/master/silent_witness_test.cc`, and `tests/cluster/test_silent_servers.py`.
 
