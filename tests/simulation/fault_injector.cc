@@ -149,6 +149,7 @@ void FaultInjector::schedule_fault() {
     const FaultKind kind = draw_element(random_, workload_.scenario.faults);
     ++workload_.statistics[fmt::format("fault.{}", kind)];
     spdlog::info("fault: {}", kind);
+    workload_.has_had_failure |= kind != FaultKind::kClockJump && kind != FaultKind::kServerMode;
     inject_fault(kind);
     schedule_fault();
   });

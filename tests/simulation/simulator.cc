@@ -132,6 +132,7 @@ class Simulator {
       workload_.history.truncated_key_count = scenario_.key_count / scenario_.range_count;
     }
     RETURN_IF_ERROR(check_history(workload_.history));
+    RETURN_IF_ERROR(check_commit_order(workload_.history));
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
     RETURN_IF_ERROR(verify_repair());
     return check_ddl_enforcement(cluster_, *process_);

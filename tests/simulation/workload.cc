@@ -18,7 +18,9 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return true;
       case ErrorCode::kTimedOut:
       case ErrorCode::kUnavailable:
-        return has_faults;
+        // SoleVoterMover has faults of its own.
+        return has_had_failure || scenario.simulation.injects_faults ||
+               (has_faults && scenario.replication_factor == 1);
       case ErrorCode::kSnapshotTooOld:
         return has_faults || scenario.has_truncation;
       case ErrorCode::kSchemaMismatch:

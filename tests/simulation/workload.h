@@ -49,6 +49,8 @@ struct Workload {
   std::vector<uint32_t> unresolved_write_counts;
   /// While set, no new operation starts.
   bool is_stopped = false;
+  /// A fault that may fail requests has been injected.
+  bool has_had_failure = false;
   Statistics statistics;
   std::optional<std::string> violation;
 };
