@@ -24,9 +24,11 @@ been reported. Three failover tests showed that. A server now reports its first 
 those writes without clocks. Both floors keep following the clocks that they last saw, which holds until a clock drifts, slews or is moved
 by an election. The extrapolation also needs monotonic clocks whose rates differ by at most 200 ppm.
 
-**Cost.** Counted, not measured. Two calls a second and two connections for each pair of tablet servers. One more round trip for the writes
+**Cost.** Single inserts on 6 servers of a busy machine had medians of 1.54, 1.50 and 1.36 ms, against 1.53, 1.38 and 1.35 ms on 4fd9896,
+in alternating runs. The rest is counted. Two calls a second and two connections for each pair of tablet servers. One more round trip for the writes
 of the 200 to 500 ms after an election or a restart. A server that starts or resumes admits no write for one round trip, for 1 s if the
 masters are down, and for up to 2.5 s if a server is silent.
 
 **Test.** Four tests in `tests/client/real_time_order_test.cc`, and `tests/python/test_commit_order.py`. The new calls changed the random
-delays under which `stops_the_work_of_the_servers_when_a_scanner_is_destroyed` had passed. Its executors now have a fixed delay.
+delays under which `stops_the_work_of_the_servers_when_a_scanner_is_destroyed` had passed. Its executors now have a fixed delay. The
+simulator checks the order of all writes. `tests/known_bugs/test_separated_leaders_commit_out_of_order.py` shows what is not covered.

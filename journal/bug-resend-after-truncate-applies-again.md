@@ -32,3 +32,7 @@ fails. They take disk space for 8 days, or up to 90 on a server that restarts mo
 masters once. Reloading a truncated table needs new sequence numbers or a new client ID.
 
 **Test.** Six tests in `tests/client/producer_test.cc`. The simulator no longer accepts an unknown outcome after a truncation.
+`tests/known_bugs/test_decommission_loses_removed_records.py` shows what is not covered.
+
+The independent history checker expected the behavior of 0.3.0: the rows of a successful resend had to appear after a truncation. That
+contradicts exactly-once, so it then failed on stale reads. A copy that instead forbids those rows passed seeds 9401 and 9502.

@@ -21,3 +21,4 @@ confirms rows that were never stored.
 **Upgrade step.** Let producers save their positions before the upgrade.
 
 **Test.** `matches_the_records_of_version_0_3_0` in `src/tablet/retry_records_test.cc` shows both outcomes, and that nothing applies again.
+`tests/compatibility/test_stored_producers.py` and `tests/known_bugs/test_upgrade_fails_producer_resend.py` use data that 0.3.0 wrote.
