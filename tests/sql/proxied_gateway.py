@@ -10,7 +10,7 @@ from sql.tcp_proxy import TcpProxy
 
 @contextmanager
 def reserve_port():
-    """Yields a port on which a server can listen, and which the kernel assigns to no other socket."""
+    """Yields a port on which a server can listen, and that no other socket is assigned."""
     with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
