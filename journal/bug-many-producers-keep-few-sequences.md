@@ -16,6 +16,6 @@ grown with the files.
 
 **Cost.** Counted, not measured. About 20 bytes of disk per sequence and tablet, for 7 to 14 days and until the next merge. On a tablet with
 such files, a producer's first write after each flush, and any other client's first write, reads a few blocks of each file on the executor.
-A flush that moves records blocks the tablet's applies for two syncs. The scrub does not read these files: damage shows at a lookup or a merge.
+A flush that moves records blocks the tablet's applies for two syncs.
 
 **Test.** `src/tablet/retry_record_files_test.cc`, and `tests/python/test_many_producers.py`. The simulator moves records at random flushes.

@@ -70,6 +70,26 @@ Result<void> ProducerFiles::visit_files(std::span<const RecordFile> files,
   }
 }
 
+Result<bool> ProducerFiles::scrub_files(size_t target_bytes) {
+  auto& [number, key] = scrub_position_;
+  for (size_t size_bytes = 0;;) {
+    std::unique_lock lock(lookup_mutex_);
+    const std::vector<RecordFile> files = list_files();
+    const auto file = std::ranges::lower_bound(files, number, {}, &RecordFile::number);
+    if (file == files.end()) return true;
+    if (std::exchange(number, file->number) != file->number) key = {};
+    ASSIGN_OR_RETURN(RecordCursor cursor, open_cursor(*file, key));
+    lock.unlock();
+    while (!cursor.is_at_end()) {
+      key = cursor.get_key();
+      if (size_bytes >= target_bytes) return false;
+      size_bytes += sizeof key.sequence + cursor.get_value().size();
+      RETURN_IF_ERROR(cursor.advance_record());
+    }
+    scrub_position_ = {number + 1, {}};
+  }
+}
+
 Result<RecordFile> ProducerFiles::write_file(RecordSource write_records) {
   const uint64_t number = ++last_number_;
   const std::string path = directory_ + "/" + RecordFile{number}.get_name();

@@ -30,6 +30,10 @@ class ProducerFiles {
   Result<std::optional<std::string>> find_record(const RecordKey& key) const;
   /// Visits the records in key order, until `visit` returns false.
   Result<void> visit_records(RecordPredicate visit) const;
+  /// Verifies about `target_bytes` more. Returns true from the end of the files until
+  /// restart_scrub. These two may overlap any other method but each other.
+  Result<bool> scrub_files(size_t target_bytes);
+  void restart_scrub() { scrub_position_ = {}; }
 
   /// Writes and syncs the newest file. After an error, nothing has changed.
   Result<void> add_file(RecordSource write_records);
@@ -53,6 +57,8 @@ class ProducerFiles {
   mutable std::mutex files_mutex_;
   std::vector<RecordFile> files_;
   uint64_t last_number_;
+  /// The file number and the key of the next record to verify.
+  std::pair<uint64_t, RecordKey> scrub_position_;
 };
 
 void write_record_files(ByteWriter& writer, std::span<const RecordFile> files);

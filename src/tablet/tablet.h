@@ -110,6 +110,9 @@ class Tablet final : public StateMachine {
   Replica& get_replica() const { return *replica_; }
   /// For its thread-safe methods only.
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
+  const std::shared_ptr<ProducerFiles>& get_producer_files() const {
+    return state_.get_producer_files();
+  }
   /// These two describe the last index that was passed to Replica::report_applied.
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   const StateSummary& get_summary() const { return summary_; }

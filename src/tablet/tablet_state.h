@@ -116,6 +116,8 @@ class TabletState {
 
   const TransactionTable& get_transactions() const { return transactions_; }
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
+  /// The pointer never changes, so any thread may call this.
+  const std::shared_ptr<ProducerFiles>& get_producer_files() const { return producer_files_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   StateSummary get_summary() const;
 

@@ -12,6 +12,14 @@ constexpr Duration kStepInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(10);
 constexpr size_t kMaxIoErrorCount = 6;
 
+Result<bool> scrub_files(TabletStore& store, ProducerFiles& producer_files) {
+  ASSIGN_OR_RETURN(const bool has_finished_producers, producer_files.scrub_files(kStepBytes));
+  if (!has_finished_producers) return false;
+  ASSIGN_OR_RETURN(const bool is_finished, store.scrub_files(kStepBytes));
+  if (is_finished) producer_files.restart_scrub();
+  return is_finished;
+}
+
 }  // namespace
 
 Scrubber::Scrubber(Environment& environment, TabletRegistry& registry, TabletServerMetrics& metrics,
@@ -51,9 +59,10 @@ void Scrubber::run_step() {
   }
   environment_.get_executor().submit_task(
       TaskPriority::kMaintenance,
-      [this, tablet_id = entry->first, store = entry->second->get_store()] {
+      [this, tablet_id = entry->first, store = entry->second->get_store(),
+       producer_files = entry->second->get_producer_files()] {
         environment_.get_loop().post_task(
-            [this, tablet_id, store, is_finished = store->scrub_files(kStepBytes)] {
+            [this, tablet_id, store, is_finished = scrub_files(*store, *producer_files)] {
               finish_step(tablet_id, *store, is_finished);
             });
       });

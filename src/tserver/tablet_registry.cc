@@ -40,6 +40,9 @@ Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::s
   ASSIGN_OR_RETURN(const auto store,
                    TabletStore::install_checkpoint(storage_, directory, metadata));
   ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
+  ASSIGN_OR_RETURN(auto record_files, TabletState::list_producer_files(checkpoint.mark));
+  RETURN_IF_ERROR(ProducerFiles(environment_.get_file_system(), directory, std::move(record_files))
+                      .scrub_files(SIZE_MAX));
   const LogIndex installed_index = checkpoint.mark.applied_index;
   if (installed_index == index) return {};
   return make_error(ErrorCode::kCorruption,
