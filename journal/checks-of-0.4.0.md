@@ -17,7 +17,7 @@ At c7e667a, 2 of 20,000 seeds from 82,000,000 failed. Neither reports a lost wri
 | Seed | Failure |
 |---|---|
 | 82011460 | After power losses and corruption, four tablets stayed without a leader, and their replicas kept waiting for a disk check. [Since fixed](bug-trust-disk-needs-direct-link.md) |
-| 82013819 | With clock jumps, a producer's retry had an unknown outcome |
+| 82013819 | With clock jumps, a producer's retry had an unknown outcome. [Since fixed](bug-resend-expires-by-step-of-time.md) |
 
 ## Sanitizers
 

@@ -146,21 +146,23 @@ Error make_truncating_ddl_error() {
 TabletWrite make_tablet_write(const PendingWrite& write) {
   const Submission& submission = *write.submission;
   const SessionState& session = *submission.session;
-  return {.tablet_id = write.tablet->id,
-          .identity = {.client_id = session.client_id,
-                       .sequence = get_sequence(write),
-                       .lowest_unfinished_sequence = session.submissions.begin()->first,
-                       .predecessor_sequence = write.previous ? get_sequence(*write.previous) : 0,
-                       .first_attempt = write.first_attempt,
-                       .is_restartable = session.is_restartable,
-                       .is_binding = session.is_binding,
-                       .fingerprint = submission.fingerprint,
-                       .legacy_fingerprint = submission.legacy_fingerprint,
-                       .is_report_only = write.is_report_only,
-                       .applied_catalog_time = submission.applied_catalog_time},
-          .schema_version = choose_schema_version(write),
-          // Without an owner: the request is encoded while the call holds the submission.
-          .operations = SharedBytes(nullptr, submission.get_operations(write))};
+  return {
+      .tablet_id = write.tablet->id,
+      .identity = {.client_id = session.client_id,
+                   .sequence = get_sequence(write),
+                   .lowest_unfinished_sequence = session.submissions.begin()->first,
+                   .predecessor_sequence =
+                       write.previous && !session.is_binding ? get_sequence(*write.previous) : 0,
+                   .first_attempt = write.first_attempt,
+                   .is_restartable = session.is_restartable,
+                   .is_binding = session.is_binding,
+                   .fingerprint = submission.fingerprint,
+                   .legacy_fingerprint = submission.legacy_fingerprint,
+                   .is_report_only = write.is_report_only,
+                   .applied_catalog_time = submission.applied_catalog_time},
+      .schema_version = choose_schema_version(write),
+      // Without an owner: the request is encoded while the call holds the submission.
+      .operations = SharedBytes(nullptr, submission.get_operations(write))};
 }
 
 }  // namespace
@@ -297,9 +299,13 @@ void WritePipeline::start_binding(Submission& submission) {
   submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
   submission.is_held = true;
   session.held_submissions[submission.first_sequence] = &submission;
+  send_binding(submission, submission.routes);
+}
 
+void WritePipeline::send_binding(Submission& submission, RoutesHandle routes) {
+  const SessionState& session = *submission.session;
   const auto binding = submission.binding = std::make_shared<Submission>(context_.scheduler);
-  binding->routes = submission.routes;
+  binding->routes = std::move(routes);
   binding->first_sequence = submission.first_sequence;
   binding->fingerprint = submission.fingerprint;
   binding->legacy_fingerprint = submission.legacy_fingerprint;
@@ -315,9 +321,16 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
   const auto found = submissions_.find(id);
   if (found == submissions_.end()) return;
   Submission& submission = *found->second;
-  // A range that is dropped takes its bindings along.
-  const bool is_dropped = std::exchange(submission.binding, nullptr)->writes[0].tablet->is_deleted;
-  if (result.error && !is_dropped) return abandon_held_submission(submission, *result.error);
+  const std::shared_ptr<Submission> binding = std::exchange(submission.binding, nullptr);
+  const RemoteTablet& tablet = *binding->writes[0].tablet;
+  if (result.error) {
+    if (!tablet.is_deleted || result.error->code != ErrorCode::kSchemaMismatch) {
+      return abandon_held_submission(submission, *result.error);
+    }
+    // Its range was dropped. Without another one, no row can apply.
+    const RoutesHandle& routes = tablet.table->routes;
+    if (!routes->tablets.empty()) return send_binding(submission, routes);
+  }
   release_submissions(*submission.session);
 }
 
@@ -422,8 +435,12 @@ void WritePipeline::fetch_removed_writes(const PendingWrite& first_write) {
   const std::shared_ptr<SessionState>& session = first_write.submission->session;
   const Table& table = *first_write.tablet->table->routes->table;
   TabletId last_tablet_id = first_write.tablet->id;
-  for (const TabletRoute& route : table.tablets)
-    last_tablet_id = std::max(last_tablet_id, route.id);
+  // Bindings also move to a tablet that exists already.
+  if (!session->is_binding) {
+    for (const TabletRoute& route : table.tablets) {
+      last_tablet_id = std::max(last_tablet_id, route.id);
+    }
+  }
   pb::GetRemovedProducerRequest request;
   request.set_table_id(table.id.value);
   request.set_client_id(session->client_id.value);

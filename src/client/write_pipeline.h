@@ -116,6 +116,7 @@ class WritePipeline {
   void add_submission(const std::shared_ptr<SessionState>& session,
                       const std::shared_ptr<Submission>& submission, WriteCallback on_result);
   void start_binding(Submission& submission);
+  void send_binding(Submission& submission, RoutesHandle routes);
   void finish_binding(OperationId id, const WriteResult& result);
   void release_submissions(SessionState& session);
   void abandon_held_submission(Submission& submission, const Error& cause);

@@ -62,6 +62,10 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
   for (const pb::TabletRecord& tablet : table.deleted_tablets()) {
     deleted_tablets[{tablet.tablet_id()}] = &tablet;
   }
+  uint64_t oldest_tablet_id = UINT64_MAX;
+  for (const pb::RangeRecord& range : table.ranges()) {
+    oldest_tablet_id = std::min(oldest_tablet_id, range.first_tablet_id());
+  }
   for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();
        ++bucket) {
     for (const pb::RangeRecord& range : table.ranges()) {
@@ -74,7 +78,10 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
       location.mutable_partition()->set_bucket(bucket);
       *location.mutable_partition()->mutable_range() = range.bounds();
       location.set_creation_timestamp(range.creation_timestamp());
-      location.set_has_removed_producers(overlaps_removed_range(removed_producers, range.bounds()));
+      // The oldest range takes over the bindings of a dropped one.
+      location.set_has_removed_producers(
+          overlaps_removed_range(removed_producers, range.bounds()) ||
+          (range.first_tablet_id() == oldest_tablet_id && !removed_producers.tablets().empty()));
       *location.mutable_replicas() = membership.members();
       const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
       location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());

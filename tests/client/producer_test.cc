@@ -258,6 +258,66 @@ TEST_F(ProducerTest, a_resend_collects_its_outcomes_from_ranges_that_were_joined
   EXPECT_EQ(read_counts(), (Counts{{15, 1}}));
 }
 
+TEST_F(ProducerTest, bindings_survive_the_drops_of_the_oldest_ranges) {
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 1), make_range(1, 2), make_range(2, 3), make_range(3, 4)};
+  start_cluster(definition);
+  restart_producer();
+  const auto expect_refusal = [this](uint64_t sequence) {
+    EXPECT_EQ(increment_key(3, sequence).error.value_or(Error{}).code, ErrorCode::kInvalidArgument);
+  };
+  for (const int64_t key : {0, 1}) {
+    const uint64_t sequence = key + 1;
+    ASSERT_FALSE(increment_key(2, sequence).error);
+    pb::TableChange change;
+    *change.mutable_drop_range() = convert_to_message(make_range(key, key + 1));
+    change_table(change);
+    // The first attempt has the handle with the dropped range.
+    restart_producer();
+    expect_refusal(sequence);
+    expect_refusal(sequence);
+    EXPECT_FALSE(increment_key(2, sequence).error);
+  }
+  EXPECT_EQ(read_counts(), (Counts{{2, 2}}));
+}
+
+class DamagedRecordsTest : public ProducerTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsCopied, DamagedRecordsTest, testing::Bool());
+
+TEST_P(DamagedRecordsTest, are_found_before_the_other_replicas_are_gone) {
+  constexpr uint64_t kProducerCount = 1000;
+  cluster_options_.tserver_count = 3;
+  cluster_options_.tserver.maintenance.max_unflushed_age = 60s;
+  if (!GetParam()) cluster_options_.tserver.maintenance.scrub_interval = 10s;
+  start_cluster(make_count_table(1));
+  const auto send_sequence = [this](uint64_t sequence) {
+    for (uint64_t client_id = 1; client_id <= kProducerCount; ++client_id) {
+      session_ = client_->create_session({client_id});
+      ASSERT_FALSE(increment_key(0, sequence).error);
+    }
+  };
+  send_sequence(1);
+  get_simulation().run_for(100s);
+  SimulatedNode& leader = find_leader(0);
+  ASSERT_TRUE(leader.get_machine().corrupt_file("producers-"));
+  double copied_bytes = 0;
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (&node == &leader) continue;
+    if (GetParam()) {
+      node.get_machine().kill_process();
+      node.get_machine().restore_disk(nullptr);
+      check_ok(node.start_server());
+    }
+    get_simulation().run_for(120s);
+    copied_bytes += node.get_metric("nyala_copy_sent_bytes_total");
+  }
+  EXPECT_TRUE(GetParam() || copied_bytes > 0);
+  send_sequence(2);
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 2 * kProducerCount));
+}
+
 TEST_F(ProducerTest, a_write_in_flight_survives_a_step_of_time) {
   start_cluster();
   increment_rows(0, 50);
