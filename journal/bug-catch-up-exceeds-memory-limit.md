@@ -20,10 +20,12 @@ one peer.
 | Tickets alone | 450 to 485 |
 | The limit on reads alone | 358 and 394 |
 | Both, in 8 runs | 217 to 241 |
-| ... and the changes for [large writes](bug-unaccounted-objects-exceed-memory-limit.md) | 195 to 205 |
+| ... and the changes for [large writes](bug-unaccounted-objects-exceed-memory-limit.md) | 199 to 208 |
 
 Both limits were counts, so rows of 15 MB still took 409 MiB. They now fall, down to 1, with the size of the recent WAL
-reads, which gives 186 MiB.
+reads. That gave 186 to 254 MiB, because the small reads of other replicas raised the limits again, and because a
+leader read its next entry before the follower had reported its congestion. The size now holds for 3 s, and a leader
+discards a large entry that a congested follower cannot take: 183 to 230 MiB in 12 runs.
 
 **Cost.** Under a small limit, replicas wait for each other's replay, so a few slow tablets delay the
 rest. Waiting replicas poll every millisecond. The effect on the time to catch up was not measured.

@@ -119,6 +119,10 @@ class HostContext {
   /// The decaying maximum of the sizes of WAL reads. One entry can have many megabytes, which only
   /// its read shows.
   size_t recent_fetch_bytes = 32 << 20;
+  /// It does not decay before this, so that the small reads between large ones leave it as it is.
+  MonotonicTime fetch_decay_time;
+  /// When the last large entry from a WAL read was sent to a peer.
+  std::optional<MonotonicTime> large_send_time;
   /// Scratch space, to avoid an allocation per entry.
   std::string record_prefix;
   std::vector<LogEntry> delivered_entries;

@@ -27,6 +27,19 @@ constexpr size_t kMaxReservedAppendBytes = 1 << 10;
 /// ProposalClass::kSchemaChange leaves this fraction of the WAL's reserve.
 constexpr uint64_t kSchemaChangeReserveDivisor = 4;
 
+/// A peer reports the congestion from one large entry only after the read of the next has begun.
+/// Returns false if that entry must be read again later. At least one is admitted per second.
+bool admit_fetched_entry(HostContext& context, ServerId target, const LogEntry& entry) {
+  if (entry.payload.get_size() <= 4 * context.options.max_peer_queue_bytes) return true;
+  const MonotonicTime now = context.loop.get_monotonic_time();
+  if (context.large_send_time && now < *context.large_send_time + std::chrono::seconds(1) &&
+      !context.transport->has_send_capacity(target)) {
+    return false;
+  }
+  context.large_send_time = now;
+  return true;
+}
+
 RaftOptions choose_raft_options(HostContext& context) {
   const uint64_t nonce = context.environment.get_random().draw_uint64();
   if (!context.environment.should_inject_fault("replication.small_appends")) {
@@ -536,6 +549,8 @@ void HostedReplica::fetch_entries(ServerId target, LogIndex first_index) {
                          --context_.peer_fetch_counts[target];
                          if (!is_leader() || get_term() != term) return;
                          if (!entries) return report_failure(entries.error());
+                         if (!admit_fetched_entry(context_, target, entries->back()))
+                           entries->clear();
                          group_.send_fetched_entries(target, *entries);
                          context_.schedule_worker(*this);
                        });

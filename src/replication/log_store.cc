@@ -8,6 +8,7 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxFetchEntryCount = 1024;
+constexpr Duration kFetchSizeHoldTime = std::chrono::seconds(3);
 
 Result<std::vector<LogEntry>> read_entries(std::span<const RecordLocation> locations,
                                            TabletId tablet_id, LogIndex first_index,
@@ -104,7 +105,10 @@ void LogStore::fetch_entries(LogIndex first_index, LogIndex last_index,
           for (const LogEntry& entry : *entries) size_bytes += entry.payload.get_size();
         }
         size_t& recent_bytes = context.recent_fetch_bytes;
-        recent_bytes = std::max(size_bytes, recent_bytes - recent_bytes / 8);
+        const MonotonicTime now = context.loop.get_monotonic_time();
+        if (size_bytes > recent_bytes / 2) context.fetch_decay_time = now + kFetchSizeHoldTime;
+        if (now >= context.fetch_decay_time) recent_bytes -= recent_bytes / 8;
+        recent_bytes = std::max(size_bytes, recent_bytes);
         on_done(std::move(entries));
       });
 }
