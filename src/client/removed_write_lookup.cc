@@ -23,13 +23,14 @@ RemovedWriteLookup::RemovedWriteLookup(Context& context, const PendingWrite& wri
                                        const WriteIdentity& identity, Callback<Outcome> on_done)
     : context_(context),
       identity_(identity),
+      operations_(write.submission->get_operations(write)),
       on_done_(std::move(on_done)),
       outcomes_(write.row_count),
       timer_(context.scheduler) {
   const TableRoutes& routes = *write.submission->routes;
   uint32_t bucket = get_binding_bucket(routes, identity.client_id);
   OperationReader reader;
-  for (reader.reset_input(write.submission->get_operations(write)); reader.advance_run();) {
+  for (reader.reset_input(operations_); reader.advance_run();) {
     while (reader.advance_row()) {
       const PartitionKey key =
           get_partition_key(routes.table->partition_schema, routes.key_types, reader.get_key());
@@ -81,6 +82,7 @@ void RemovedWriteLookup::ask_next_tablet() {
   request.set_close_timestamp(tablet.timestamp());
   ByteWriter writer(*request.mutable_identity());
   write_identity(writer, identity_);
+  if (sends_operations_) request.set_operations(operations_);
   for (const Address& address : tablet.addresses()) {
     RemoteServer& server = context_.servers.get_server(address);
     calls_.emplace_back(&server, context_.servers.send_call(
@@ -114,6 +116,9 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   TabletWriteResult result{static_cast<WriteStatus>(answer.status()), {answer.commit_timestamp()}};
   for (const char outcome : answer.outcomes()) {
     result.outcomes.push_back(static_cast<RowOutcome>(outcome));
+  }
+  if (result.status == WriteStatus::kForgotten && !std::exchange(sends_operations_, true)) {
+    return ask_next_tablet();
   }
   auto& tablets = *removed_.mutable_tablets();
   const std::vector<size_t> rows = select_rows(*tablets.rbegin());

@@ -35,6 +35,8 @@ class RemovedWriteLookup {
 
   Context& context_;
   const WriteIdentity identity_;
+  const std::string_view operations_;
+  bool sends_operations_ = false;
   Callback<Outcome> on_done_;
   /// The encoded value of each row's range column.
   std::vector<std::string> range_values_;

@@ -91,7 +91,7 @@ class MasterServer final : public Server {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
         : gate(core, replica, coordinator),
           master_group(core, gate, replica),
-          producer_service(gate, replica),
+          producer_service(gate, replica, coordinator),
           table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
 

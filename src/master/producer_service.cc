@@ -4,7 +4,9 @@
 
 namespace nyala {
 
-ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica) : replica_(replica) {
+ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
+                                 Coordinator& coordinator)
+    : replica_(replica), coordinator_(coordinator) {
   gate.register_handler(kSaveRemovedProducersMethod, Admission::kLeader, *this,
                         &ProducerService::save_producers);
   gate.register_handler(kGetRemovedProducerMethod, Admission::kConfirmedLeader, *this,
@@ -34,7 +36,26 @@ void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& requ
 
 void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
                                    Reply<pb::GetRemovedProducerResponse> reply) {
-  reply(find_removed_producer(replica_.get_catalog(), request));
+  pb::GetRemovedProducerResponse response = find_removed_producer(replica_.get_catalog(), request);
+  const ClusterView& view = coordinator_.get_view();
+  // A producer would otherwise time out on such a server for ever.
+  const auto has_left = [&](ServerId id, const pb::ServerRecord& server) {
+    return server.is_replaced() ||
+           (!view.is_server_live(id) && view.get_silence_duration(id) >=
+                                            (server.mode() == pb::SERVER_MODE_DECOMMISSIONING
+                                                 ? coordinator_.get_options().liveness_timeout
+                                                 : coordinator_.get_options().repair_grace_period));
+  };
+  const auto& servers = replica_.get_catalog().get_servers();
+  for (pb::RemovedTablet& tablet : *response.mutable_tablets()) {
+    for (const uint64_t server_id : tablet.server_ids()) {
+      const auto server = servers.find({server_id});
+      if (server != servers.end() && !has_left(server->first, server->second)) {
+        tablet.add_addresses(server->second.address());
+      }
+    }
+  }
+  reply(response);
 }
 
 }  // namespace nyala

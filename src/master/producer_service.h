@@ -1,7 +1,7 @@
 // The masters' methods for removed_producers.h.
 #pragma once
 
-#include "master/catalog_replica.h"
+#include "master/coordinator.h"
 #include "master/leader_gate.h"
 
 namespace nyala {
@@ -10,7 +10,7 @@ namespace nyala {
 class ProducerService {
  public:
   /// Registers the handlers. The references must outlive this object.
-  ProducerService(LeaderGate& gate, CatalogReplica& replica);
+  ProducerService(LeaderGate& gate, CatalogReplica& replica, Coordinator& coordinator);
 
  private:
   void save_producers(const pb::SaveRemovedProducersRequest& request,
@@ -19,6 +19,7 @@ class ProducerService {
                     Reply<pb::GetRemovedProducerResponse> reply);
 
   CatalogReplica& replica_;
+  Coordinator& coordinator_;
 };
 
 }  // namespace nyala

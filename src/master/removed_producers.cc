@@ -136,13 +136,7 @@ pb::GetRemovedProducerResponse find_removed_producer(const Catalog& catalog,
         tablet.timestamp() > producer.timestamp()) {
       continue;
     }
-    pb::RemovedTablet& listed = *response.add_tablets() = tablet;
-    for (const uint64_t server_id : tablet.server_ids()) {
-      const auto server = catalog.get_servers().find({server_id});
-      if (server != catalog.get_servers().end() && !server->second.is_replaced()) {
-        listed.add_addresses(server->second.address());
-      }
-    }
+    *response.add_tablets() = tablet;
   }
   return response;
 }

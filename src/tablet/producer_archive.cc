@@ -1,5 +1,7 @@
 #include "tablet/producer_archive.h"
 
+#include "common/outcome_set.h"
+
 namespace nyala {
 namespace {
 
@@ -8,6 +10,21 @@ constexpr uint32_t kFormatVersion = 1;
 std::string get_state_path(const std::string& directory) { return directory + "/state"; }
 
 }  // namespace
+
+bool is_never_rejected(const Schema& schema, std::string_view operations) {
+  using enum RowOutcome;
+  if (!validate_operations(schema, operations)) return false;
+  OperationReader reader;
+  for (reader.reset_input(operations); reader.advance_run();) {
+    // A column may have been NOT NULL before it was dropped or altered.
+    if (schema.version > 1 && reader.get_spec().kind != OperationKind::kDelete) return false;
+    if (!OutcomeSet{kInserted, kUpdated, kDeleted, kSkipped, kNotFound}.has_all(
+            find_possible_outcomes(schema, reader))) {
+      return false;
+    }
+  }
+  return true;
+}
 
 Result<void> ProducerArchive::create_archive(FileSystem& file_system, const std::string& directory,
                                              ProducerCapture& capture) {
@@ -27,6 +44,8 @@ Result<void> ProducerArchive::create_archive(FileSystem& file_system, const std:
   RetryRecords records = RetryRecords::read_records(reader);
   ProducerFiles files(file_system, directory, capture.files);
   RETURN_IF_ERROR(records.spill_producers(files));
+  RETURN_IF_ERROR(write_metadata_file(file_system, directory + "/schema", kFormatVersion,
+                                      capture.encoded_schema));
   state.clear();
   write_record_files(writer, files.list_files());
   records.capture_records().write_records(writer);
@@ -35,7 +54,8 @@ Result<void> ProducerArchive::create_archive(FileSystem& file_system, const std:
 
 Result<ArchivedWrite> ProducerArchive::find_write(FileSystem& file_system,
                                                   const std::string& directory,
-                                                  WriteIdentity identity, Timestamp close_time) {
+                                                  WriteIdentity identity, Timestamp close_time,
+                                                  std::string_view operations) {
   ASSIGN_OR_RETURN(const std::string state,
                    read_metadata_file(file_system, get_state_path(directory), kFormatVersion));
   ByteReader reader(state);
@@ -48,7 +68,14 @@ Result<ArchivedWrite> ProducerArchive::find_write(FileSystem& file_system,
   identity.predecessor_sequence = 0;
   identity.is_report_only = false;
   RETURN_IF_ERROR(records.load_records(identity, files));
-  return ArchivedWrite{records.check_write(identity, close_time),
+  bool has_no_rejection = false;
+  if (!operations.empty()) {
+    ASSIGN_OR_RETURN(const Schema schema,
+                     read_metadata_file(file_system, directory + "/schema", kFormatVersion)
+                         .and_then(decode_schema));
+    has_no_rejection = is_never_rejected(schema, operations);
+  }
+  return ArchivedWrite{records.check_write(identity, close_time, has_no_rejection),
                        records.has_record(identity.client_id)};
 }
 

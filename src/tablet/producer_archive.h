@@ -2,6 +2,7 @@
 // was closed, so they are final, and any replica's archive gives the same answers.
 #pragma once
 
+#include "common/schema.h"
 #include "tablet/retry_records.h"
 
 namespace nyala {
@@ -12,6 +13,7 @@ struct ProducerCapture {
   /// In `directory`.
   std::vector<RecordFile> files;
   std::string directory;
+  std::string encoded_schema;
 };
 
 struct ArchivedWrite {
@@ -27,10 +29,14 @@ class ProducerArchive {
   /// Does nothing if `directory` has a complete archive. Links the files instead of copying them.
   static Result<void> create_archive(FileSystem& file_system, const std::string& directory,
                                      ProducerCapture& capture);
-  /// kNotFound unless `directory` has a complete archive.
+  /// kNotFound unless `directory` has a complete archive. `operations` may be empty.
   static Result<ArchivedWrite> find_write(FileSystem& file_system, const std::string& directory,
-                                          WriteIdentity identity, Timestamp close_time);
+                                          WriteIdentity identity, Timestamp close_time,
+                                          std::string_view operations);
 };
+
+/// True if no stored row and no earlier schema can have made the tablet reject one of the rows.
+bool is_never_rejected(const Schema& schema, std::string_view operations);
 
 /// Returns the highest sequence that each producer has applied or bound. Blocks.
 Result<std::map<ClientId, uint64_t>> list_highest_sequences(FileSystem& file_system,

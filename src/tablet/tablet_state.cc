@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/outcome_set.h"
 #include "io/resource_errors.h"
 #include "tablet/saved_transactions.h"
 
@@ -43,22 +42,6 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
   if (version >= 3) prefix.last_write_time = reader.read_fixed<Timestamp>();
   if (version >= 5) prefix.producer_files = read_record_files(reader);
   return prefix;
-}
-
-/// True if no stored row and no earlier schema can have made the tablet reject one of the rows.
-bool is_never_rejected(const Schema& schema, std::string_view operations) {
-  using enum RowOutcome;
-  if (!validate_operations(schema, operations)) return false;
-  OperationReader reader;
-  for (reader.reset_input(operations); reader.advance_run();) {
-    // A column may have been NOT NULL before it was dropped or altered.
-    if (schema.version > 1 && reader.get_spec().kind != OperationKind::kDelete) return false;
-    if (!OutcomeSet{kInserted, kUpdated, kDeleted, kSkipped, kNotFound}.has_all(
-            find_possible_outcomes(schema, reader))) {
-      return false;
-    }
-  }
-  return true;
 }
 
 bool has_row_dependent_result(const TabletCommand& command) {
@@ -169,7 +152,7 @@ size_t TabletState::get_spilled_bytes() const {
 std::optional<ProducerCapture> TabletState::capture_producers() const {
   if (!retry_records_.has_producers() && producer_files_->is_empty()) return std::nullopt;
   return ProducerCapture{retry_records_.capture_records(), producer_files_->list_files(),
-                         producer_files_->get_directory()};
+                         producer_files_->get_directory(), encode_schema(*descriptor_->schema)};
 }
 
 void TabletState::discard_later_writes() {

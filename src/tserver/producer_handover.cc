@@ -161,8 +161,9 @@ void ProducerHandover::handle_lookup(const SharedBytes& bytes, RpcResponder resp
   auto find_write = [=, this, path = get_archive_path({request->tablet_id()}, close_time),
                      responder = std::move(responder)] {
     environment_.get_loop().post_task(
-        [responder, write = ProducerArchive::find_write(environment_.get_file_system(), path,
-                                                        identity, close_time)] {
+        [responder,
+         write = ProducerArchive::find_write(environment_.get_file_system(), path, identity,
+                                             close_time, request->operations())] {
           if (!write) return responder.send_error(write.error());
           pb::FindArchivedWriteResponse response;
           response.set_has_producer(write->has_producer);

@@ -3,6 +3,7 @@
 
 #include "client_fixture.h"
 #include "protocol/master_conversion.h"
+#include "sim/simulated_disk.h"
 
 namespace nyala {
 namespace {
@@ -218,6 +219,26 @@ TEST_F(ProducerTest, a_removed_tablet_answers_like_a_current_one_without_any_one
   }
 }
 
+TEST_F(ProducerTest, a_resend_does_not_wait_for_an_archive_whose_server_has_left) {
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  restart_producer();
+  ASSERT_FALSE(increment_key(0, 1).error);
+  SimulatedNode& node = find_leader(0);
+  truncate_table();
+  pb::SetServerModeRequest request;
+  request.set_address(node.get_address());
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  get_simulation().run_for(30s);
+  node.get_machine().kill_process();
+  restart_producer();
+  EXPECT_NE(increment_key(0, 1).error.value_or(Error{}).code, ErrorCode::kTimedOut);
+  EXPECT_FALSE(increment_key(1, 2).error);
+  EXPECT_EQ(read_counts(), (Counts{{1, 1}}));
+}
+
 TEST_F(ProducerTest, a_step_of_time_expires_no_record_of_a_removed_tablet) {
   start_cluster();
   restart_producer();
@@ -300,20 +321,31 @@ TEST_P(DamagedRecordsTest, are_found_before_the_other_replicas_are_gone) {
   };
   send_sequence(1);
   get_simulation().run_for(100s);
-  SimulatedNode& leader = find_leader(0);
-  ASSERT_TRUE(leader.get_machine().corrupt_file("producers-"));
-  double copied_bytes = 0;
+  // Copies prefer a follower as their source.
+  SimulatedNode& follower =
+      cluster_->get_tservers()[&find_leader(0) == &cluster_->get_tservers()[0] ? 1 : 0];
+  ASSERT_TRUE(follower.get_machine().corrupt_file("producers-"));
+  const auto read_record_files = [](SimulatedNode& node) {
+    std::vector<std::string> files;
+    const auto image = node.get_machine().save_disk();
+    for (const auto& [path, contents] : image->entries) {
+      if (path.contains("producers-")) files.push_back(contents.value_or(""));
+    }
+    return files;
+  };
+  const std::vector<std::string> damaged_files = read_record_files(follower);
+  ASSERT_EQ(damaged_files.size(), 1);
   for (SimulatedNode& node : cluster_->get_tservers()) {
-    if (&node == &leader) continue;
+    if (&node == &follower) continue;
     if (GetParam()) {
       node.get_machine().kill_process();
       node.get_machine().restore_disk(nullptr);
       check_ok(node.start_server());
     }
     get_simulation().run_for(120s);
-    copied_bytes += node.get_metric("nyala_copy_sent_bytes_total");
+    EXPECT_FALSE(read_record_files(node) == damaged_files);
   }
-  EXPECT_TRUE(GetParam() || copied_bytes > 0);
+  EXPECT_TRUE(GetParam() || read_record_files(follower) != damaged_files);
   send_sequence(2);
   EXPECT_EQ(read_counts(), make_counts(0, 1, 2 * kProducerCount));
 }

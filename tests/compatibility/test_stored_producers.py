@@ -17,3 +17,7 @@ def test_resend_that_cannot_have_been_rejected_is_delivered(create_cluster):
         WRITES["increment"](writer)
     WRITES["last"](writer)
     assert table.scan().read_all().sort_by("id").to_pydict() == {"id": [1, 3], "total": [11, 30]}
+
+    cluster.open_connection().execute("TRUNCATE totals")
+    assert WRITES["upsert"](table.create_writer(CLIENT_ID)).was_already_delivered
+    assert table.scan().read_all().num_rows == 0
