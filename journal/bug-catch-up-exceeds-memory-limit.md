@@ -25,7 +25,8 @@ one peer.
 Both limits were counts, so rows of 15 MB still took 409 MiB. They now fall, down to 1, with the size of the recent WAL
 reads. That gave 186 to 254 MiB, because the small reads of other replicas raised the limits again, and because a
 leader read its next entry before the follower had reported its congestion. The size now holds for 3 s, and a leader
-discards a large entry that a congested follower cannot take: 183 to 230 MiB in 12 runs.
+discards a large entry that a congested follower cannot take: 174 to 240 MiB in 36 runs. That margin is too
+narrow for a test, which therefore has rows of 10 MB: at most 212 MiB in 9 runs, against 388 and 396 before.
 
 **Cost.** Under a small limit, replicas wait for each other's replay, so a few slow tablets delay the
 rest. Waiting replicas poll every millisecond. The effect on the time to catch up was not measured.

@@ -19,6 +19,9 @@ Its first row in each tablet would still add 300 MB of block metadata, in entrie
 masters refuse tables that would not fit with one block per tablet, and schemas above 1/128 of the limit, because each
 flush copies the schema several times.
 
+A copy now finds a damaged manifest at its source. At first that only failed the copy, forever, which `DamagedSourceTest`
+showed. It now fails the replica, as the scrub does.
+
 **Cost.** Under small limits, DDL that used to succeed gets 54000. A start reads each manifest twice. The masters judge the
 mean load by the lowest limit, and repairs and moves ignore memory.
 

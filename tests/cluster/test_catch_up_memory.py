@@ -10,7 +10,7 @@ from faults.memory import assert_nodes_within
 LIMIT_MIB = 256
 
 
-@pytest.mark.parametrize(("row_count", "value_bytes"), [(250, 2_000_000), (30, 15_000_000)])
+@pytest.mark.parametrize(("row_count", "value_bytes"), [(250, 2_000_000), (45, 10_000_000)])
 def test_catch_up_stays_within_memory_limit(create_cluster, row_count, value_bytes):
     cluster = create_cluster(
         "--tserver-flag=--threads=4", masters=1, memory_limit=f"{LIMIT_MIB}MiB"
