@@ -10,6 +10,10 @@ is taken gets a new one.
 **Fix:** A sequence counts as the table's own if it has the name that PostgreSQL would generate for that table. Any other does so
 only if the cluster lacks it and no other table of the backup uses it, as after a rename of the table.
 
-**Cost:** None.
+A review found two mistakes in that. Any name with the table's prefix counted as generated, and now the column's name must follow.
+A renamed table took the sequence of a new table with its old name, and repeated its own values. It now gets a copy if the owner is
+not among the backup's users of that sequence.
+
+**Cost:** A backup of chosen tables that omits a shared sequence's owner cannot be told from that case, and also gets a copy.
 
 **Test:** `test_sequence_without_a_recorded_owner_stays_shared` in `tests/compatibility/test_stored_backups.py`.

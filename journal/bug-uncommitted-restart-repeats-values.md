@@ -23,5 +23,6 @@ with 40001. A transaction that ends with the client's request is atomic anyway, 
 **Cost:** One more round to all gateways, and a small log entry, per sequence that an explicit transaction restarts. Other gateways
 lose the rest of their blocks even if it rolls back. A transaction that keeps another gateway's `nextval` waiting for 3 s fails with
 40001. A waiting statement fails with 40001 if the commit also alters a table that it uses.
+Like that of a `TRUNCATE`, the entry counts toward no [quota](bug-unprivileged-role-grows-ddl-log.md) and is in no backup.
 
 **Test:** `tests/sql/test_sequence_restarts.py`.

@@ -61,8 +61,17 @@ std::string get_full_name(const pb::SqlRules::Sequence& sequence) {
 }
 
 /// True if PostgreSQL may have generated the sequence's name for a column of the table.
-bool has_generated_name(const pb::SqlRules::Sequence& sequence, const std::string& table_name) {
+bool has_table_prefix(const pb::SqlRules::Sequence& sequence, const std::string& table_name) {
   return get_full_name(sequence).starts_with(table_name + '_') && sequence.name().contains("_seq");
+}
+
+/// True if the sequence has the name that PostgreSQL generates for its own column.
+bool has_generated_name(const pb::SqlRules::Sequence& sequence, const pb::TableDefinition& table) {
+  const Result<Schema> schema = decode_schema(table.schema());
+  const ColumnSchema* column =
+      schema ? schema->find_column(ColumnId{sequence.column_id()}) : nullptr;
+  return column != nullptr &&
+         get_full_name(sequence).starts_with(fmt::format("{}_{}_seq", table.name(), column->name));
 }
 
 bool uses_sequence(const pb::TableDefinition& table, const std::string& sequence_name) {
@@ -84,7 +93,7 @@ void resolve_schema_name(const std::string& table_name, bool is_ownership_guesse
   for (const pb::SqlRules::Sequence& sequence : rules.sequences()) {
     const std::string schema_name = split_qualified_name(sequence.name()).first;
     if (schema_name != first_name && dot != std::string::npos &&
-        (is_ownership_guessed ? has_generated_name(sequence, table_name) : sequence.is_owned())) {
+        (is_ownership_guessed ? has_table_prefix(sequence, table_name) : sequence.is_owned())) {
       rules.mutable_details()->set_schema_name(schema_name);
     }
   }
@@ -181,34 +190,34 @@ void reuse_restored_sequences(const pb::BackupManifest& manifest,
     const auto is_former_user = [&](const pb::BackupManifest::Table& source) {
       return uses_sequence(source.definition(), sequence.name());
     };
-    // Without a recorded owner, a sequence is this table's only if nothing shows otherwise.
-    if (definition.sql_rules().sequences().empty() &&
-        !has_generated_name(sequence, definition.name())) {
-      sequence.set_is_owned(
-          std::ranges::count_if(manifest.tables(), is_former_user) == 1 &&
-          !std::ranges::contains(cluster.sql_objects().relation_names(), get_full_name(sequence)));
-      continue;
-    }
     const auto find_use = [&](const pb::TableDefinition& table) {
       const auto& sequences = table.sql_rules().sequences();
       const auto use = std::ranges::find(sequences, sequence.name(), &pb::SqlRules::Sequence::name);
       return use == sequences.end() ? nullptr : &*use;
     };
     bool has_owner = false;
+    bool has_unrelated_owner = false;
     bool has_former_user = false;
     for (const auto& entry : cluster.tables()) {
       const pb::SqlRules::Sequence* use = find_use(entry.table());
       if (use == nullptr) continue;
-      has_owner |= use->is_owned();
-      if (use->increment() != sequence.increment() ||
-          get_progress(*use, use->first_value()) < get_progress(sequence, sequence.next_value())) {
-        continue;
-      }
-      has_former_user |= std::ranges::any_of(manifest.tables(), [&](const auto& source) {
+      const bool was_user = std::ranges::any_of(manifest.tables(), [&](const auto& source) {
         return source.definition().name() == entry.table().name() && is_former_user(source);
       });
+      has_owner |= use->is_owned();
+      has_unrelated_owner |= use->is_owned() && !was_user;
+      has_former_user |=
+          was_user && use->increment() == sequence.increment() &&
+          get_progress(*use, use->first_value()) >= get_progress(sequence, sequence.next_value());
     }
-    sequence.set_is_owned(has_owner || !has_former_user);
+    if (!definition.sql_rules().sequences().empty() || has_generated_name(sequence, definition)) {
+      sequence.set_is_owned(has_owner || !has_former_user);
+    } else if (!has_unrelated_owner) {
+      // Without a recorded owner, a sequence is this table's only if nothing shows otherwise.
+      sequence.set_is_owned(
+          std::ranges::count_if(manifest.tables(), is_former_user) == 1 &&
+          !std::ranges::contains(cluster.sql_objects().relation_names(), get_full_name(sequence)));
+    }
   }
 }
 

@@ -24,6 +24,8 @@ COLUMNS = {
     'public."rates.2027"': "int DEFAULT 1",
     "invoices": "int DEFAULT nextval('numbers')",
     "sales.express": "int DEFAULT nextval('sales.orders_id_seq')",
+    "quotes": "int DEFAULT nextval('quotes_shared_seq')",
+    "offers": "int DEFAULT nextval('quotes_shared_seq')",
     "tickets": "int GENERATED ALWAYS AS IDENTITY (INCREMENT 10)",
 }
 
@@ -37,8 +39,12 @@ SKIPPED_STATEMENTS = [
         f"CREATE VIEW {name} AS SELECT get_region()"
         for name in ("regions", "depots", "routes", "zones")
     ),
+    "CREATE FUNCTION get_fee() RETURNS int SET role = postgres RETURN 1",
+    "CREATE VIEW staff AS SELECT get_limit() AS id; GRANT SELECT ON staff TO analyst",
 ]
 LATER_STATEMENTS = [
+    "SET ROLE analyst; CREATE OR REPLACE FUNCTION get_fee() RETURNS int RETURN 2; RESET ROLE",
+    "CREATE VIEW staff AS SELECT 1 AS id, 5000 AS salary",
     "CREATE FUNCTION get_region() RETURNS text RETURN 'north'",
     "CREATE OR REPLACE FUNCTION get_rate(month int) RETURNS int RETURN 2",
     "CREATE FUNCTION draft() RETURNS int RETURN 2; ALTER FUNCTION draft RENAME TO get_limit",
@@ -67,6 +73,14 @@ def write_backup(directory):
         cluster.start_cluster(**CLUSTER_OPTIONS)
         session = cluster.open_connection()
         session.execute('CREATE SCHEMA sales; CREATE SCHEMA "sales.eu"; CREATE SEQUENCE numbers')
+        execute_statements(
+            session,
+            "CREATE SEQUENCE quotes_shared_seq",
+            "CREATE TABLE trips (id serial PRIMARY KEY) WITH (tablets = 1)",
+            "INSERT INTO trips DEFAULT VALUES",
+            "ALTER TABLE trips RENAME TO old_trips",
+            "CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO analyst",
+        )
         for table, column in COLUMNS.items():
             execute_statements(
                 session,

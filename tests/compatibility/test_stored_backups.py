@@ -16,7 +16,8 @@ def test_tables_with_sequences_accept_rows(create_cluster, version):
 
 
 @pytest.mark.parametrize(
-    "tables", [["sales.refunds", "invoices"], ["sales.express", "sales.orders"]]
+    "tables",
+    [["sales.refunds", "invoices"], ["offers", "quotes"], ["sales.express", "sales.orders"]],
 )
 def test_sequence_without_a_recorded_owner_stays_shared(create_cluster, tables):
     cluster = restore_backup(create_cluster, "0.2.0", tables[0])
@@ -24,11 +25,22 @@ def test_sequence_without_a_recorded_owner_stays_shared(create_cluster, tables):
     assert try_statement(cluster.open_connection(), "SELECT count(*) FROM pg_sequences") == [(1,)]
 
 
+def test_existing_sequence_is_used_unless_another_table_owns_it(create_cluster):
+    cluster = restore_backup(create_cluster, "0.2.0", "tickets")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE trips (id serial PRIMARY KEY)")
+    session.execute("CREATE SEQUENCE quotes_shared_seq START 70")
+    cluster.run_command("restore", cluster.scratch_directory / "0.2.0", "old_trips", "quotes")
+    assert try_statement(session, "INSERT INTO old_trips DEFAULT VALUES RETURNING id") == [(2,)]
+    assert try_statement(session, "INSERT INTO quotes DEFAULT VALUES RETURNING id") == [(70,)]
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_formerly_skipped_objects_do_not_hide_their_successors(create_cluster, version):
     session = restore_backup(create_cluster, version).open_connection()
     expected_outcomes = {
         "SELECT get_region(), get_rate(month => 1), get_limit()": [("north", 2, 2)],
+        "SELECT get_fee(), has_table_privilege('analyst', 'staff', 'SELECT')": [(2, False)],
         "TABLE regions": [("NORTH",)],
         "TABLE depots": [],
         "TABLE routes": [(2,)],

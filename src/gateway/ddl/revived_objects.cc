@@ -87,15 +87,15 @@ std::optional<ObjectAddress> find_conflicting_object(Node* statement) {
   return ObjectAddress{RelationRelationId, relation_id, 0};
 }
 
-bool add_or_replace(Node* statement) {
-  if (IsA(statement, CreateFunctionStmt)) castNode(CreateFunctionStmt, statement)->replace = true;
-  if (IsA(statement, ViewStmt)) castNode(ViewStmt, statement)->replace = true;
-  return IsA(statement, CreateFunctionStmt) || IsA(statement, ViewStmt);
+bool has_or_replace(Node* statement) {
+  return (IsA(statement, CreateFunctionStmt) && castNode(CreateFunctionStmt, statement)->replace) ||
+         (IsA(statement, ViewStmt) && castNode(ViewStmt, statement)->replace);
 }
 
 bool is_replacement_error(int sqlstate) {
   return sqlstate == ERRCODE_INVALID_FUNCTION_DEFINITION ||
-         sqlstate == ERRCODE_INVALID_TABLE_DEFINITION || sqlstate == ERRCODE_WRONG_OBJECT_TYPE;
+         sqlstate == ERRCODE_INVALID_TABLE_DEFINITION || sqlstate == ERRCODE_WRONG_OBJECT_TYPE ||
+         sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE;
 }
 
 // CASCADE would remove policies and constraints.

@@ -16,9 +16,8 @@ namespace nyala {
 /// Returns the function or view with the name and parameters that `statement` gives to an object.
 std::optional<ObjectAddress> find_conflicting_object(Node* statement);
 
-/// Adds OR REPLACE. Returns false if `statement` cannot have it.
-bool add_or_replace(Node* statement);
-/// True for the errors of an OR REPLACE that would change a result type, columns or the like.
+bool has_or_replace(Node* statement);
+/// True for the errors of an OR REPLACE that would change the owner, result type or columns.
 bool is_replacement_error(int sqlstate);
 
 /// Drops a result of find_conflicting_object, or renames it if other objects depend on it.

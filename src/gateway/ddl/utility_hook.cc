@@ -202,7 +202,7 @@ void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_p
   if (!IsA(statement, AlterSeqStmt)) wait_for_table_users(statement);
   if (const auto object = logged != nullptr ? find_conflicting_object(statement) : std::nullopt) {
     std::optional<SqlError> error;
-    if (add_or_replace(statement)) {
+    if (has_or_replace(statement)) {
       error = catch_permanent_error([&] { run_statement_copy(planned, run_planned); });
       if (!error) return;
     }
