@@ -7,7 +7,8 @@
 **Cause.** The target only tried another source.
 
 **Fix.** The message that ends the copy reports the failure, and the source scrubs that tablet next. It does not discard the replica
-on the report alone, since the damage may be on the target's disk.
+on the report alone, since the damage may be on the target's disk. The test later showed a second gap: a source ignored the damage that it found
+itself while it created the checkpoint. That now fails the replica, unless it is the only voter.
 
 **Cost.** None.
 

@@ -7,8 +7,9 @@
 **Cause.** The change committed, no server could create its tablets, and reads must ask every tablet.
 
 **Fix.** The masters refuse a new table or range if too few servers have space for a majority of a tablet. Skipping
-such a tablet in reads would be wrong, because it may start and take writes at any moment. The client retries until its timeout.
-A final error, as first built, also hit changes just after space had returned (simulator seed 93000087).
+such a tablet in reads would be wrong, because it may start and take writes at any moment. `DISK_FULL` is returned only after the next heartbeats.
+An immediate error also hit changes just after space had returned (simulator seed 93000087). A retryable one, tried next, held the
+gateway's DDL lock for 30 s, and so delayed `DROP TABLE`, as a tester found.
 
 A disk that fills within the 2.5 s before the change is not yet reported, and `TRUNCATE` is never refused, since it frees space. Reads then
 wait until space returns, or the new table or range is dropped.

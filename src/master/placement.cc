@@ -136,7 +136,7 @@ Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_facto
   const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);
   const size_t full_count = std::ranges::count_if(candidates, &ServerLoad::refuses_replicas);
   if (full_count == 0 || 2 * (live_count - full_count) > replication_factor) return {};
-  return make_error(ErrorCode::kUnavailable,
+  return make_error(ErrorCode::kDiskFull,
                     "too few tablet servers have disk space for a new tablet: "
                     "replication_factor={} live_count={} full_count={}",
                     replication_factor, live_count, full_count);

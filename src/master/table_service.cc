@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxWait = 60s;
+constexpr Duration kHeartbeatWait = 1s;
 constexpr size_t kMaxDdlResponseBytes = 4 << 20;
 constexpr size_t kMaxChangeRequestBytes = 8 << 20;
 /// A restore carries the schemas of all tables, with their defaults, and the DDL log of its backup.
@@ -112,6 +113,21 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
 
 void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
                                   Reply<pb::ChangeCatalogResponse> reply) {
+  const auto shared_request = std::make_shared<const pb::ChangeCatalogRequest>(request);
+  try_change(request, [=, this](const Result<pb::ChangeCatalogResponse>& response) {
+    if (response || response.error().code != ErrorCode::kDiskFull || !replica_.is_leader()) {
+      return reply(response);
+    }
+    // Space may have returned since the last heartbeats.
+    coordinator_.wait_until(make_heartbeat_condition(coordinator_), kHeartbeatWait,
+                            [=, this](const Result<void>& waited) {
+                              waited ? try_change(*shared_request, reply) : reply(response);
+                            });
+  });
+}
+
+void TableService::try_change(const pb::ChangeCatalogRequest& request,
+                              Reply<pb::ChangeCatalogResponse> reply) {
   if (replica_.get_catalog().find_ddl_entry(request.request_id()) != nullptr) {
     return reply_to_change(request, std::move(reply));
   }

@@ -35,6 +35,7 @@ class TableService {
 
   Result<void> fill_defaults(pb::CreateTable& request);
   /// Requires that the catalog has the request's entry.
+  void try_change(const pb::ChangeCatalogRequest& request, Reply<pb::ChangeCatalogResponse> reply);
   void propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalogResponse> reply);
   void reply_to_change(const pb::ChangeCatalogRequest& request,
                        Reply<pb::ChangeCatalogResponse> reply);

@@ -105,7 +105,14 @@ void HostedReplica::open_checkpoint(CheckpointCallback on_done) {
         if (!is_same_runtime) {
           return on_done(make_stopped_error());
         }
-        if (!checkpoint) return on_done(std::unexpected(checkpoint.error()));
+        if (!checkpoint) {
+          // A sole voter cannot be rebuilt, and its rows may still be readable.
+          if (checkpoint.error().code == ErrorCode::kCorruption &&
+              group_.get_configuration().count_voters() > 1) {
+            report_failure(checkpoint.error());
+          }
+          return on_done(std::unexpected(checkpoint.error()));
+        }
         const RaftLog& log = group_.get_log();
         const LogIndex index = checkpoint->index;
         NYALA_CHECK(index <= group_.get_commit_index(), "index={} commit_index={}", index,

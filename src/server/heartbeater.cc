@@ -109,7 +109,13 @@ void Heartbeater::send_heartbeat() {
   }
   request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
   request.set_is_slow(host.is_slow());
-  request.set_refuses_replicas(is_disk_exhausted_ || host.is_disk_full());
+  // The kernel answers this from memory.
+  const uint64_t free_bytes = core_.get_environment()
+                                  .get_file_system()
+                                  .get_free_bytes(core_.get_options().data_directory)
+                                  .value_or(UINT64_MAX);
+  request.set_refuses_replicas(free_bytes <
+                               (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
   request.set_refuses_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
@@ -169,7 +175,6 @@ void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
     const Result<uint64_t> free_bytes = core_.get_environment().get_file_system().get_free_bytes(
         core_.get_options().data_directory);
     is_disk_full_ = free_bytes.value_or(0) < kMinFreeBytes;
-    is_disk_exhausted_ = free_bytes && *free_bytes < kMinUsableBytes;
   });
   for (const TabletId tablet_id : led_tablets_) {
     Replica* replica = core_.get_host().find_replica(tablet_id);

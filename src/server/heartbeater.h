@@ -57,7 +57,6 @@ class Heartbeater {
   MetricsSummary metrics_summary_;
   /// Written by the executor.
   std::atomic<bool> is_disk_full_ = false;
-  std::atomic<bool> is_disk_exhausted_ = false;
 };
 
 }  // namespace nyala

@@ -4,29 +4,33 @@
 namespace nyala {
 namespace {
 
-using DamagedSourceTest = DiskTest;
+/// The parameter is the number of flipped bits. Few damage only pages, which the target verifies.
+/// Many also damage the footers, which the source reads for its checkpoint.
+class DamagedSourceTest : public DiskTest, public testing::WithParamInterface<int> {};
 
-TEST_F(DamagedSourceTest, every_sole_replica_whose_copy_fails_verification_is_reported) {
-  constexpr int kTabletCount = 4;
+INSTANTIATE_TEST_SUITE_P(BitCounts, DamagedSourceTest, testing::Values(5, 50'000));
+
+TEST_P(DamagedSourceTest, a_source_whose_copy_fails_reports_its_replica) {
   options_.tserver.maintenance.max_unflushed_age = 1s;
-  options_.master.replication_factor = 1;
-  start_cluster(1, 1);
-  table_ = create_table("events", kTabletCount);
-  add_rows();
+  options_.master.replication_factor = 2;
+  start_cluster(1, 2);
+  table_ = create_table("events", 1);
   SimulatedNode& target = cluster_->add_tserver();
   run_for(2s);
   // A flush for the checkpoint would find the damage, so the new configuration is flushed first.
   set_disconnected(target, cluster_->get_tservers(), true);
   set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
-  run_for(2s);
-  add_rows();
+  run_for(5s);
+  ASSERT_TRUE(insert_random_rows(20'000));
   run_for(15s);
-  for (int count = 0; count < 500; ++count) {
-    ASSERT_TRUE(get_tserver(0).get_machine().corrupt_file(".flush"));
+  for (int count = 0; count < 2 * GetParam(); ++count) {
+    ASSERT_TRUE(get_tserver(count % 2).get_machine().corrupt_file(".flush"));
   }
   cluster_->get_simulation().unblock_links();
-  EXPECT_TRUE(wait_until(
-      [&] { return get_tserver(0).get_metric("nyala_failed_replicas") == kTabletCount; }, 15s));
+  const auto has_failed = [&](size_t index) {
+    return get_tserver(index).get_metric("nyala_replica_failures_total") > 0;
+  };
+  EXPECT_TRUE(wait_until([&] { return has_failed(0) || has_failed(1); }, 15s));
 }
 
 }  // namespace

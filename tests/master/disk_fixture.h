@@ -27,6 +27,21 @@ class DiskTest : public MasterTest {
     row_count_ += 100;
   }
 
+  /// The keys are random, so that the log entry cannot be compressed.
+  bool insert_random_rows(size_t row_count) {
+    Random random(1);
+    WriteBatch batch{.rows = {.row_count = row_count, .columns = {Column({})}}};
+    for (size_t count = 0; count < row_count; ++count) {
+      batch.rows.columns[0].append_int64(static_cast<int64_t>(random.draw_uint64()));
+    }
+    std::optional<bool> has_succeeded;
+    check_ok(client_->create_session()->submit_write(
+        table_, {&batch, 1}, {},
+        [&](const WriteResult& result) { has_succeeded = !result.error; }));
+    NYALA_CHECK(wait_until([&] { return has_succeeded.has_value(); }));
+    return *has_succeeded;
+  }
+
   void kill_masters() {
     for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
   }

@@ -27,21 +27,6 @@ class FullDiskTest : public DiskTest {
     while (insert_rows(table_, row_count_, 1)) ++row_count_;
   }
 
-  /// The keys are random, so that the log entry cannot be compressed.
-  bool try_large_write() {
-    Random random(1);
-    WriteBatch batch{.rows = {.row_count = kLargeWriteRowCount, .columns = {Column({})}}};
-    for (int64_t count = 0; count < kLargeWriteRowCount; ++count) {
-      batch.rows.columns[0].append_int64(static_cast<int64_t>(random.draw_uint64()));
-    }
-    std::optional<bool> has_succeeded;
-    check_ok(client_->create_session()->submit_write(
-        table_, {&batch, 1}, {},
-        [&](const WriteResult& result) { has_succeeded = !result.error; }));
-    NYALA_CHECK(wait_until([&] { return has_succeeded.has_value(); }));
-    return *has_succeeded;
-  }
-
   void expect_scan_and_drop() {
     EXPECT_EQ(count_rows(open_table("events")), row_count_);
     pb::TableChange drop;
@@ -59,7 +44,7 @@ class FullDiskTest : public DiskTest {
 TEST_F(FullDiskTest, a_write_that_does_not_fit_blocks_no_wal) {
   start_with_one_tablet();
   fill_disks();
-  EXPECT_FALSE(try_large_write());
+  EXPECT_FALSE(insert_random_rows(kLargeWriteRowCount));
   expect_scan_and_drop();
 }
 
@@ -69,7 +54,7 @@ TEST_F(FullDiskTest, a_write_that_fits_only_on_the_leader_is_overwritten) {
   for (SimulatedNode& node : cluster_->get_tservers()) {
     node.get_machine().set_disk_full(get_server_status(node).leader_count() == 0);
   }
-  EXPECT_FALSE(try_large_write());
+  EXPECT_FALSE(insert_random_rows(kLargeWriteRowCount));
   expect_scan_and_drop();
 }
 
@@ -94,7 +79,7 @@ TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_refused
   run_for(2s);
   change.mutable_add_range();
   for (const pb::TableChange& refused : {change, make_create_table("new", 1)}) {
-    EXPECT_TRUE(change_table(refused, 5s).error_or(Error{}).message.contains("disk space"));
+    EXPECT_EQ(change_table(refused).error_or(Error{}).code, ErrorCode::kDiskFull);
   }
   EXPECT_EQ(count_rows(open_table("ranges")), 0);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(false);
