@@ -765,6 +765,9 @@ Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) 
   server.set_rack(request.rack());
   server.set_is_replaced(false);
   server.set_is_declared_lost(false);
+  for (auto& [other_id, other] : servers_) {
+    if (other.address() == request.address()) other.set_has_lost_address(other_id != server_id);
+  }
   // Known servers that exchange addresses replace nobody.
   if (!is_new) return {};
   for (auto& [other_id, other] : servers_) {

@@ -46,7 +46,8 @@ void PositionRecorder::record_positions(Task on_done) {
 }
 
 bool is_master_witness(const pb::ServerRecord& server) {
-  return !server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
+  return !server.is_replaced() && !server.has_lost_address() &&
+         server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
 }
 
 ClaimList list_master_positions(ServerCore& core, const std::vector<Member>& masters) {

@@ -109,6 +109,17 @@ TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_a_decommissioned_s
   EXPECT_TRUE(reserve_first_block());
 }
 
+TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point) {
+  start_cluster(1, 3);
+  get_tserver(0).get_machine().kill_process();
+  for (const auto& disk : Images{nullptr, get_tserver(0).get_machine().save_disk()}) {
+    restart_with_disk(get_tserver(0), disk);
+    run_for(5s);
+  }
+  reboot_machine(get_master(0));
+  EXPECT_TRUE(reserve_first_block());
+}
+
 TEST_F(SilentWitnessTest, the_copy_of_a_paused_sole_voter_waits_and_then_joins_as_a_new_server) {
   start_with_sole_replica(1);
   const uint64_t server_id = get_server_status(get_tserver(0)).server_id();

@@ -1,0 +1,15 @@
+# A former identity kept the masters from starting after a power loss
+
+**Found by.** A tester of the fix for [restored masters](bug-unreachable-witnesses.md), which caused it.
+
+**Symptom.** A tablet server had once started on an empty mount point. After a later power loss the masters waited for it, although it ran.
+
+**Cause.** A disk that returns replaces nobody, so the mount point's identity still counted as a witness.
+
+**Fix.** Only the identity that registered last at an address is one. Accepting any identity from that address would be simpler, but an
+empty mount point would then excuse the disk that has the evidence. So a disk that is lost during the outage still needs
+`nyala trust-disk`, as its tablets do.
+
+**Cost.** None.
+
+**Test.** `a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point` in `tests/master/silent_witness_test.cc`.
