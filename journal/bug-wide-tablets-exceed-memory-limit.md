@@ -20,7 +20,7 @@ masters refuse tables that would not fit with one block per tablet, and schemas 
 flush copies the schema several times.
 
 A copy now finds a damaged manifest at its source. At first that only failed the copy, forever, which `DamagedSourceTest`
-showed. It now fails the replica, as the scrub does.
+showed. The source [now handles it](bug-copy-source-ignores-damage.md).
 
 **Cost.** Under small limits, DDL that used to succeed gets 54000. A start reads each manifest twice. The masters judge the
 mean load by the lowest limit, and repairs and moves ignore memory.

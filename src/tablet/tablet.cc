@@ -407,13 +407,7 @@ void Tablet::create_checkpoint(std::move_only_function<void(Result<Checkpoint>)>
   submit_work(
       TaskPriority::kMaintenance,
       [this] { return open_checkpoint(environment_.get_file_system(), *store_, directory_); },
-      [this, on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
-        // No copy starts, so no target would report the damage.
-        if (!checkpoint && checkpoint.error().code == ErrorCode::kCorruption) {
-          report_failure(checkpoint.error());
-        }
-        on_done(std::move(checkpoint));
-      });
+      std::move(on_done));
 }
 
 }  // namespace nyala
