@@ -1,5 +1,8 @@
 #include "tserver/commit_order.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -10,6 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr uint32_t kListFormatVersion = 1;
 constexpr RpcMethod kExchangeClocksMethod{120};
 /// A server is unreachable after this many ticks of silence, which is over twice kMaxTickInterval.
 constexpr size_t kUnreachableTickCount = 5;
@@ -45,8 +49,12 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
 }
 
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         const TabletRegistry& registry, Address own_address)
-    : loop_(environment.get_loop()),
+                         const TabletRegistry& registry, Address own_address, std::string list_path)
+    : environment_(environment),
+      list_path_(std::move(list_path)),
+      saved_list_(read_metadata_file(environment.get_file_system(), list_path_, kListFormatVersion)
+                      .value_or("")),
+      loop_(environment.get_loop()),
       host_(host),
       registry_(registry),
       own_address_(std::move(own_address)),
@@ -61,6 +69,10 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
     }
     return addresses;
   });
+  for (const std::string_view address : absl::StrSplit(saved_list_, '\n', absl::SkipEmpty())) {
+    if (address != own_address_) peers_.try_emplace(Address(address));
+  }
+  for (auto& [address, peer] : peers_) send_report(address, peer);
   host_.set_time_source([this] { return find_floor(); });
   rpc_server.register_handler(kExchangeClocksMethod, PeerRole::kServer,
                               std::bind_front(&CommitOrder::handle_call, this));
@@ -86,8 +98,22 @@ void CommitOrder::announce_first_floor() {
   for (auto& [address, peer] : peers_) send_report(address, peer);
 }
 
+void CommitOrder::save_server_list(std::string list) {
+  if (list == saved_list_ || std::exchange(is_saving_list_, true)) return;
+  environment_.get_executor().submit_task(TaskPriority::kWrite, [this, list = std::move(list)] {
+    const Result<void> saved =
+        write_metadata_file(environment_.get_file_system(), list_path_, kListFormatVersion, list);
+    loop_.post_task([this, list, is_saved = saved.has_value()] {
+      // After an error, the next list is saved.
+      if (is_saved) saved_list_ = list;
+      is_saving_list_ = false;
+    });
+  });
+}
+
 void CommitOrder::set_server_addresses(const std::vector<Address>& addresses) {
   has_server_list_ = true;
+  save_server_list(absl::StrJoin(addresses, "\n"));
   std::erase_if(peers_, [&](const auto& entry) {
     return entry.second.silent_tick_count > kMaxFollowedTickCount &&
            !std::ranges::contains(addresses, entry.first);

@@ -21,9 +21,10 @@ class CommitOrder {
   static constexpr Duration kTickInterval = std::chrono::milliseconds(500);
   static constexpr Duration kFloorDuration = 8 * kTickInterval;
 
-  /// Registers its handler with `rpc_server`.
+  /// Registers its handler with `rpc_server`. The file `list_path` keeps the list of servers, for a
+  /// start without masters.
   CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              const TabletRegistry& registry, Address own_address);
+              const TabletRegistry& registry, Address own_address, std::string list_path);
 
   /// Takes the masters' list of tablet servers. A server that it lacks is added by its first call.
   void set_server_addresses(const std::vector<Address>& addresses);
@@ -65,12 +66,17 @@ class CommitOrder {
   std::optional<Timestamp> find_floor();
   void raise_floor(const Peer& peer);
   void send_report(const Address& address, Peer& peer);
+  void save_server_list(std::string list);
   void handle_tick();
   bool has_paused() const;
   /// True once every server has answered or timed out in this epoch.
   bool check_answers();
   void release_waiters();
 
+  Environment& environment_;
+  const std::string list_path_;
+  std::string saved_list_;
+  bool is_saving_list_ = false;
   EventLoop& loop_;
   ReplicaHost& host_;
   const TabletRegistry& registry_;

@@ -167,5 +167,26 @@ TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {
   EXPECT_GT(check_ok(commit).commit_timestamp, snapshot);
 }
 
+using RestartOrderTest = ClientTest;
+
+TEST_F(RestartOrderTest, servers_that_start_without_masters_order_their_writes) {
+  cluster_options_.tserver_count = 12;
+  start_cluster(make_count_table(2));
+  get_simulation().run_for(10s);
+  cluster_->get_masters()[0].get_machine().kill_process();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const Address& address : table_->tablets[0].replicas) {
+    find_node(address).get_machine().set_wall_clock_offset(300ms);
+  }
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  get_simulation().run_for(5s);
+  Timestamp previous;
+  for (size_t index = 0; index < 40; ++index) {
+    restart_client();
+    const Timestamp timestamp = increment_rows(find_key(index % 2), find_key(index % 2) + 1);
+    ASSERT_GT(timestamp, std::exchange(previous, timestamp)) << "index=" << index;
+  }
+}
+
 }  // namespace
 }  // namespace nyala
