@@ -90,25 +90,28 @@ def test_long_default_is_overwritten(small_cluster, value, expected_size):
 
 
 @pytest.mark.parametrize("atomic_commit", ["on", "off"])
-def test_one_entry_overwrites_many_blocks(small_cluster, atomic_commit):
+@pytest.mark.parametrize(("row_count", "step"), [(400, 1), (400_000, 5)])
+def test_one_entry_overwrites_many_blocks(small_cluster, atomic_commit, row_count, step):
     session = open_session(small_cluster)
     session.execute(
         "CREATE TABLE files (id int PRIMARY KEY, body text, version int) WITH (tablets = 1)"
     )
     session.execute(f"SET nyala.atomic_commit = {atomic_commit}")
     session.execute(
-        "INSERT INTO files SELECT g, repeat(md5(g::text), 32), 1 FROM generate_series(1, 400000) g"
+        f"INSERT INTO files SELECT g, repeat(md5(g::text), {12_800_000 // row_count}), 1 "
+        f"FROM generate_series(1, {row_count}) g"
     )
-    # Each block gets too many writes to defer them.
+    # With the small rows, each block gets too many writes to defer them.
     session.execute(
-        "INSERT INTO files SELECT generate_series(5, 400000, 5), '', 1 "
+        f"INSERT INTO files SELECT generate_series({step}, {row_count}, {step}), '', 1 "
         "ON CONFLICT (id) DO UPDATE SET body = excluded.body, version = files.version + 1"
     )
     assert_result_survives_restart(
         small_cluster,
         session,
-        "SELECT body, version, count(*) FROM files WHERE version > 1 GROUP BY 1, 2",
-        [("", 2, 80_000)],
+        f"SELECT count(*) FROM files WHERE (body = '', version - 1) = "
+        f"(id % {step} = 0, (id % {step} = 0)::int)",
+        [(row_count,)],
     )
 
 
