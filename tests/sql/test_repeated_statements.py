@@ -1,5 +1,8 @@
 """A conflict shows as a retry or as 40001, and a retry starts from the first attempt's state."""
 
+import random
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import try_statement
@@ -57,7 +60,7 @@ def test_a_lasting_error_is_reported(run_body):
 
 def test_a_rollback_does_not_hide_a_withheld_duplicate(run_body):
     assert run_body(f"""
-        UPDATE counters SET n = n + 1; PERFORM {PAUSE};
+        {CONFLICT}
         BEGIN INSERT INTO invoices VALUES (1); RAISE 'dry run';
         EXCEPTION WHEN unique_violation THEN INSERT INTO invoices VALUES (2);
                   WHEN raise_exception THEN NULL;
@@ -85,6 +88,38 @@ def test_a_function_sees_its_update_or_is_retried(run_body, handler):
 def test_a_conflicting_update_is_not_taken_for_a_missing_row(run_body, handler):
     update = f"UPDATE counters SET n = (SELECT n + 1 WHERE {PAUSE}) RETURNING n INTO STRICT number;"
     assert run_body(f"{update} INSERT INTO invoices VALUES (number); {handler}") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("claim", "concurrent_claim"),
+    [
+        (
+            "INSERT INTO counters VALUES (2) ON CONFLICT DO NOTHING",
+            "INSERT INTO counters VALUES (2)",
+        ),
+        ("UPDATE counters SET n = 1 WHERE id = 1", "DELETE FROM counters"),
+    ],
+)
+def test_a_lost_claim_is_no_duplicate(session, other_session, claim, concurrent_claim):
+    session.execute(f"BEGIN; {claim}")
+    other_session.execute(f"{concurrent_claim}; INSERT INTO invoices VALUES (1)")
+    assert try_statement(session, "INSERT INTO invoices VALUES (1)") == "40001"
+    session.execute("ROLLBACK")
+
+
+def test_scattered_writes_do_not_starve_an_update(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    session, other_session = cluster.open_connection(), cluster.open_connection()
+    session.execute("""
+        CREATE TABLE shipments (id int PRIMARY KEY, weight int, price int);
+        INSERT INTO shipments SELECT generate_series(1, 60000), 1""")
+    update = "UPDATE shipments SET price = (SELECT weight)"
+    with ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(try_statement, session, update)
+        while not wait([outcome], timeout=0.003).done:
+            key = random.randint(1, 60000)
+            other_session.execute("UPDATE shipments SET weight = weight + 1 WHERE id = %s", [key])
+    assert outcome.result() == "UPDATE 60000"
 
 
 def test_a_blind_increment_does_not_hide_a_duplicate(session, other_session):

@@ -16,7 +16,8 @@ namespace nyala {
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
                                           std::optional<Duration> attempt_duration);
 
-/// The same for a buffer that has only checks. Returns false after a conflict.
+/// The same for a buffer that has only checks, or one that must fail. Returns false after a
+/// conflict.
 bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration);
 
 /// Releases the keys that the last conflict reserved. Raises no error.

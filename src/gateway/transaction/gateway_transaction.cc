@@ -84,7 +84,12 @@ void GatewayTransaction::require_retry(Relation relation, std::string_view key) 
 
 void GatewayTransaction::reserve_conflicting_keys() {
   if (!is_retriable_ || conflicts_.is_empty() || ddl_.has_changes()) return;
-  has_reserved_keys_ = !evaluate_checks(conflicts_, get_attempt_duration());
+  for (const WriteChunk& check : conflicts_.get_checks()) {
+    writes_.append_check(check.relation_id, ChunkRole::kLockCheck, *conflicts_.load_batch(check),
+                         {}, 0);
+  }
+  // Those checks allow no outcome, so this commit only reserves all of its keys.
+  has_reserved_keys_ = !evaluate_checks(writes_, get_attempt_duration());
 }
 
 bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count) {
@@ -94,11 +99,11 @@ bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count
     return chunk.first_operation < operation_count &&
            (chunk.options.has_condition || chunk.kind == OperationKind::kDelete);
   };
-  // Otherwise the transaction was told nothing that a write of its rows could have changed.
-  if (writes_.get_checks().empty() && std::ranges::none_of(writes_.get_chunks(), is_conditional))
-    return false;
+  // Otherwise the transaction was told only whether its rows exist.
+  const bool checks_versions =
+      !writes_.get_checks().empty() || std::ranges::any_of(writes_.get_chunks(), is_conditional);
   WriteBuffer checks;
-  row_locks_.append_checks_since_first_read(operation_count, checks);
+  row_locks_.append_checks_since_first_read(operation_count, checks_versions, checks);
   if (checks.is_empty() || evaluate_checks(checks, get_attempt_duration())) return false;
   has_reserved_keys_ = is_retriable_;
   return true;

@@ -24,7 +24,9 @@ struct LockGroup {
   /// The outcome of their operation requires that these rows exist.
   std::vector<std::string> existing_keys;
   std::vector<std::string> upserted_keys;
+  /// Of plain inserts, and of those for which an existing row is a conflict.
   std::vector<std::string> inserted_keys;
+  std::vector<std::string> absent_keys;
   size_t size_bytes = 0;
 };
 
@@ -40,13 +42,15 @@ ColumnBatch decode_keys(const Schema& schema, std::span<const std::string> keys)
   return rows;
 }
 
+/// With a `timestamp` of 0, it checks only whether the rows exist.
 void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestamp) {
   if (group.chunk == nullptr) return;
   const WriteChunk& chunk = *group.chunk;
   const TableHandle& table = buffer.get_stored_table(chunk.relation_id);
+  if (!timestamp) group.upserted_keys.clear();
   // A deleted row has no version, so the deletion of an upserted row shows only by its absence.
   const auto stored_keys = find_existing_keys(table, group.upserted_keys, timestamp);
-  std::vector<std::string> absent_keys;
+  std::vector<std::string>& absent_keys = group.absent_keys;
   for (std::string& key : group.upserted_keys) {
     (stored_keys.contains(key) ? group.existing_keys : absent_keys).push_back(std::move(key));
   }
@@ -127,9 +131,10 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
     const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
-    std::vector<std::string>& keys = chunk.kind == OperationKind::kInsert ? group.inserted_keys
-                                     : may_insert                         ? group.upserted_keys
-                                                                          : group.existing_keys;
+    std::vector<std::string>& keys = chunk.options.is_plain_insert          ? group.inserted_keys
+                                     : chunk.kind == OperationKind::kInsert ? group.absent_keys
+                                     : may_insert                           ? group.upserted_keys
+                                                                            : group.existing_keys;
     const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
     for (size_t row = 0; row < chunk.row_count; ++row) {
       if (!buffer_.is_first_operation_of_row(chunk.first_operation + row)) continue;
@@ -142,9 +147,10 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
   for (auto& [relation_id, group] : groups) append_lock_checks(checks, std::move(group), timestamp);
 }
 
-void RowLocks::append_checks_since_first_read(OperationIndex operation_count, WriteBuffer& checks) {
+void RowLocks::append_checks_since_first_read(OperationIndex operation_count, bool checks_versions,
+                                              WriteBuffer& checks) {
   if (!are_row_locks_checked() || first_read_time_ == kMaxTimestamp) return;
-  append_checks(0, operation_count, first_read_time_, checks);
+  append_checks(0, operation_count, checks_versions ? first_read_time_ : Timestamp(), checks);
 }
 
 void RowLocks::protect_read(OperationIndex operation_count, Timestamp timestamp) {

@@ -37,7 +37,9 @@ class RowLocks {
   /// The timestamp from which the written rows count as locked, or kMaxTimestamp without a read.
   Timestamp get_first_read_time() const { return first_read_time_; }
   /// Adds to `checks` those that no written row was written or locked by others since that time.
-  void append_checks_since_first_read(OperationIndex operation_count, WriteBuffer& checks);
+  /// Without `checks_versions`, only an insertion or a deletion counts.
+  void append_checks_since_first_read(OperationIndex operation_count, bool checks_versions,
+                                      WriteBuffer& checks);
   /// Declares that those checks have passed after `timestamp`.
   void advance_first_read_time(Timestamp timestamp) { first_read_time_ = timestamp; }
 
