@@ -56,6 +56,17 @@ def test_check_of_added_default_ignores_concurrent_writes(create_cluster):
     assert session.execute("SELECT length(c) FROM notes").fetchall() == [(20_000,)]
 
 
+def test_check_of_added_default_needs_no_privilege_of_the_owner(create_cluster):
+    session = create_cluster(masters=1, tservers=1).open_connection()
+    session.execute("""
+        CREATE ROLE clerk; CREATE SCHEMA hidden;
+        CREATE TABLE hidden.notes (id int PRIMARY KEY, first text, second text);
+        ALTER TABLE hidden.notes OWNER TO clerk; REVOKE ALL ON hidden.notes FROM clerk""")
+    session.execute("INSERT INTO hidden.notes VALUES (1)")
+    session.execute("ALTER TABLE hidden.notes ADD third text DEFAULT repeat('x', 20000)")
+    assert session.execute("SELECT length(third) FROM hidden.notes").fetchall() == [(20000,)]
+
+
 def test_check_of_added_default_runs_no_function_as_superuser(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     user_names = set()

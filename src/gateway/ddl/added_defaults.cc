@@ -5,26 +5,58 @@
 #include "gateway/sql_execution.h"
 #include "gateway/transaction/table_reads.h"
 
+extern "C" {
+#include <catalog/pg_authid_d.h>
+#include <tcop/tcopprot.h>
+#include <utils/snapmgr.h>
+}
+
 namespace nyala {
 namespace {
 
-/// Runs as the table's owner, whose functions the planner may call, and without row security.
+/// Plans and runs a SELECT as `user_id`, but without privilege checks and row security. Requires
+/// PostgreSQL mode.
+uint64_t count_result_rows(const char* sql, Oid user_id) {
+  Oid caller_id = InvalidOid;
+  int caller_context = 0;
+  GetUserIdAndSecContext(&caller_id, &caller_context);
+  const int context = caller_context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION;
+  // The analysis calls no user-defined function. After an error, the abort restores the user.
+  SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context);
+  CommandCounterIncrement();
+  PushActiveSnapshot(GetTransactionSnapshot());
+  const List* statements = pg_parse_query(sql);
+  const List* queries = pg_analyze_and_rewrite_fixedparams(linitial_node(RawStmt, statements), sql,
+                                                           nullptr, 0, nullptr);
+  Query* query = linitial_node(Query, queries);
+  foreach_node(RTEPermissionInfo, permissions, query->rteperminfos) permissions->checkAsUser =
+      BOOTSTRAP_SUPERUSERID;
+  SetUserIdAndSecContext(user_id, context);
+  QueryDesc* execution =
+      CreateQueryDesc(pg_plan_query(query, sql, 0, nullptr), sql, GetActiveSnapshot(), nullptr,
+                      None_Receiver, nullptr, nullptr, 0);
+  ExecutorStart(execution, 0);
+  ExecutorRun(execution, ForwardScanDirection, 0);
+  const uint64_t row_count = execution->estate->es_processed;
+  ExecutorFinish(execution);
+  ExecutorEnd(execution);
+  FreeQueryDesc(execution);
+  PopActiveSnapshot();
+  SetUserIdAndSecContext(caller_id, caller_context);
+  return row_count;
+}
+
+/// Runs as the table's owner, whose functions the planner may call.
 bool has_matching_row(Oid relation_id, const std::string& condition) {
   const Oid owner_id = OpenRelation(relation_id, NoLock).get_relation()->rd_rel->relowner;
-  Oid user_id = InvalidOid;
-  int security_context = 0;
-  GetUserIdAndSecContext(&user_id, &security_context);
-  // After an error, the abort restores the user.
-  SetUserIdAndSecContext(owner_id, security_context | SECURITY_LOCAL_USERID_CHANGE |
-                                       SECURITY_RESTRICTED_OPERATION | SECURITY_NOFORCE_RLS);
+  const std::string sql =
+      fmt::format("SELECT FROM ONLY {} WHERE {} LIMIT 1", get_relation_sql(relation_id), condition);
   uint64_t row_count = 0;
   run_with_local_settings([&] {
     set_setting("search_path", "pg_catalog, pg_temp");
     set_setting("constraint_exclusion", "off");
-    row_count = execute_sql(fmt::format("SELECT FROM ONLY {} WHERE {} LIMIT 1",
-                                        get_relation_sql(relation_id), condition));
+    row_count = pg_call([&] { return count_result_rows(sql.c_str(), owner_id); });
   });
-  SetUserIdAndSecContext(user_id, security_context);
   return row_count != 0;
 }
 
