@@ -782,6 +782,8 @@ void WritePipeline::fail_write(PendingWrite& write, RowOutcome outcome, const Er
 }
 
 void WritePipeline::finish_write(PendingWrite& write) {
+  // A call or an outbox can keep the submission alive beyond this.
+  write.lookup.reset();
   Submission& submission = *write.submission;
   auto& queues = submission.session->queues;
   const auto entry = queues.find(write.tablet->lineage_id);

@@ -15,9 +15,11 @@ Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
   const Timestamp limit =
       add_duration(clock.get_physical_timestamp(), context_.options.max_client_clock_lead);
   if (timestamp > limit) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "timestamp is too far in the future: timestamp={} limit={}", timestamp,
-                      limit);
+    // Before the synchronization, the limit stems from the wall clock alone, which can have any
+    // value.
+    return make_error(
+        clock.is_synchronized() ? ErrorCode::kInvalidArgument : ErrorCode::kReplicaLagging,
+        "timestamp is too far in the future: timestamp={} limit={}", timestamp, limit);
   }
   clock.observe_timestamp(timestamp);
   return {};
