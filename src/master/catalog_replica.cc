@@ -144,6 +144,10 @@ class CatalogReplica::Machine final : public StateMachine {
   std::map<LogIndex, std::shared_ptr<Proposal>> proposals_;
 };
 
+const Catalog* CatalogReplica::find_catalog() const {
+  return machine_ == nullptr ? nullptr : &machine_->get_catalog();
+}
+
 const Catalog& CatalogReplica::get_catalog() const {
   NYALA_CHECK(is_leader_);
   return machine_->get_catalog();

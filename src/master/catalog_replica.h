@@ -24,6 +24,8 @@ class CatalogReplica final : public StateMachineFactory {
 
   /// True if this replica believes that it leads, and has applied every entry of earlier terms.
   bool is_leader() const { return is_leader_; }
+  /// Returns null unless the replica runs. A follower's catalog may be stale.
+  const Catalog* find_catalog() const;
   /// These require is_leader().
   const Catalog& get_catalog() const;
   Replica& get_replica();

@@ -137,6 +137,11 @@ std::vector<Address> Coordinator::list_peer_addresses(const Address& address) co
       addresses.push_back(server.address());
     }
   }
+  if (!addresses.empty() || !replica_.is_leader()) return addresses;
+  const ReplicaStatus status = replica_.get_replica().get_status();
+  for (const Member& master : status.configuration.members) {
+    if (master.server_id != status.leader_id) addresses.push_back(master.address);
+  }
   return addresses;
 }
 

@@ -31,6 +31,9 @@ class Coordinator {
   bool is_fully_replicated() const { return term_->is_fully_replicated; }
   /// HeartbeatResponse.relay_addresses, as of the last pass.
   const std::set<Address>& get_relay_addresses() const { return term_->relay_addresses; }
+  /// Returns the relays for the tablet server at `address`: the tablet servers that report a
+  /// working link to it, or else the live ones, or else the other masters.
+  std::vector<Address> list_peer_addresses(const Address& address) const;
 
   /// Runs `on_done` with success, possibly inside this call, once `is_satisfied` holds or `timeout`
   /// has elapsed. The condition is checked after each pass and in check_waiters.
@@ -58,8 +61,6 @@ class Coordinator {
     MonotonicTime next_table_pass_time;
   };
 
-  /// Returns the tablet servers that report a working link to the one at `address`.
-  std::vector<Address> list_peer_addresses(const Address& address) const;
   void start_pass_timer(Duration delay);
   void run_pass();
   void schedule_table_pass();

@@ -63,8 +63,9 @@ class MasterServer final : public Server {
     master_client_.add_addresses(core_->list_peer_addresses());
     core_->set_relay_addresses(master_client_.get_addresses());
     core_->relay_to_tablet_servers([this](const Address& target) {
-      return replica_.is_leader() &&
-             std::ranges::any_of(replica_.get_catalog().get_servers(), [&](const auto& entry) {
+      const Catalog* catalog = replica_.find_catalog();
+      return catalog != nullptr &&
+             std::ranges::any_of(catalog->get_servers(), [&](const auto& entry) {
                return !entry.second.is_replaced() && entry.second.address() == target;
              });
     });
@@ -184,6 +185,7 @@ class MasterServer final : public Server {
     }
     disk_check_.reset();
     if (!check_start_step(core_->accept_incarnation(cluster_id))) return;
+    if (options_.recovery_incarnation && !check_start_step(save_recovery_pending(true))) return;
     const Result<void> started = core_->start_replication(
         [this] {
           if (options_.recovery_incarnation) force_sole_voter();
@@ -229,8 +231,13 @@ class MasterServer final : public Server {
 
   void start_services() {
     services_.emplace(*core_, replica_, coordinator_);
-    if (options_.recovery_incarnation) record_recovery();
+    if (core_->get_directory().get_identity().is_recovery_pending()) record_recovery();
     send_join_request();
+  }
+
+  Result<void> save_recovery_pending(bool is_pending) {
+    return core_->get_directory().update_identity(
+        [=](pb::ServerIdentity& identity) { identity.set_is_recovery_pending(is_pending); });
   }
 
   void record_recovery() {
@@ -242,7 +249,9 @@ class MasterServer final : public Server {
     pb::CatalogEntry entry;
     entry.set_record_recovery(true);
     replica_.propose_entry(entry, [=, this](const Result<void>& applied) {
-      applied ? services_->gate.set_recovery_pending(false) : schedule_retry();
+      if (!applied) return schedule_retry();
+      if (!check_start_step(save_recovery_pending(false))) return;
+      services_->gate.set_recovery_pending(false);
     });
   }
 

@@ -15,7 +15,9 @@ class PositionRecorder {
       : core_(core),
         replica_(replica),
         coordinator_(coordinator),
-        rpc_client_(core.get_environment()) {}
+        rpc_client_(core.get_environment()) {
+    rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
+  }
 
   /// Runs `on_done`, possibly inside this call, once a tablet server has stored the positions, or
   /// none has answered: the catalog stays available without tablet servers.

@@ -19,6 +19,9 @@ void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& requ
                    tablet_id = TabletId{request.tablet_id()},
                    reply = std::move(reply)](const Result<void>& applied) {
     if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    }
     pb::SaveRemovedProducersResponse response;
     const auto table = replica_.get_catalog().find_table(table_id, {});
     if (!table) {

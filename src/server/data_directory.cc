@@ -152,6 +152,7 @@ Result<void> DataDirectory::replace_identity() {
   identity_.clear_refutation_horizon();
   identity_.clear_is_refuted();
   identity_.clear_lineage();
+  identity_.clear_is_recovery_pending();
   has_suspect_data_ = true;
   return begin_incarnation();
 }

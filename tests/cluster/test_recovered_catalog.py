@@ -26,15 +26,19 @@ def connect_to_new_gateway(cluster):
     return cluster.open_connection()
 
 
-@contextmanager
-def recover_masters(cluster, survivor_command):
-    """Yields a session of the recovered cluster."""
+def start_recovery(cluster, survivor_command, **options):
     cluster.stop_nodes("gateway-0")
     for name in LOST_MASTERS:
         cluster.wipe_node(name)
     command = [*survivor_command, "--recover-incarnation"]
     refusal = subprocess.run([*command, "0"], capture_output=True, text=True).stderr
-    with subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]]) as survivor:
+    return subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]], **options)
+
+
+@contextmanager
+def recover_masters(cluster, survivor_command):
+    """Yields a session of the recovered cluster."""
+    with start_recovery(cluster, survivor_command) as survivor:
         try:
             wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
             yield connect_to_new_gateway(cluster)
@@ -81,6 +85,25 @@ def test_older_sequences_return_no_value_until_setval(create_cluster):
         assert session.execute(insert).fetchone()[0] > 3001
         assert try_statement(session, "SELECT nextval('later')") == [(1,)]
         assert try_statement(session, "SELECT nextval('unused')") == "55000"
+
+
+def test_sequences_are_fenced_after_a_crash_during_the_recovery(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE SEQUENCE ids")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("SELECT nextval('ids')")
+    with start_recovery(cluster, command, stderr=subprocess.PIPE, text=True) as survivor:
+        try:
+            assert any("started leading" in line for line in survivor.stderr)
+        finally:
+            survivor.kill()
+    cluster.start_nodes("master-1", *LOST_MASTERS, wait=False)
+    wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+    assert try_statement(connect_to_new_gateway(cluster), "SELECT nextval('ids')") == "55000"
 
 
 def test_missed_column_changes_are_reverted_or_leave_the_table_unusable(create_cluster):

@@ -74,6 +74,19 @@ TEST_F(BrokenLinkTest, tablets_survive_the_loss_of_a_third_server_and_are_repair
   expect_progress(4s);
 }
 
+TEST_F(BrokenLinkTest, other_masters_relay_ddl_to_the_only_tablet_server) {
+  options_.master.replication_factor = 1;
+  start_cluster(3, 1);
+  ASSERT_TRUE(wait_until_healthy());
+  set_link_broken(find_leading_master().get_host_name(), "tserver0", true);
+  run_for(8s);
+  create_table("first", 1);
+  const MonotonicTime start_time = get_time();
+  table_ = create_table("events", 1);
+  EXPECT_LT(get_time() - start_time, 1s);
+  expect_progress(1s);
+}
+
 TEST_F(BrokenLinkTest, the_status_shows_tablets_without_a_connected_majority) {
   start_with_table(1, 3);
   set_link_broken("tserver0", "tserver1", true);

@@ -147,7 +147,9 @@ TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {
   pb::TableChange truncation;
   truncation.set_table_name("events");
   truncation.mutable_truncate_table();
-  EXPECT_FALSE(change_table(truncation));
+  const auto truncated = change_table(truncation);
+  ASSERT_FALSE(truncated);
+  EXPECT_EQ(truncated.error().code, ErrorCode::kTimedOut);
   EXPECT_TRUE(recover_tablets(true).tablets(0).is_dropped());
   EXPECT_EQ(count_rows(open_table("events")), 0);
   EXPECT_TRUE(wait_until_healthy());
@@ -161,7 +163,9 @@ TEST_F(RecoveryTest, a_truncation_waits_for_replaced_disks_until_they_are_abando
   pb::TableChange truncation;
   truncation.set_table_name("events");
   truncation.mutable_truncate_table();
-  EXPECT_FALSE(change_table(truncation));
+  const auto truncated = change_table(truncation);
+  ASSERT_FALSE(truncated);
+  EXPECT_EQ(truncated.error().code, ErrorCode::kTimedOut);
   ASSERT_EQ(recover_tablets(true).tablets_size(), 2);
   EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
 }

@@ -40,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(broken_link, SimulatorRegressionTest,
 INSTANTIATE_TEST_SUITE_P(disk_check, SimulatorRegressionTest, testing::Values(82011460),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(crash, SimulatorRegressionTest,
-                         testing::Values(83002841, 83006747, 83010097),
+                         testing::Values(83002841, 83006747, 83010097, 83010840),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
                          testing::Values(477521, 73037897, 82013819, 83000007,
