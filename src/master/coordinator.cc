@@ -131,13 +131,14 @@ std::vector<Address> Coordinator::list_peer_addresses(const Address& address) co
       if (observation.is_up && peer != servers.end()) addresses.push_back(peer->second.address());
     }
   }
-  if (!addresses.empty()) return addresses;
-  for (const auto& [server_id, server] : servers) {
-    if (server.address() != address && term_->view.is_server_live(server_id)) {
-      addresses.push_back(server.address());
+  if (addresses.empty()) {
+    for (const auto& [server_id, server] : servers) {
+      if (server.address() != address && term_->view.is_server_live(server_id)) {
+        addresses.push_back(server.address());
+      }
     }
   }
-  if (!addresses.empty() || !replica_.is_leader()) return addresses;
+  if (!replica_.is_leader()) return addresses;
   const ReplicaStatus status = replica_.get_replica().get_status();
   for (const Member& master : status.configuration.members) {
     if (master.server_id != status.leader_id) addresses.push_back(master.address);

@@ -32,7 +32,7 @@ class Coordinator {
   /// HeartbeatResponse.relay_addresses, as of the last pass.
   const std::set<Address>& get_relay_addresses() const { return term_->relay_addresses; }
   /// Returns the relays for the tablet server at `address`: the tablet servers that report a
-  /// working link to it, or else the live ones, or else the other masters.
+  /// working link to it, or else the live ones, and then the other masters.
   std::vector<Address> list_peer_addresses(const Address& address) const;
 
   /// Runs `on_done` with success, possibly inside this call, once `is_satisfied` holds or `timeout`

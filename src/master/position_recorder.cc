@@ -7,6 +7,8 @@ namespace {
 
 /// The first response suffices. The others hide a slow or dead server.
 constexpr size_t kMaxRecipientCount = 3;
+/// A change of the route closes the connection of the first attempt.
+constexpr size_t kMaxAttemptCount = 2;
 
 }  // namespace
 
@@ -34,15 +36,26 @@ void PositionRecorder::record_positions(Task on_done) {
   };
   const auto recording = std::make_shared<Recording>(std::move(on_done), recipients.size());
   for (const auto& [heartbeat_time, address] : recipients) {
-    rpc_client_.send_call(*address, kRecordMasterPositionsMethod, request.SerializeAsString(),
-                          coordinator_.get_options().liveness_timeout,
-                          [recording](const Result<SharedBytes>& response) {
-                            const bool is_last = --recording->pending_count == 0;
-                            if ((response || is_last) && recording->on_done) {
-                              std::exchange(recording->on_done, nullptr)();
-                            }
-                          });
+    send_positions(*address, request, kMaxAttemptCount, [recording](const Result<void>& stored) {
+      const bool is_last = --recording->pending_count == 0;
+      if ((stored || is_last) && recording->on_done) std::exchange(recording->on_done, nullptr)();
+    });
   }
+}
+
+void PositionRecorder::send_positions(const Address& address,
+                                      const pb::RecordMasterPositionsRequest& request,
+                                      size_t attempt_count, CompletionCallback on_done) {
+  rpc_client_.send_call(
+      address, kRecordMasterPositionsMethod, request.SerializeAsString(),
+      coordinator_.get_options().liveness_timeout,
+      [=, this, on_done = std::move(on_done)](const Result<SharedBytes>& response) mutable {
+        if (response) return on_done({});
+        if (response.error().code == ErrorCode::kConnectionLost && attempt_count > 1) {
+          return send_positions(address, request, attempt_count - 1, std::move(on_done));
+        }
+        on_done(std::unexpected(response.error()));
+      });
 }
 
 bool is_master_witness(const pb::ServerRecord& server) {

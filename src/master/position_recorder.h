@@ -24,6 +24,9 @@ class PositionRecorder {
   void record_positions(Task on_done);
 
  private:
+  void send_positions(const Address& address, const pb::RecordMasterPositionsRequest& request,
+                      size_t attempt_count, CompletionCallback on_done);
+
   ServerCore& core_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;

@@ -171,7 +171,7 @@ void CommitOrder::raise_floor(const Peer& peer) {
 
 void CommitOrder::send_report(const Address& address, Peer& peer) {
   if (peer.failure_count > 1 || std::exchange(peer.has_pending_call, true)) return;
-  auto on_response = [this, address, epoch = epoch_,
+  auto on_response = [this, address, epoch = epoch_, is_relayed = rpc_client_.is_relayed(address),
                       start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
     const auto found = peers_.find(address);
     if (found == peers_.end()) return;
@@ -189,7 +189,9 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
     } else {
       ++called.failure_count;
       // Nothing serves there. A server that starts asks this one before it admits a write.
-      if (report.error().code == ErrorCode::kUnavailable) called.is_reachable = false;
+      // A relay that is down says nothing about its target.
+      if (report.error().code == ErrorCode::kUnavailable && !is_relayed)
+        called.is_reachable = false;
       // TCP backs off for minutes, so a connection across a partition is replaced.
       if (report.error().code == ErrorCode::kTimedOut) rpc_client_.close_connection(address);
     }

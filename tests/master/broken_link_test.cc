@@ -87,6 +87,15 @@ TEST_F(BrokenLinkTest, other_masters_relay_ddl_to_the_only_tablet_server) {
   expect_progress(1s);
 }
 
+TEST_F(BrokenLinkTest, other_masters_relay_ddl_if_the_leader_reaches_no_tablet_server) {
+  start_with_table(3, 3);
+  const std::string leader = find_leading_master().get_host_name();
+  for (const char* name : {"tserver0", "tserver1", "tserver2"}) set_link_broken(leader, name, true);
+  run_for(8s);
+  EXPECT_TRUE(change_table(make_create_table("later", 3), 10s));
+  EXPECT_TRUE(check_ok(get_table("later", 10s)).is_ready());
+}
+
 TEST_F(BrokenLinkTest, the_status_shows_tablets_without_a_connected_majority) {
   start_with_table(1, 3);
   set_link_broken("tserver0", "tserver1", true);
