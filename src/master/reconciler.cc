@@ -294,7 +294,24 @@ class ReconciliationPass {
       return replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED;
     };
     return view_.find_leader(tablet_view) != nullptr ||
-           2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters);
+           (2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters) &&
+            !is_creation_incomplete(tablet_view, voters));
+  }
+
+  /// True if a live voter lacks its replica, and a live majority has never had a term.
+  static bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters) {
+    size_t missing_count = 0;
+    size_t unstarted_count = 0;
+    for (const ServerLoad* server : voters) {
+      if (!server->is_live) continue;
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      if (replica == nullptr) {
+        ++missing_count;
+      } else if (replica->state == pb::REPLICA_STATE_RUNNING && !replica->term) {
+        ++unstarted_count;
+      }
+    }
+    return missing_count > 0 && 2 * (missing_count + unstarted_count) > voters.size();
   }
 
   void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false) {

@@ -170,6 +170,21 @@ TEST_F(RecoveryTest, a_truncation_waits_for_replaced_disks_until_they_are_abando
   EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
 }
 
+TEST_F(RecoveryTest, a_truncation_drops_tablets_that_only_one_server_has_created) {
+  start_cluster(1, 3);
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  ASSERT_TRUE(change_table(make_create_table("events", 2)));
+  ASSERT_EQ(get_server_status(get_tserver(0)).replica_count(), 2);
+  pb::TableChange truncation;
+  truncation.set_table_name("events");
+  truncation.mutable_truncate_table();
+  ASSERT_FALSE(change_table(truncation, 2s));
+  check_ok(get_tserver(1).start_server());
+  restart_with_disk(get_tserver(2), nullptr);
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
+}
+
 TEST_F(RecoveryTest, one_master_continues_alone_and_gives_up_the_changes_that_it_missed) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 2);
