@@ -2,7 +2,7 @@
 
 ## The scripts of the known bugs
 
-At c7e667a, on a busy machine, 200 of the 209 scripts passed.
+At 0a8c19d, all 209 scripts passed. At the earlier c7e667a, on a busy machine, these nine did not:
 
 | Scripts | Result |
 |---|---|
@@ -19,8 +19,30 @@ At c7e667a, 2 of 20,000 seeds from 82,000,000 failed. Neither reports a lost wri
 | 82011460 | After power losses and corruption, four tablets stayed without a leader, and their replicas kept waiting for a disk check. [Since fixed](bug-trust-disk-needs-direct-link.md) |
 | 82013819 | With clock jumps, a producer's retry had an unknown outcome. [Since fixed](bug-resend-expires-by-step-of-time.md) |
 
+At dde9854, 7 of 20,000 seeds from 83,000,000 failed. A later run found 84000730.
+
+| Seed | Failure |
+|---|---|
+| 83000007, 83002841, 83006747, 83010097 | One after a clock jump, and three crashes. Fixed, and part of the tests |
+| 83010840 | [A deposed master aborted](bug-deposed-master-aborts-after-truncate.md). Fixed |
+| 83018271 | [A truncated table stayed unavailable](bug-truncate-waits-for-uncreated-tablet.md). Fixed |
+| 84000730 | [Two writes committed out of order](bug-stopped-relay-loses-commit-order.md). Fixed |
+| 83009043 | With file errors on every server and a `TRUNCATE`, a producer's resend had an unknown outcome. Open and not traced. It fails at efa2830; later commits change the seed's schedule |
+
+## Recorded histories
+
+An independent check ran 13 histories at dde9854 (seeds 9301 to 9313), with about 890,000 operations and 156 faults: kills,
+power loss, partitions, packet loss, clock skew, and full, wiped, corrupt and restored disks. It found no lost write and no wrong answer.
+
+- Seed 9307 [crashed a master](bug-deposed-master-aborts-after-truncate.md). It skipped the final reads, as did 9303 and 9306 after faults of the harness.
+- An autocommit `UPDATE t SET v = s.v + 1 FROM t s` lost concurrent updates. So it does in PostgreSQL, so the check was withdrawn.
+- In 9304, resends after a removal on a full disk had an unknown outcome.
+- In 9310, the first `trust-disk --accept-data-loss` took effect but exited with 1. Not traced.
+
 ## Sanitizers
+
+At 17531cd, the 785 unit tests passed under TSan.
 
 At 5717ccb, the C++ tests passed under ASan and UBSan, and the SQL tests gave no report. Eleven SQL tests failed: nine because they
 measure the resident size or preload a library, and two that showed [a gap in a fixture](bug-proxied-gateway-bypasses-its-proxy.md) and
-[an eviction](bug-large-definitions-evict-slow-gateway.md). A test is now skipped under ASan when it first reads the resident size. TSan was not run.
+[an eviction](bug-large-definitions-evict-slow-gateway.md). A test is now skipped under ASan when it first reads the resident size.

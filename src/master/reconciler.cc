@@ -295,11 +295,13 @@ class ReconciliationPass {
     };
     return view_.find_leader(tablet_view) != nullptr ||
            (2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters) &&
-            !is_creation_incomplete(tablet_view, voters));
+            (tablet.membership().index() > 0 || !is_creation_incomplete(tablet_view, voters)));
   }
 
-  /// True if a live voter lacks its replica, and a live majority has never had a term.
+  /// True if a live majority has never had a term, and has too few replicas to start one.
   static bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters) {
+    const auto has_term = [](const ReplicaView& replica) { return replica.term.value > 0; };
+    if (std::ranges::any_of(tablet_view.replicas, has_term)) return false;
     size_t missing_count = 0;
     size_t unstarted_count = 0;
     for (const ServerLoad* server : voters) {
@@ -307,11 +309,12 @@ class ReconciliationPass {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica == nullptr) {
         ++missing_count;
-      } else if (replica->state == pb::REPLICA_STATE_RUNNING && !replica->term) {
+      } else if (replica->state == pb::REPLICA_STATE_RUNNING) {
         ++unstarted_count;
       }
     }
-    return missing_count > 0 && 2 * (missing_count + unstarted_count) > voters.size();
+    return 2 * unstarted_count <= voters.size() &&
+           2 * (missing_count + unstarted_count) > voters.size();
   }
 
   void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false) {
