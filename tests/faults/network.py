@@ -25,11 +25,11 @@ def run_nft(script):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def drop_packets(cluster, source_name, destination_name, condition=""):
+def drop_packets(cluster, source_name, destination_name, condition="", verdict="drop"):
     """Drops the matching packets of the connections that the source opens to the destination.
 
     A server needs assign_group_ids to be a source. All gateways count as one source. Packets are
-    dropped on arrival, so that the sender gets no error.
+    dropped on arrival, so that the sender gets no error unless `verdict` rejects them.
     """
     group_id = os.stat(f"/proc/{cluster.get_node(source_name)['pid']}").st_gid
     port = cluster.get_node(destination_name)["address"].rsplit(":", 1)[1]
@@ -41,14 +41,14 @@ def drop_packets(cluster, source_name, destination_name, condition=""):
             }}
             chain input {{
                 type filter hook input priority 0;
-                meta mark 1 drop
+                meta mark 1 {verdict}
             }}
         }}""")
 
 
-def break_link(cluster, first_name, second_name):
-    drop_packets(cluster, first_name, second_name)
-    drop_packets(cluster, second_name, first_name)
+def break_link(cluster, first_name, second_name, verdict="drop"):
+    drop_packets(cluster, first_name, second_name, verdict=verdict)
+    drop_packets(cluster, second_name, first_name, verdict=verdict)
 
 
 def separate_master_from_tablet_servers(cluster, server_names):
