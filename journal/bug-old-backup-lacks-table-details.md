@@ -11,9 +11,14 @@ sequences. The restore guessed, and PostgreSQL refuses a sequence whose owner is
 **Fix:** A sequence that the table owns gives the schema. For 0.2.0, that is one with the name that PostgreSQL generates. A
 sequence of another schema gets no owner.
 
-**Still open:** A dotted name without such a sequence is split at its first dot, and a sequence from 0.2.0 loses its options
-and `ALWAYS`. It does continue beyond its column's values. A backup of chosen tables does not contain these facts, so no fix is
-possible for it. A whole backup has them only as the text of its statements, which only a gateway can evaluate. Restoring it
-whole into a new cluster, and taking a backup there, keeps everything.
+A whole backup also has the statement that named each table, in which an identifier with a dot must be quoted. The restore
+finds that statement through the log's table changes. A search of the whole log for the quoted name was wrong for a table that
+was created as `"sales.leads"` by mistake and then moved to `sales.leads`, and for a name in a comment.
+
+**Still open:** A backup of chosen tables has neither that statement nor, from 0.2.0, any option of a sequence, so no fix is
+possible for it. A sequence from a whole backup of 0.2.0 also loses its options and `ALWAYS`, although it continues beyond its
+column's values. The approach that gives names does not extend to it: `CREATE SEQUENCE` and `ALTER SEQUENCE` have no table
+change, so that only a replay with their `search_path` and all renames says which sequence they mean. Restoring the backup whole
+into a new cluster is that replay, and a backup taken there keeps everything.
 
 **Test:** `tests/compatibility/test_stored_backups.py`, and `tests/known_bugs/test_old_backup_lacks_table_details.py`.

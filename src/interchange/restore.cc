@@ -153,7 +153,7 @@ class Restoration {
                           "a view or sequence is named \"{}\"; drop or rename it",
                           definition.name());
       }
-      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(), complete_sequences(definition));
+      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(), complete_sequences(definition, manifest_));
       RETURN_IF_ERROR(check_rule_dependencies(definition, cluster.sql_objects(), table_names));
     }
     return {};

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "interchange/logged_names.h"
 #include "interchange/rule_dependencies.h"
 
 namespace nyala {
@@ -113,11 +114,16 @@ std::pair<Int128, bool> get_progress(const pb::SqlRules::Sequence& sequence, int
 
 }  // namespace
 
-Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table) {
+Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
+                                        const pb::BackupManifest& manifest) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
   pb::SqlRules rules = table.sql_rules();
   const bool has_no_sequences = rules.sequences().empty();
   if (has_no_sequences) add_unrecorded_sequences(schema, rules);
+  if (rules.details().schema_name().empty()) {
+    if (const auto schema_name = find_logged_schema_name(manifest, table))
+      rules.mutable_details()->set_schema_name(*schema_name);
+  }
   resolve_schema_name(table.name(), /*is_ownership_guessed=*/has_no_sequences, rules);
   return rules;
 }
@@ -126,7 +132,7 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
                                         const pb::BackupManifest& manifest,
                                         const ProgressObserver& observer) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
-  ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table));
+  ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table, manifest));
   if (rules.sequences().empty()) return rules;
   std::random_device random;
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {

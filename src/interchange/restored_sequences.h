@@ -6,8 +6,9 @@
 
 namespace nyala {
 
-/// Returns the rules of `table`, with the sequences that an older manifest does not record.
-Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table);
+/// Returns the rules of `table`, with the sequences and schema that older ones do not record.
+Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
+                                        const pb::BackupManifest& manifest);
 
 /// Returns the rules of `table`, in which each sequence has a new ID, and a next_value beyond both
 /// its value in `manifest` and the values of its column in `file`.

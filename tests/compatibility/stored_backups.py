@@ -6,6 +6,7 @@ In tests/: `python -m compatibility.stored_backups BUILD_OF_0_2_0 BUILD_OF_0_3_0
 import sys
 import tarfile
 import tempfile
+from itertools import chain
 from pathlib import Path
 
 import cluster_control
@@ -29,6 +30,21 @@ COLUMNS = {
     "tickets": "int GENERATED ALWAYS AS IDENTITY (INCREMENT 10)",
 }
 
+# The statements that give each table its name.
+NAMING_STATEMENTS = {
+    ("fleet.eu", "trucks"): ['CREATE TABLE "fleet.eu".trucks {}'],
+    ("fleet.eu", "vans.old"): ['CREATE TABLE "fleet.eu"."vans.old" {}'],
+    ("public", "fees.2027"): ["CREATE TABLE fees {}", 'alter table fees rename to "fees.2027"'],
+    ("sales", "tolls.2027"): [
+        'CREATE TABLE "tolls.2027" {}',
+        'ALTER TABLE "tolls.2027" SET SCHEMA sales',
+    ],
+    ("sales", "notes"): ['CREATE TABLE /* "sales.notes" */ sales.notes {}'],
+    ("sales", "leads"): [
+        'CREATE TABLE "sales.leads" {}',
+        'ALTER TABLE "sales.leads" RENAME TO leads; ALTER TABLE leads SET SCHEMA sales',
+    ],
+}
 
 # The replay of those versions skips these, so that a restart frees the names.
 SKIPPED_STATEMENTS = [
@@ -87,14 +103,17 @@ def write_backup(directory):
                 f"CREATE TABLE {table} (id {column} PRIMARY KEY) WITH (tablets = 1)",
                 f"INSERT INTO {table} DEFAULT VALUES",
             )
+        session.execute('CREATE SCHEMA "fleet.eu"')
+        for statement in chain.from_iterable(NAMING_STATEMENTS.values()):
+            session.execute(statement.format("(id int PRIMARY KEY) WITH (tablets = 1)"))
         execute_statements(session, *SKIPPED_STATEMENTS)
         cluster.stop_nodes("gateway-0")
         cluster.start_nodes("gateway-0")
         execute_statements(cluster.open_connection(), *LATER_STATEMENTS)
         cluster.run_command("backup", directory / "backup")
+        cluster.run_command("backup", directory / "tables", "rates.2027")
     finally:
         cluster.stop_cluster()
-    return directory / "backup"
 
 
 def write_fixture(*build_directories):
@@ -102,7 +121,9 @@ def write_fixture(*build_directories):
         for version, build_directory in zip(VERSIONS, build_directories, strict=True):
             cluster_control.BUILD_DIRECTORY = Path(build_directory)
             with tempfile.TemporaryDirectory() as directory:
-                archive.add(write_backup(Path(directory)), version)
+                write_backup(Path(directory))
+                archive.add(Path(directory, "backup"), version)
+                archive.add(Path(directory, "tables"), f"{version}-tables")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,13 @@
 """The objects in the backups of earlier releases keep their names and definitions."""
 
 import pytest
-from compatibility.stored_backups import COLUMNS, VERSIONS, restore_backup, restore_tables
+from compatibility.stored_backups import (
+    COLUMNS,
+    NAMING_STATEMENTS,
+    VERSIONS,
+    restore_backup,
+    restore_tables,
+)
 from sql.statements import try_statement
 
 
@@ -13,6 +19,13 @@ def test_tables_with_sequences_accept_rows(create_cluster, version):
         table: try_statement(session, f"INSERT INTO {table} DEFAULT VALUES") for table in tables
     }
     assert outcomes == dict.fromkeys(tables, "INSERT 0 1")
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_names_with_dots_are_kept(create_cluster, version):
+    query = "SELECT schemaname, tablename FROM pg_tables"
+    names = set(try_statement(restore_tables(create_cluster, version), query))
+    assert {("public", "rates.2027"), *NAMING_STATEMENTS} - names == set()
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,6 @@ def test_sequence_keeps_its_options(create_cluster):
 
 
 @deterministic_bug
-def test_dotted_name_without_a_sequence_is_kept(create_cluster):
-    assert_equal(
-        [(1,)], try_statement(restore_tables(create_cluster, "0.3.0"), 'TABLE "rates.2027"')
-    )
+def test_dotted_name_is_kept_without_the_ddl_log(create_cluster):
+    session = restore_tables(create_cluster, "0.3.0-tables")
+    assert_equal([(1,)], try_statement(session, 'TABLE "rates.2027"'))
