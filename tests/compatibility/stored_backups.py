@@ -57,8 +57,37 @@ SKIPPED_STATEMENTS = [
     ),
     "CREATE FUNCTION get_fee() RETURNS int SET role = postgres RETURN 1",
     "CREATE VIEW staff AS SELECT get_limit() AS id; GRANT SELECT ON staff TO analyst",
+    *(
+        f"CREATE FUNCTION {name}() RETURNS int SET role = postgres RETURN 1;"
+        f"GRANT EXECUTE ON FUNCTION {name} TO analyst, clerk WITH GRANT OPTION"
+        for name in ("get_bonus", "get_budget", "get_margin")
+    ),
+    "REVOKE ALL ON FUNCTION get_budget, get_margin FROM PUBLIC",
+    *(
+        f"CREATE VIEW {name} AS SELECT get_bonus() AS id;"
+        f"GRANT SELECT ON {name} TO analyst; GRANT SELECT (id) ON {name} TO clerk"
+        for name in ("wages", "bonuses")
+    ),
+    "CREATE VIEW payroll AS TABLE wages; ALTER VIEW payroll OWNER TO analyst",
+    "CREATE VIEW prices AS SELECT 1 AS id; GRANT SELECT ON prices TO analyst",
+    "CREATE OR REPLACE VIEW prices AS SELECT get_bonus() AS id",
+    "CREATE VIEW fares AS SELECT get_bonus() AS id; GRANT SELECT ON fares TO analyst;"
+    "CREATE OR REPLACE VIEW fares AS SELECT get_bonus() + 1 AS id",
 ]
 LATER_STATEMENTS = [
+    *(
+        f"CREATE OR REPLACE FUNCTION {name}() RETURNS int SET role = postgres RETURN 2"
+        for name in ("get_bonus", "get_budget", "get_margin")
+    ),
+    "GRANT EXECUTE ON FUNCTION get_bonus, get_margin TO clerk",
+    "REVOKE ALL ON FUNCTION get_bonus, get_margin FROM PUBLIC",
+    *(
+        f"CREATE OR REPLACE VIEW {name} AS SELECT 1 AS id, 5000 AS amount"
+        for name in ("wages", "payroll", "prices")
+    ),
+    "CREATE OR REPLACE VIEW bonuses AS SELECT get_bonus() AS id, 5000 AS amount",
+    "GRANT SELECT ON wages TO auditor",
+    "CREATE OR REPLACE VIEW wages AS SELECT 2 AS id, 5000 AS amount",
     "SET ROLE analyst; CREATE OR REPLACE FUNCTION get_fee() RETURNS int RETURN 2; RESET ROLE",
     "CREATE VIEW staff AS SELECT 1 AS id, 5000 AS salary",
     "CREATE FUNCTION get_region() RETURNS text RETURN 'north'",
@@ -96,6 +125,7 @@ def write_backup(directory):
             "INSERT INTO trips DEFAULT VALUES",
             "ALTER TABLE trips RENAME TO old_trips",
             "CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO analyst",
+            "CREATE ROLE auditor; CREATE ROLE clerk",
         )
         for table, column in COLUMNS.items():
             execute_statements(

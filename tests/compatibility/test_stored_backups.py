@@ -62,3 +62,36 @@ def test_formerly_skipped_objects_do_not_hide_their_successors(create_cluster, v
     assert {
         query: try_statement(session, query) for query in expected_outcomes
     } == expected_outcomes
+
+
+def list_privileged_roles(session, name):
+    condition = (
+        "has_function_privilege(role, %s, 'EXECUTE')"
+        if name.endswith("()")
+        else "has_any_column_privilege(role, %s, 'SELECT')"
+    )
+    query = f"SELECT * FROM unnest(ARRAY['analyst', 'auditor', 'clerk']) role WHERE {condition}"
+    return [role for (role,) in session.execute(query, [name])]
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_or_replace_inherits_no_grant_of_a_lost_object(create_cluster, version):
+    cluster = restore_backup(create_cluster, version)
+    expected_roles = {
+        "wages": ["auditor"],
+        "bonuses": [],
+        "payroll": [],
+        "prices": ["analyst"],
+        "fares": ["analyst"],
+        "get_bonus()": ["clerk"],
+        "get_budget()": ["analyst", "clerk"],
+        "get_margin()": ["clerk"],
+    }
+    session = cluster.open_connection()
+    assert {name: list_privileged_roles(session, name) for name in expected_roles} == expected_roles
+    session.execute("GRANT SELECT ON bonuses TO clerk")
+    session.execute("CREATE OR REPLACE VIEW bonuses AS SELECT get_bonus() AS id, 6000 AS amount")
+    expected_roles["bonuses"] = ["clerk"]
+    cluster.restart_nodes("gateway-0")
+    session = cluster.open_connection()
+    assert {name: list_privileged_roles(session, name) for name in expected_roles} == expected_roles

@@ -51,6 +51,7 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
     if (version >= 2) statement.transaction_start_time = reader.read_fixed<int64_t>();
     if (version >= 3) statement.statement_id = reader.read_fixed<uint64_t>();
     if (version >= 4) statement.is_nonblocking_restart = reader.read_fixed<uint8_t>() != 0;
+    statement.is_legacy = version < 4;
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");
   return statements;

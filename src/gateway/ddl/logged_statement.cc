@@ -116,31 +116,6 @@ void resolve_role_options(Node* statement, std::string& text, int text_offset) {
   }
 }
 
-/// Returns the settings that `statement` stores for a role, the database or a function.
-std::vector<const VariableSetStmt*> list_stored_settings(Node* statement) {
-  List* options = NIL;
-  switch (nodeTag(statement)) {
-    case T_AlterDatabaseSetStmt:
-      return {castNode(AlterDatabaseSetStmt, statement)->setstmt};
-    case T_AlterRoleSetStmt:
-      return {castNode(AlterRoleSetStmt, statement)->setstmt};
-    case T_AlterFunctionStmt:
-      options = castNode(AlterFunctionStmt, statement)->actions;
-      break;
-    case T_CreateFunctionStmt:
-      options = castNode(CreateFunctionStmt, statement)->options;
-      break;
-    default:
-      break;
-  }
-  std::vector<const VariableSetStmt*> settings;
-  foreach_node(DefElem, option, options) {
-    if (option->arg != nullptr && IsA(option->arg, VariableSetStmt))
-      settings.push_back(castNode(VariableSetStmt, option->arg));
-  }
-  return settings;
-}
-
 /// Throws if the replay of `logged` would refuse `setting`, or store another value.
 void check_stored_setting(const VariableSetStmt* setting, const LoggedStatement& logged) {
   if (setting->kind != VAR_SET_VALUE && setting->kind != VAR_SET_CURRENT) return;
@@ -173,6 +148,30 @@ void assume_logged_roles(const LoggedStatement& statement) {
 }
 
 }  // namespace
+
+std::vector<const VariableSetStmt*> list_stored_settings(Node* statement) {
+  List* options = NIL;
+  switch (nodeTag(statement)) {
+    case T_AlterDatabaseSetStmt:
+      return {castNode(AlterDatabaseSetStmt, statement)->setstmt};
+    case T_AlterRoleSetStmt:
+      return {castNode(AlterRoleSetStmt, statement)->setstmt};
+    case T_AlterFunctionStmt:
+      options = castNode(AlterFunctionStmt, statement)->actions;
+      break;
+    case T_CreateFunctionStmt:
+      options = castNode(CreateFunctionStmt, statement)->options;
+      break;
+    default:
+      break;
+  }
+  std::vector<const VariableSetStmt*> settings;
+  foreach_node(DefElem, option, options) {
+    if (option->arg != nullptr && IsA(option->arg, VariableSetStmt))
+      settings.push_back(castNode(VariableSetStmt, option->arg));
+  }
+  return settings;
+}
 
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string) {
   const int offset = std::max(statement->stmt_location, 0);

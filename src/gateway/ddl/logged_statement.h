@@ -8,6 +8,9 @@
 
 namespace nyala {
 
+/// Returns the settings that `statement` stores for a role, the database or a function.
+std::vector<const VariableSetStmt*> list_stored_settings(Node* statement);
+
 /// Describes `statement`, which has not run yet. Replaces a password with its verifier both in the
 /// result and in `statement`, so that all gateways share one salt and the log has no password.
 /// Likewise makes VALID UNTIL absolute. Throws if other gateways could not reproduce a setting.

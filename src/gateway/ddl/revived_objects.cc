@@ -98,11 +98,14 @@ bool is_replacement_error(int sqlstate) {
          sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE;
 }
 
+std::string get_object_sql(const ObjectAddress& object) {
+  return fmt::format("{} {}", object.classId == ProcedureRelationId ? "ROUTINE" : "VIEW",
+                     pg_call([&] { return getObjectIdentity(&object, false); }));
+}
+
 // CASCADE would remove policies and constraints.
 void remove_conflicting_object(const ObjectAddress& object) {
-  const std::string object_sql =
-      fmt::format("{} {}", object.classId == ProcedureRelationId ? "ROUTINE" : "VIEW",
-                  pg_call([&] { return getObjectIdentity(&object, false); }));
+  const std::string object_sql = get_object_sql(object);
   const std::string new_name = fmt::format("replaced_{:016x}", get_statement_id());
   const auto drop_object = [&] {
     pg_call([&] {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "gateway/postgres.h"
 
@@ -20,6 +21,8 @@ bool has_or_replace(Node* statement);
 /// True for the errors of an OR REPLACE that would change the owner, result type or columns.
 bool is_replacement_error(int sqlstate);
 
+/// Returns the kind and name of a result of find_conflicting_object, as they follow ALTER.
+std::string get_object_sql(const ObjectAddress& object);
 /// Drops a result of find_conflicting_object, or renames it if other objects depend on it.
 void remove_conflicting_object(const ObjectAddress& object);
 

@@ -13,6 +13,7 @@
 #include "gateway/ddl/machine_locales.h"
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/revived_objects.h"
+#include "gateway/ddl/revived_privileges.h"
 #include "gateway/ddl/sequence_statements.h"
 #include "gateway/ddl/statement_policy.h"
 #include "gateway/ddl/stored_expressions.h"
@@ -213,6 +214,11 @@ void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_p
 
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
                           const RunPlannedStatement& run_planned) {
+  if (const LoggedStatement* replayed = get_replayed_statement();
+      replayed != nullptr && replayed->is_legacy) {
+    return run_legacy_statement(planned->utilityStmt, *replayed,
+                                [&] { run_worker_statement(planned, run_planned); });
+  }
   if (is_catalog_worker()) return run_worker_statement(planned, run_planned);
   const RunStatement run_statement = [&] { run_planned(planned); };
   Node* statement = planned->utilityStmt;
