@@ -1,6 +1,7 @@
 #include "common/row_operation.h"
 
 #include <array>
+#include <cmath>
 
 #include "common/key_encoding.h"
 #include "common/value_codec.h"
@@ -23,12 +24,19 @@ constexpr uint8_t kHasExtensionFlag = 0x40;
 constexpr uint8_t kRewriteFlag = 1;
 constexpr uint8_t kLocksSkippedRowFlag = 2;
 constexpr uint8_t kChecksLocksFlag = 4;
+constexpr uint8_t kChecksForgottenKeysFlag = 8;
+/// OperationReader::get_negative_zero_mask follows each key.
+constexpr uint8_t kHasNegativeZerosFlag = 16;
 
-void write_spec(ByteWriter& writer, const WriteSpec& spec) {
+std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
+  std::string encoded;
+  ByteWriter writer(encoded);
   const bool has_program = !spec.program.empty();
   const uint8_t flags = (spec.is_rewrite ? kRewriteFlag : 0) |
                         (spec.locks_skipped_row ? kLocksSkippedRowFlag : 0) |
-                        (spec.checks_locks ? kChecksLocksFlag : 0);
+                        (spec.checks_locks ? kChecksLocksFlag : 0) |
+                        (spec.checks_forgotten_keys ? kChecksForgottenKeysFlag : 0) |
+                        (has_negative_zeros ? kHasNegativeZerosFlag : 0);
   const bool has_extension = flags != 0 || spec.inserted_by;
   writer.write_fixed<uint8_t>(
       std::to_underlying(spec.kind) | (spec.allows_oversized_row ? 0 : kLimitsRowSizeFlag) |
@@ -45,13 +53,14 @@ void write_spec(ByteWriter& writer, const WriteSpec& spec) {
                         uint64_t{std::to_underlying(assignment.guard)} << kGuardShift |
                         std::to_underlying(assignment.update_action));
   }
-  if (!has_program) return;
+  if (!has_program) return encoded;
   writer.write_string(spec.program);
   writer.write_varint(spec.parameter_types.size());
   for (const Type type : spec.parameter_types) write_type(writer, type);
+  return encoded;
 }
 
-void read_spec(ByteReader& reader, WriteSpec& spec) {
+void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   const auto header = reader.read_fixed<uint8_t>();
   spec.kind = static_cast<OperationKind>(
       header & ~(kLimitsRowSizeFlag | kHasProgramFlag | kHasExtensionFlag));
@@ -61,6 +70,8 @@ void read_spec(ByteReader& reader, WriteSpec& spec) {
   spec.is_rewrite = (flags & kRewriteFlag) != 0;
   spec.locks_skipped_row = (flags & kLocksSkippedRowFlag) != 0;
   spec.checks_locks = (flags & kChecksLocksFlag) != 0;
+  spec.checks_forgotten_keys = (flags & kChecksForgottenKeysFlag) != 0;
+  has_negative_zeros = (flags & kHasNegativeZerosFlag) != 0;
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.unchanged_since = {reader.read_varint()};
   const size_t assignment_count = reader.read_count();
@@ -98,14 +109,26 @@ char* encode_cell(char* output, const Column& column, size_t row) {
   std::unreachable();
 }
 
+/// Returns the mask of each row, or nothing if no row that may be inserted has -0 in its key.
+std::vector<uint32_t> list_negative_zero_masks(const WriteBatch& batch, size_t key_column_count) {
+  static_assert(kMaxKeyColumnCount <= 32);
+  std::vector<uint32_t> masks;
+  if (batch.spec.kind > OperationKind::kUpsert) return masks;
+  for (size_t index = 0; index < key_column_count; ++index) {
+    const Column& column = batch.rows.columns[index];
+    if (get_physical_type(column.get_type()) != PhysicalType::kDouble) continue;
+    for (size_t row = 0; row < batch.rows.row_count; ++row) {
+      if (const double value = column.get_double(row); value != 0 || !std::signbit(value)) continue;
+      masks.resize(batch.rows.row_count);
+      masks[row] |= uint32_t{1} << index;
+    }
+  }
+  return masks;
+}
+
 }  // namespace
 
-std::string encode_write_spec(const WriteSpec& spec) {
-  std::string encoded;
-  ByteWriter writer(encoded);
-  write_spec(writer, spec);
-  return encoded;
-}
+std::string encode_write_spec(const WriteSpec& spec) { return encode_spec(spec, false); }
 
 std::string_view format_as(RowOutcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
@@ -125,10 +148,11 @@ void append_row_key(std::string& key, const ColumnBatch& rows, size_t key_column
 
 // The rows are encoded here in row order, which reads every column sequentially. A run then copies
 // whole rows, instead of taking a cache miss per cell of the rows that belong to its tablet.
-OperationEncoder::OperationEncoder(const WriteBatch& batch)
-    : encoded_spec_(encode_write_spec(batch.spec)) {
+OperationEncoder::OperationEncoder(const WriteBatch& batch) {
   const auto value_columns = std::span(batch.rows.columns).last(batch.spec.get_value_count());
   const size_t key_column_count = batch.rows.columns.size() - value_columns.size();
+  const std::vector<uint32_t> masks = list_negative_zero_masks(batch, key_column_count);
+  encoded_spec_ = encode_spec(batch.spec, !masks.empty());
   std::vector<const Column*> bytes_columns;
   for (const Column& column : value_columns) {
     if (!column.get_byte_data().empty()) bytes_columns.push_back(&column);
@@ -144,6 +168,7 @@ OperationEncoder::OperationEncoder(const WriteBatch& batch)
     key.clear();
     append_row_key(key, batch.rows, key_column_count, row);
     writer.write_string(key);
+    if (!masks.empty()) writer.write_varint(masks[row]);
     size_t max_size = max_fixed_bytes;
     for (const Column* column : bytes_columns) max_size += column->get_bytes(row).size();
     writer.write_in_place(max_size, [&](char* output) {
@@ -175,7 +200,7 @@ void OperationReader::reset_input(std::string_view encoded) {
 bool OperationReader::advance_run() {
   if (reader_.is_at_end()) return false;
   const char* spec_start = reader_.get_remaining().data();
-  read_spec(reader_, spec_);
+  read_spec(reader_, spec_, has_negative_zeros_);
   if (reader_.has_failed()) return false;
   encoded_spec_ = {spec_start, reader_.get_remaining().data()};
   values_.resize(spec_.get_value_count());
@@ -190,6 +215,7 @@ bool OperationReader::advance_row() {
   ByteReader reader = reader_;
   row_start_ = reader.get_remaining().data();
   key_ = reader.read_string();
+  negative_zero_mask_ = has_negative_zeros_ ? static_cast<uint32_t>(reader.read_varint()) : 0;
   for (ValueView& value : values_) value_codec::decode_value(reader, value);
   reader_ = reader;
   return !reader.has_failed();

@@ -45,7 +45,8 @@ enum class VersionGuard : uint8_t {
 };
 
 /// The use of one value per row. A non-key column may have several assignments, of which at most
-/// one sets it on insert and at most one changes it on update.
+/// one sets it on insert and at most one changes it on update. A floating-point key column may be
+/// set on update to a value that equals the key's, which changes only the sign of a zero.
 struct Assignment {
   ColumnId column;
   UpdateAction update_action = UpdateAction::kSet;
@@ -71,13 +72,17 @@ struct WriteSpec {
   bool allows_oversized_row = false;
   /// An update that has nothing to set gives kUpdated instead of kSkipped, and counts as a write.
   bool is_rewrite = false;
-  /// The outcome kSkipped records the operation's timestamp as the row's last lock.
+  /// The outcome kSkipped records the operation's timestamp as the row's last lock. An absent row
+  /// counts for checks_locks as inserted and deleted at that timestamp.
   bool locks_skipped_row = false;
   /// unchanged_since also gives kConflict for a later lock, and for an absent row that was inserted
   /// after it. The latter can be forgotten: see storage/deleted_rows.h. It requires an
   /// update that changes nothing, and a dry run ignores the locks and deletions of its own
   /// operations.
   bool checks_locks = false;
+  /// With checks_locks, every absent row gives kConflict if the tablet has forgotten a key that was
+  /// inserted after unchanged_since. ScanPlan::absent_since then tells whether it was this one.
+  bool checks_forgotten_keys = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;
 
@@ -169,6 +174,8 @@ class OperationReader {
   std::string_view get_encoded_row() const { return {row_start_, reader_.get_remaining().data()}; }
   size_t get_remaining_row_count() const { return remaining_row_count_; }
   std::string_view get_key() const { return key_; }
+  /// Bit N is set if key column N of an inserted row is -0, which the encoded key does not tell.
+  uint32_t get_negative_zero_mask() const { return negative_zero_mask_; }
   /// The encoded size of the current row.
   size_t get_row_size() const { return reader_.get_remaining().data() - key_.data(); }
   /// One value per assignment and parameter, overwritten by the next row.
@@ -181,6 +188,8 @@ class OperationReader {
   size_t remaining_row_count_ = 0;
   const char* row_start_ = nullptr;
   std::string_view key_;
+  bool has_negative_zeros_ = false;
+  uint32_t negative_zero_mask_ = 0;
   std::vector<ValueView> values_;
 };
 

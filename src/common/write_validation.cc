@@ -2,6 +2,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "common/key_encoding.h"
 #include "common/limits.h"
@@ -17,12 +19,19 @@ namespace {
 struct ValueColumn {
   std::string_view name;
   Type type;
+  /// Of an assignment to a key column: its index in the key.
+  std::optional<uint8_t> key_index;
 };
 
 using ColumnList = absl::InlinedVector<ValueColumn, 64>;
 
 bool is_incrementable(Type type) {
   return type.kind >= TypeKind::kInt16 && type.kind <= TypeKind::kDecimal;
+}
+
+bool is_sign_assignment(const Assignment& assignment, Type type) {
+  return get_physical_type(type) == PhysicalType::kDouble &&
+         assignment == Assignment{.column = assignment.column, .sets_on_insert = false};
 }
 
 /// Returns the key columns, then one for each assignment and parameter.
@@ -52,7 +61,12 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
     const auto refuse = [&](std::string_view reason) {
       return make_error(ErrorCode::kInvalidArgument, "column \"{}\" {}", column->name, reason);
     };
-    if (schema.is_key_column(column->id)) return refuse("is a key column and cannot be assigned");
+    std::optional<uint8_t> key_index;
+    if (schema.is_key_column(column->id)) {
+      if (!is_sign_assignment(assignment, column->type))
+        return refuse("is a key column and cannot be assigned");
+      key_index = std::ranges::find(schema.key_columns, column->id) - schema.key_columns.begin();
+    }
     if (assignment.update_action > UpdateAction::kIncrement ||
         assignment.guard > VersionGuard::kUnchanged) {
       return refuse("has an invalid update action or guard");
@@ -65,7 +79,7 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
     uint8_t& earlier_uses = uses[column - schema.columns.data()];
     if ((earlier_uses & use) != 0) return refuse("is assigned twice");
     earlier_uses |= use;
-    columns.push_back({column->name, column->type});
+    columns.push_back({column->name, column->type, key_index});
   }
   if (spec.program.empty() && spec.parameter_types.empty()) return columns;
   RETURN_IF_ERROR(validate_row_program(schema, spec));
@@ -77,6 +91,17 @@ Result<void> validate_cell(const ValueColumn& column, const ValueView& value, si
   auto valid = validate_value(column.type, value);
   if (valid) return {};
   return add_context(valid.error(), fmt::format("row {}, column \"{}\"", row, column.name));
+}
+
+Result<void> validate_assigned_key(const ValueColumn& column, const ValueView& value,
+                                   const ValueView& key_value, size_t row) {
+  std::string encoded_value;
+  std::string encoded_key;
+  if (!is_null(value)) append_key_column(encoded_value, value);
+  append_key_column(encoded_key, key_value);
+  if (encoded_value == encoded_key) return {};
+  return make_error(ErrorCode::kInvalidArgument, "row {}, column \"{}\": a key value cannot change",
+                    row, column.name);
 }
 
 Result<void> validate_sizes(size_t key_bytes, size_t row_bytes, size_t row) {
@@ -133,6 +158,7 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
   const size_t key_column_count = columns.size() - values.size();
   std::string_view key = reader.get_key();
   std::string scratch;
+  std::array<double, kMaxKeyColumnCount> key_numbers;
   bool is_canonical = true;
   for (size_t index = 0; index < key_column_count && is_canonical; ++index) {
     const PhysicalType type = get_physical_type(columns[index].type);
@@ -145,6 +171,7 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
       std::string canonical;
       append_key_column(canonical, value);
       is_canonical = canonical == encoded;
+      key_numbers[index] = std::get<double>(value);
     }
   }
   if (!is_canonical || !key.empty()) {
@@ -153,6 +180,9 @@ Result<void> validate_row(const OperationReader& reader, const ColumnList& colum
   size_t row_bytes = 0;
   for (size_t index = key_column_count; const ValueView& value : values) {
     if (!validators[index].is_valid_value(value)) return validate_cell(columns[index], value, row);
+    if (const auto key_index = columns[index].key_index) [[unlikely]] {
+      RETURN_IF_ERROR(validate_assigned_key(columns[index], value, key_numbers[*key_index], row));
+    }
     row_bytes += get_counted_bytes(value);
     ++index;
   }
@@ -171,6 +201,12 @@ Result<void> validate_write_batch(const Schema& schema, const WriteBatch& batch)
   for (size_t index = 0; index < columns.size(); ++index) {
     RETURN_IF_ERROR(validate_column(columns[index], batch.rows.columns[index], batch.rows.row_count,
                                     index < schema.key_columns.size()));
+    const std::optional<uint8_t> key_index = columns[index].key_index;
+    for (size_t row = 0; key_index && row < batch.rows.row_count; ++row) {
+      RETURN_IF_ERROR(validate_assigned_key(columns[index],
+                                            batch.rows.columns[index].get_value(row),
+                                            batch.rows.columns[*key_index].get_value(row), row));
+    }
   }
   return validate_row_sizes(batch.rows, schema.key_columns.size());
 }

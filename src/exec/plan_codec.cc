@@ -56,6 +56,7 @@ Result<ScanPlan> read_plan(ByteReader& reader, ReadKeys read_keys, ReadTree read
   plan.allows_group_pruning = read_flag(reader);
   plan.copy_count = read_uint32(reader);
   plan.allows_scan_cache = read_flag(reader);
+  plan.absent_since = {reader.read_varint()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "
@@ -128,6 +129,7 @@ std::string encode_scan_plan(const ScanPlan& plan) {
   writer.write_fixed<uint8_t>(plan.allows_group_pruning);
   writer.write_varint(plan.copy_count);
   writer.write_fixed<uint8_t>(plan.allows_scan_cache);
+  writer.write_varint(plan.absent_since.value);
   return encoded;
 }
 

@@ -56,6 +56,9 @@ std::string_view find_structure_defect(const ScanPlan& plan) {
     return "copy_count is out of range";
   }
   if (plan.allows_group_pruning && !is_prunable_plan(plan)) return "the groups cannot be pruned";
+  if (plan.absent_since && !(plan.keys && plan.is_aggregation)) {
+    return "absent_since without keys and is_aggregation";
+  }
   if (plan.keys &&
       std::ranges::adjacent_find(*plan.keys, std::greater_equal<>()) != plan.keys->end()) {
     return "keys are not sorted and distinct";

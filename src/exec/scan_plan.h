@@ -66,6 +66,10 @@ struct ScanPlan {
   uint32_t copy_count = 1;
   /// If false, the servers read every row, and neither use nor fill their scan caches.
   bool allows_scan_cache = true;
+  /// If set, the scan fails with kConflict if a row with one of `keys` was inserted between this
+  /// timestamp and the snapshot, even if it was deleted again, or if that history is discarded.
+  /// Requires `keys` and is_aggregation.
+  Timestamp absent_since;
 };
 
 }  // namespace nyala

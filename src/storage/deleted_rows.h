@@ -23,6 +23,8 @@ class DeletedRows {
   void add_row(uint64_t key_hash, Timestamp insertion_time, Timestamp deletion_time);
   /// True if a deleted row with this key was inserted after `timestamp`, and is not forgotten.
   bool was_inserted_after(uint64_t key_hash, Timestamp timestamp) const;
+  /// True if the key of a deleted row that was inserted after `timestamp` is forgotten.
+  bool has_forgotten_key(Timestamp timestamp) const { return horizon_ > timestamp; }
 
   std::string encode_rows() const;
   /// Returns false if `encoded` is malformed. Requires an object without rows.

@@ -53,8 +53,9 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
     if (reader_.advance_row()) {
       if (plan == nullptr) plan = &get_plan(layout, false);
       const bool checks_row_size = plan->size_bound.may_exceed_limit(reader_);
-      rows_.push_back(
-          {checks_row_size ? &get_plan(layout, true) : plan, HashedKey(reader_.get_key())});
+      rows_.push_back({.plan = checks_row_size ? &get_plan(layout, true) : plan,
+                       .key = HashedKey(reader_.get_key()),
+                       .negative_zero_mask = reader_.get_negative_zero_mask()});
       values_.append_range(reader_.get_values());
     } else if (reader_.advance_run()) {
       plan = nullptr;

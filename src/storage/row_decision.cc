@@ -9,9 +9,11 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
                                           const DeletedRows& deleted_rows) {
   const WritePlan& plan = *operation.plan;
   if (!plan.may_insert()) {
+    const Timestamp timestamp = plan.spec.unchanged_since;
     const bool is_conflict =
-        plan.spec.checks_locks && plan.spec.unchanged_since &&
-        deleted_rows.was_inserted_after(operation.key.hash, plan.spec.unchanged_since);
+        plan.spec.checks_locks && timestamp &&
+        (deleted_rows.was_inserted_after(operation.key.hash, timestamp) ||
+         (plan.spec.checks_forgotten_keys && deleted_rows.has_forgotten_key(timestamp)));
     return is_conflict ? RowOutcome::kConflict : RowOutcome::kNotFound;
   }
   inserted_values_.resize(plan.insert_sources.size());
@@ -27,6 +29,9 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
   for (size_t index = 0; index < key_columns.size(); ++index) {
     const PhysicalType type = key_columns[index]->physical_type;
     key_values_[index] = decode_key_column(split_key_column(key, type), type, key_bytes_[index]);
+    if ((operation.negative_zero_mask >> index & 1) != 0 && key_values_[index] == ValueView(0.0)) {
+      key_values_[index] = -0.0;
+    }
     values[layout.get_index(*key_columns[index])] = &key_values_[index];
   }
   const auto is_missing = [=](uint32_t index) { return is_null(*values[index]); };

@@ -18,6 +18,8 @@ struct RowOperation {
   const ValueView* values = nullptr;
   /// The row with the key, deleted or not. An insert sets it.
   RowLocation location;
+  /// See OperationReader.
+  uint32_t negative_zero_mask = 0;
 };
 
 /// The outcome of one operation and the values that it stores. Reuse one object for many rows.

@@ -94,6 +94,9 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   if (location && is_row_live(layout_, location)) return apply_to_live_row(operation);
   const RowOutcome outcome =
       decision_.decide_absent_row(layout_, operation, last_write_, state_.deleted_rows);
+  if (outcome == RowOutcome::kNotFound && operation.plan->spec.locks_skipped_row) {
+    state_.deleted_rows.add_row(operation.key.hash, caller_timestamp_, caller_timestamp_);
+  }
   if (outcome != RowOutcome::kInserted) return outcome;
   if (location) {
     reinsert_row(location);
@@ -182,8 +185,11 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
 
 void RowMutator::reinsert_row(RowLocation location) {
   for (const ColumnInfo& column : layout_.get_columns()) {
-    if (std::ranges::contains(layout_.get_key_columns(), &column)) continue;
-    set_cell(location, column, *decision_.get_inserted_values()[layout_.get_index(column)]);
+    const ValueView& value = *decision_.get_inserted_values()[layout_.get_index(column)];
+    // Equal keys can differ only in the sign of a zero.
+    if (std::ranges::contains(layout_.get_key_columns(), &column) && value != ValueView(0.0))
+      continue;
+    set_cell(location, column, value);
   }
   finish_row(location);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/key_history.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -194,8 +196,16 @@ Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
   constexpr size_t kKeysPerLock = 64;
   const size_t key_count = selection_.keys.size();
   const size_t end = key_count * (part_index_ + 1) / part_count_;
+  const size_t begin = key_count * part_index_ / part_count_;
+  if (selection_.absent_since) {
+    if (selection_.is_cached_only) return make_not_cached_error();
+    RETURN_IF_ERROR(run_unlocked(lock, [&] {
+      return check_absent_keys(*snapshot_, selection_.keys.subspan(begin, end - begin),
+                               selection_.absent_since);
+    }));
+  }
   std::vector<KeySegment> segments;
-  for (size_t index = key_count * part_index_ / part_count_; index < end; ++index) {
+  for (size_t index = begin; index < end; ++index) {
     const HashedKey key(selection_.keys[index]);
     segments.clear();
     snapshot_->version->collect_segments(key.key, segments);

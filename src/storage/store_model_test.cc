@@ -256,6 +256,7 @@ class ModelRun {
     for (size_t index = 0; index < keys.size(); index += 2 + random_.draw_below(8)) {
       ranges.push_back({keys[index], index + 1 < keys.size() ? keys[index + 1] : ""});
     }
+    for (const std::string& key : keys) check_key_history(open, key);
     check_selection(open, {.keys = keys});
     check_selection(open, {.key_ranges = ranges});
     if (random_.draw_bool(0.8)) return check_selection(open, {});
@@ -266,6 +267,18 @@ class ModelRun {
       check_selection(open, {.key_ranges = {&chunk, 1}});
       if (chunk.upper.empty()) break;
       ASSERT_GT(chunk.upper, chunk.lower);
+    }
+  }
+
+  void check_key_history(const OpenSnapshot& open, const std::string& key) {
+    const Timestamp absent_since = std::min(draw_timestamp(), open.timestamp);
+    if (!absent_since) return;
+    const RowSelection selection{.keys = {&key, 1}, .absent_since = absent_since};
+    const Result<size_t> result = open.snapshot->open_cursor(selection)->advance_block();
+    ASSERT_TRUE(result || result.error().code == ErrorCode::kConflict);
+    const bool has_insertion = model_.has_insertion(key, absent_since, open.timestamp);
+    if (has_insertion || absent_since >= get_horizon()) {
+      ASSERT_EQ(has_insertion, !result);
     }
   }
 

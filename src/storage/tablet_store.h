@@ -90,6 +90,8 @@ struct RowSelection {
   bool is_descending = false;
   /// With `keys`: the cursor returns kUnavailable instead of reading a file, for the event loop.
   bool is_cached_only = false;
+  /// With `keys`: see ScanPlan::absent_since.
+  Timestamp absent_since;
 };
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.

@@ -141,11 +141,14 @@ class WorkloadGenerator {
     batch.rows.row_count = 1 + random_.draw_below(random_.draw_bool(0.2) ? 80 : 8);
     for (size_t row = 0; row < batch.rows.row_count; ++row) {
       auto output = batch.rows.columns.begin();
-      for (const Value& value : get_key_values(draw_key_number(batch.spec.kind))) {
-        output++->append_value(view_value(value));
-      }
+      const std::vector<Value> key = get_key_values(draw_key_number(batch.spec.kind));
+      for (const Value& value : key) output++->append_value(view_value(draw_equal_value(value)));
       for (const Assignment& assignment : batch.spec.assignments) {
-        output++->append_value(view_value(draw_cell(*schema.find_column(assignment.column))));
+        const size_t key_index =
+            std::ranges::find(schema.key_columns, assignment.column) - schema.key_columns.begin();
+        output++->append_value(view_value(key_index < key.size()
+                                              ? draw_equal_value(key[key_index])
+                                              : draw_cell(*schema.find_column(assignment.column))));
       }
       for (const Type type : batch.spec.parameter_types) {
         output++->append_value(view_value(draw_cell({.type = type})));
@@ -182,6 +185,10 @@ class WorkloadGenerator {
     return draw_value(random_, column.type, style);
   }
 
+  Value draw_equal_value(const Value& value) {
+    return value == Value(0.0) && random_.draw_bool(0.5) ? Value(-0.0) : value;
+  }
+
   WriteSpec draw_spec(Timestamp recent_timestamp) {
     WriteSpec spec{.kind = random_.draw_bool(delete_share_)
                                ? OperationKind::kDelete
@@ -199,6 +206,10 @@ class WorkloadGenerator {
     spec.locks_skipped_row = random_.draw_bool(0.3);
     const bool is_delete = spec.kind == OperationKind::kDelete;
     for (const ColumnSchema& column : schema.columns) {
+      if (schema.is_key_column(column.id) && column.type.kind == TypeKind::kFloat64 && !is_delete &&
+          random_.draw_bool(0.5)) {
+        spec.assignments.push_back({.column = column.id, .sets_on_insert = false});
+      }
       if (schema.is_key_column(column.id) || random_.draw_bool(is_delete ? 0.95 : 0.4)) continue;
       Assignment assignment{column.id};
       const bool is_numeric =

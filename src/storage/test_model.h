@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,7 +43,7 @@ class TableModel {
                              ? change_row(batch.spec, std::span(values).subspan(key_count), *row)
                              : insert_row(batch.spec, values, *row));
       if (stored == nullptr && batch.spec.checks_locks &&
-          insertion_times_[key] > batch.spec.unchanged_since) {
+          std::max(insertion_times_[key], absent_lock_times_[key]) > batch.spec.unchanged_since) {
         outcomes.back() = RowOutcome::kConflict;
       }
       if (stored != nullptr && batch.spec.checks_locks &&
@@ -53,7 +54,13 @@ class TableModel {
           insertion_times_[key] > batch.spec.inserted_by) {
         outcomes.back() = RowOutcome::kNotFound;
       }
-      if (outcomes.back() == RowOutcome::kInserted) insertion_times_[key] = timestamp;
+      if (outcomes.back() == RowOutcome::kInserted) {
+        insertion_times_[key] = timestamp;
+        insertions_.emplace(key, timestamp);
+      }
+      if (stored == nullptr && outcomes.back() == RowOutcome::kNotFound &&
+          batch.spec.locks_skipped_row)
+        absent_lock_times_[key] = timestamp;
       if (outcomes.back() == RowOutcome::kSkipped && batch.spec.locks_skipped_row)
         lock_times_[key] = timestamp;
       if (!is_applied(outcomes.back())) continue;
@@ -69,6 +76,11 @@ class TableModel {
     if (entry == versions.end()) return nullptr;
     const auto later = std::ranges::upper_bound(entry->second, timestamp, {}, &Version::timestamp);
     return later == entry->second.begin() || !later[-1].row ? nullptr : &*later[-1].row;
+  }
+
+  /// True if a row with `key` was inserted in (begin, end].
+  bool has_insertion(const std::string& key, Timestamp begin, Timestamp end) const {
+    return insertions_.upper_bound({key, begin}) != insertions_.upper_bound({key, end});
   }
 
   static const Value& get_cell(const ModelRow& row, const ColumnSchema& column) {
@@ -91,7 +103,9 @@ class TableModel {
 
  private:
   std::map<std::string, Timestamp> insertion_times_;
+  std::set<std::pair<std::string, Timestamp>> insertions_;
   std::map<std::string, Timestamp> lock_times_;
+  std::map<std::string, Timestamp> absent_lock_times_;
 
   bool has_null_violation(const ModelRow& row) const {
     return std::ranges::any_of(schema.columns, [&](const ColumnSchema& column) {

@@ -177,7 +177,9 @@ void ScanJob::add_morsels() {
     std::vector<std::string>& keys = target_keys_.emplace_back();
     std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
                          [&](const auto& key) { return target.descriptor->contains_key(key); });
-    const RowSelection selection{.keys = keys, .is_cached_only = input.runs_on_event_loop};
+    const RowSelection selection{.keys = keys,
+                                 .is_cached_only = input.runs_on_event_loop,
+                                 .absent_since = get_scan_plan(*plan_).absent_since};
     const size_t part_count = divide_rounding_up(keys.size(), kMorselKeyCount);
     for (size_t part_index = 0; part_index < part_count; ++part_index) {
       morsels_.push_back({&target, selection, part_index, part_count});

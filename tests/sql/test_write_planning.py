@@ -146,7 +146,7 @@ def test_upsert_that_repeats_its_values_counts_them_once(session):
 def test_returning_gives_the_stored_zero_of_a_key(session, type_name):
     session.execute(f"CREATE TABLE t (id {type_name} PRIMARY KEY, value {type_name})")
     returned = fetch_rows(session, "INSERT INTO t VALUES ('-0', '-0') RETURNING t::text")
-    assert returned == fetch_rows(session, "SELECT t::text FROM t") == [("(0,-0)",)]
+    assert returned == fetch_rows(session, "SELECT t::text FROM t") == [("(-0,-0)",)]
 
 
 def test_time_whose_text_cannot_be_read_is_refused(session):

@@ -6,6 +6,7 @@
 
 #include "common/column_batch.h"
 #include "common/key_encoding.h"
+#include "common/row_operation.h"
 #include "common/schema.h"
 
 namespace nyala {
@@ -31,6 +32,26 @@ inline std::vector<Value> decode_row_key(const Schema& schema, std::string_view 
     values.push_back(copy_value(decode_key_column(split_key_column(key, type), type, scratch)));
   }
   return values;
+}
+
+inline std::vector<std::string> encode_keys(const ColumnBatch& rows, size_t key_column_count) {
+  std::vector<std::string> keys(rows.row_count);
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    append_row_key(keys[row], rows, key_column_count, row);
+  }
+  return keys;
+}
+
+inline ColumnBatch decode_keys(const Schema& schema, std::span<const std::string> keys) {
+  ColumnBatch rows{.row_count = keys.size()};
+  for (const ColumnId id : schema.key_columns)
+    rows.columns.emplace_back(schema.find_column(id)->type);
+  for (const std::string& key : keys) {
+    auto column = rows.columns.begin();
+    for (const Value& value : decode_row_key(schema, key))
+      column++->append_value(view_value(value));
+  }
+  return rows;
 }
 
 }  // namespace nyala

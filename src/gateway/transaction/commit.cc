@@ -7,6 +7,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/relation_table.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/absence_checks.h"
 #include "gateway/transaction/column_rows.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/range_coverage.h"
@@ -74,7 +75,7 @@ std::optional<WriteBatch> remove_dropped_rows(const TableHandle& table, const Wr
 /// Adds to `tables` those that it lacks. Returns false if a row that must exist was dropped with
 /// its range.
 Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
-                        std::map<Oid, TableHandle>& tables) {
+                        const AbsenceChecks& absence_checks, std::map<Oid, TableHandle>& tables) {
   for (const WriteChunk* chunk : chunks) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const TableHandle& table = get_target_table(buffer, *chunk, tables);
@@ -82,9 +83,10 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
     const auto add_batch = [&](const WriteBatch& batch) {
       return get_backend_client().add_writes(*cluster_transaction, table, batch, outcomes);
     };
-    Result<void> result = add_batch(*buffer.load_batch(*chunk));
+    const std::shared_ptr<const WriteBatch> chunk_batch = absence_checks.load_batch(*chunk);
+    Result<void> result = add_batch(*chunk_batch);
     if (!result && result.error().code == ErrorCode::kNotFound) {
-      if (const auto remainder = remove_dropped_rows(table, *buffer.load_batch(*chunk))) {
+      if (const auto remainder = remove_dropped_rows(table, *chunk_batch)) {
         if (!outcomes.has_outcome(RowOutcome::kNotFound)) return false;
         result = add_batch(*remainder);
       }
@@ -129,8 +131,10 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     cluster_transaction->lock_tablets(table, unchanged_since);
   }
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  AbsenceChecks absence_checks(buffer);
+  if (has_ddl) absence_checks.renew_all_checks();
   for (int attempt_count = 0;;) {
-    const Result<bool> added = add_chunks(buffer, chunks, ddl.write_targets);
+    const Result<bool> added = add_chunks(buffer, chunks, absence_checks, ddl.write_targets);
     if (added && (!*added || has_read_truncated_rows(ddl.write_targets))) return std::nullopt;
     // The masters refuse DDL that lacks an earlier entry.
     const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
@@ -147,6 +151,12 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                      catalog_time && has_later_catalog_commit(*catalog_time);
     if (is_outdated_catalog && std::chrono::steady_clock::now() < deadline) continue;
+    if (!has_ddl && result && result->rejected_row &&
+        result->rejected_row->outcome == RowOutcome::kConflict &&
+        absence_checks.renew_failed_check(*chunks[result->rejected_row->batch_index],
+                                          attempt_duration.has_value())) {
+      continue;
+    }
     if (has_ddl || !is_outdated_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
       return get_commit_result(std::move(result));
     }

@@ -30,18 +30,6 @@ struct LockGroup {
   size_t size_bytes = 0;
 };
 
-ColumnBatch decode_keys(const Schema& schema, std::span<const std::string> keys) {
-  ColumnBatch rows{.row_count = keys.size()};
-  for (const ColumnId id : schema.key_columns)
-    rows.columns.emplace_back(schema.find_column(id)->type);
-  for (const std::string& key : keys) {
-    auto column = rows.columns.begin();
-    for (const Value& value : decode_row_key(schema, key))
-      column++->append_value(view_value(value));
-  }
-  return rows;
-}
-
 /// With a `timestamp` of 0, it checks only whether the rows exist.
 void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestamp) {
   if (group.chunk == nullptr) return;
@@ -65,6 +53,7 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
       .kind = OperationKind::kUpdate, .unchanged_since = timestamp, .checks_locks = true};
   append_check({version_check, decode_keys(table->schema, group.existing_keys)},
                {RowOutcome::kSkipped});
+  version_check.checks_forgotten_keys = static_cast<bool>(timestamp);
   append_check({version_check, decode_keys(table->schema, absent_keys)}, {RowOutcome::kNotFound});
   // The insert itself reports a row that still exists, as a duplicate key.
   version_check.inserted_by = timestamp;

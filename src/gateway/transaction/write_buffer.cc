@@ -57,6 +57,7 @@ WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
   WriteChunk chunk{.relation_id = relation_id,
                    .kind = batch.spec.kind,
                    .is_version_check = static_cast<bool>(batch.spec.unchanged_since),
+                   .checks_forgotten_keys = batch.spec.checks_forgotten_keys,
                    .key_column_count = static_cast<uint8_t>(batch.rows.columns.size() -
                                                             batch.spec.get_value_count()),
                    .first_operation = get_operation_count(),

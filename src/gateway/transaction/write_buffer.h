@@ -55,9 +55,10 @@ enum class ChunkRole : uint8_t {
 struct WriteChunk {
   Oid relation_id = InvalidOid;
   ChunkRole role = ChunkRole::kOperation;
-  /// These two repeat the batch's WriteSpec, which may be in the spill file.
+  /// These three repeat the batch's WriteSpec, which may be in the spill file.
   OperationKind kind{};
   bool is_version_check = false;
+  bool checks_forgotten_keys = false;
   uint8_t key_column_count = 0;
   ChunkOptions options;
   /// Checks are not numbered. They precede the operation with this index.

@@ -104,9 +104,7 @@ bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attr
     return false;
   Bitmapset* unknown_attributes = find_used_attributes(returning, kTargetVarno, relation);
   foreach_int(attribute, key_attributes) {
-    // The stored key may be the other floating-point zero.
-    const Oid type = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->atttypid;
-    if (type != FLOAT4OID && type != FLOAT8OID)
+    if (!has_signed_zeros(relation, attribute))
       unknown_attributes = bms_del_member(unknown_attributes, attribute);
   }
   foreach_node(TargetEntry, entry, plan.assignments) {
@@ -140,12 +138,17 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
   }
   WritePlan blind_plan = plan;
   Bitmapset* known_attributes = nullptr;
-  foreach_int(attribute, key_attributes) known_attributes =
-      bms_add_member(known_attributes, attribute);
+  foreach_int(attribute, key_attributes) {
+    if (!has_signed_zeros(relation, attribute))
+      known_attributes = bms_add_member(known_attributes, attribute);
+  }
   const Bitmapset* checked_attributes = find_checked_attributes(relation, plan.assignments);
   List* computed_assignments = NIL;
   foreach_node(TargetEntry, entry, plan.assignments) {
-    if (list_member_int(key_attributes, entry->resno)) return;
+    if (list_member_int(key_attributes, entry->resno) &&
+        get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) != entry->resno) {
+      return;
+    }
     const std::optional<BlindValue> value = match_assignment(entry, relation);
     const bool is_known = value && value->action == UpdateAction::kSet;
     if (is_known) known_attributes = bms_add_member(known_attributes, entry->resno);

@@ -182,7 +182,11 @@ BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind) {
   if (kind == OperationKind::kUpdate) {
     foreach_node(TargetEntry, entry, plan_.assignments) {
       const ColumnId id = get_column_id(entry->resno);
-      if (!schema_.is_key_column(id)) spec.assignments.push_back({.column = id});
+      if (!schema_.is_key_column(id)) {
+        spec.assignments.push_back({.column = id});
+      } else if (has_signed_zeros(writes_.get_relation(), entry->resno)) {
+        spec.assignments.push_back({.column = id, .sets_on_insert = false});
+      }
     }
   } else if (kind == OperationKind::kInsert) {
     for (const ColumnSchema& column : schema_.columns) {

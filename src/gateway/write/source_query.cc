@@ -287,7 +287,7 @@ class StatementSplitter {
     foreach_node(TargetEntry, entry, translate_list(entries)) {
       // A junk entry is the subquery of SET (a, b) = (SELECT ...), now a source column.
       const bool is_unchanged_key =
-          bms_is_member(entry->resno, key_set_) &&
+          bms_is_member(entry->resno, key_set_) && !has_signed_zeros(relation_, entry->resno) &&
           get_column_attribute(reinterpret_cast<Node*>(entry->expr), INNER_VAR) == entry->resno;
       if (!entry->resjunk && !is_unchanged_key)
         plan_.assignments = lappend(plan_.assignments, entry);

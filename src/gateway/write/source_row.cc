@@ -56,12 +56,6 @@ bool SourceRow::load_row(TupleTableSlot* slot) {
     context_->ecxt_innertuple = proposed_row_;
     for (size_t index = 0; index < key_columns_.size(); ++index) {
       key_values_[index] = get_slot_value(proposed_row_, *key_columns_[index]);
-      // A key has only one zero, which constraints and RETURNING must see as it is stored.
-      if (auto* real = std::get_if<double>(&key_values_[index]); real != nullptr && *real == 0) {
-        *real = 0;
-        proposed_row_->tts_values[get_attribute_number(key_columns_[index]->id) - 1] =
-            make_datum(key_columns_[index]->type, *real);
-      }
     }
     return true;
   }

@@ -19,14 +19,6 @@ namespace {
 constexpr size_t kMaxBatchRows = 32768;
 constexpr size_t kMaxBatchBytes = 4 << 20;
 
-std::vector<std::string> encode_keys(const ColumnBatch& rows, size_t key_column_count) {
-  std::vector<std::string> keys(rows.row_count);
-  for (size_t row = 0; row < rows.row_count; ++row) {
-    append_row_key(keys[row], rows, key_column_count, row);
-  }
-  return keys;
-}
-
 /// Returns the outcomes that the command tag counts.
 OutcomeSet get_applied_outcomes(OperationKind kind) {
   if (kind == OperationKind::kInsert) return {RowOutcome::kInserted};

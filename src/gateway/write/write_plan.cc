@@ -50,6 +50,11 @@ bool collect_attributes(Node* node, void* argument) {
 
 }  // namespace
 
+bool has_signed_zeros(Relation relation, int attribute) {
+  const Oid type = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->atttypid;
+  return type == FLOAT4OID || type == FLOAT8OID;
+}
+
 List* encode_write_plan(const WritePlan& plan) {
   List* encoded = NIL;
   for (List* element :

@@ -77,6 +77,9 @@ WritePlan decode_write_plan(const List* encoded);
 void append_blind_value(WritePlan& plan, const BlindValue& value);
 void set_row_program(WritePlan& plan, std::string_view program, List* inputs);
 
+/// True if the column has equal values that differ, 0 and -0, so that a key does not determine it.
+bool has_signed_zeros(Relation relation, int attribute);
+
 std::vector<BlindValue> list_blind_values(const WritePlan& plan);
 /// Returns an encoded RowProgram whose value references count program_inputs, or "" for none.
 std::string_view get_row_program(const WritePlan& plan);

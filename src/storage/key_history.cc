@@ -1,0 +1,67 @@
+#include "storage/key_history.h"
+
+#include "storage/block_reader.h"
+#include "storage/key_lookup.h"
+
+namespace nyala::storage {
+namespace {
+
+/// Returns the rowsets that may have received a write between `timestamp` and `snapshot`.
+Result<RowsetList> list_rowsets_since(const Snapshot& snapshot, Timestamp timestamp) {
+  const StoreState& state = *snapshot.state;
+  const StoreLock lock(state.mutex);
+  if (timestamp < state.servable.horizon) {
+    return make_error(ErrorCode::kConflict,
+                      "the history of the keys is older than the table's history_window: "
+                      "absent_since={} horizon={}",
+                      timestamp, state.servable.horizon);
+  }
+  RowsetList rowsets = state.get_all_rowsets();
+  std::erase_if(rowsets, [&](const auto& rowset) {
+    return rowset->retired_at <= timestamp || rowset->created_at > snapshot.timestamp;
+  });
+  return rowsets;
+}
+
+/// Returns when the row of `rowset` with `key`, deleted or not, was last inserted, or 0.
+Result<Timestamp> read_insertion_time(const Snapshot& snapshot, Rowset& rowset,
+                                      const HashedKey& key) {
+  StoreState& state = *snapshot.state;
+  const ColumnLayout& layout = *snapshot.layout;
+  StoreLock lock(state.mutex);
+  if (key.key < rowset.min_key || key.key > rowset.max_key) return Timestamp();
+  std::vector<KeySegment> segments;
+  rowset.collect_segments(key.key, segments);
+  ASSIGN_OR_RETURN(const RowLocation location,
+                   find_row(state, lock, layout, segments, key, LoadMode::kMayBlock));
+  if (!location) return Timestamp();
+  BlockReader reader(state, layout, snapshot.timestamp);
+  ASSIGN_OR_RETURN(const size_t row_count, reader.open_block(lock, *location.block));
+  lock.unlock();
+  if (location.row >= row_count) return Timestamp();
+  ASSIGN_OR_RETURN(const Page page, reader.read_page(layout.get_insertion_column()));
+  return convert_to_timestamp(page.get_value(location.row));
+}
+
+}  // namespace
+
+Result<void> check_absent_keys(const Snapshot& snapshot, std::span<const std::string> keys,
+                               Timestamp absent_since) {
+  // A merge omits deleted rows, but its inputs stay for the history window.
+  ASSIGN_OR_RETURN(const RowsetList rowsets, list_rowsets_since(snapshot, absent_since));
+  for (const std::string& key : keys) {
+    const HashedKey hashed_key(key);
+    for (const std::shared_ptr<Rowset>& rowset : rowsets) {
+      ASSIGN_OR_RETURN(const Timestamp insertion_time,
+                       read_insertion_time(snapshot, *rowset, hashed_key));
+      if (insertion_time <= absent_since) continue;
+      return make_error(
+          ErrorCode::kConflict,
+          "a row with one of the keys was inserted: absent_since={} insertion_time={}",
+          absent_since, insertion_time);
+    }
+  }
+  return {};
+}
+
+}  // namespace nyala::storage
