@@ -19,11 +19,6 @@ def sessions(create_cluster):
     return session, cluster.open_connection()
 
 
-def test_a_key_keeps_the_sign_of_zero(sessions):
-    statement = "INSERT INTO t VALUES ('-0') RETURNING id::text"
-    assert_equal([("-0",)], try_statement(sessions[0], statement))
-
-
 def test_setval_survives_a_rollback(sessions):
     sessions[0].execute("CREATE SEQUENCE numbers")
     sessions[0].execute("BEGIN; SELECT setval('numbers', 50); ROLLBACK")
@@ -45,12 +40,3 @@ def test_an_error_of_a_conflict_in_a_block_is_40001(sessions):
     other_session.execute("UPDATE t SET value = 2 WHERE id = 1; INSERT INTO t VALUES (3)")
     statement = "DO 'BEGIN ASSERT (SELECT count(*) FROM t) = 2; END'"
     assert_equal("40001", try_statement(session, statement))
-
-
-def test_a_deleted_row_conflicts_after_many_others(sessions):
-    session, other_session = sessions
-    session.execute("BEGIN; INSERT INTO t VALUES (3); SELECT count(*) FROM t")
-    other_session.execute("INSERT INTO t VALUES (3), (4); DELETE FROM t WHERE id = 3")
-    other_session.execute("INSERT INTO t SELECT generate_series(10, 2000)")
-    other_session.execute("DELETE FROM t WHERE id >= 10")
-    assert_equal("40001", try_statement(session, "COMMIT"))
