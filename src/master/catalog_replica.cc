@@ -17,9 +17,12 @@ constexpr char kCheckpointFileName[] = "catalog-copy";
 
 std::string get_catalog_path(const std::string& directory) { return directory + "/catalog"; }
 
-/// A tablet server or gateway that restarts on a full disk has to register before it serves reads.
+/// A tablet server or gateway that restarts on a full disk has to register before it serves reads,
+/// and a recovered master has to record its recovery.
 ProposalClass choose_proposal_class(const pb::CatalogEntry& entry) {
-  if (entry.has_register_server()) return ProposalClass::kReserved;
+  if (entry.has_register_server() || entry.has_record_recovery() || entry.has_skip_to_version()) {
+    return ProposalClass::kReserved;
+  }
   return entry.has_update_gateways() || entry.has_set_probe_servers() ? ProposalClass::kSchemaChange
                                                                       : ProposalClass::kNormal;
 }

@@ -29,7 +29,7 @@ Result<void> LeaderGate::check_admission(Admission admission) {
     return make_error(ErrorCode::kUnavailable,
                       "the new cluster is waiting for all of its masters to start");
   }
-  if (admission > Admission::kUnverified && is_recovery_pending_) {
+  if (admission != Admission::kUnverified && is_recovery_pending_) {
     return make_error(ErrorCode::kUnavailable, "this master is recording its recovery");
   }
   const MonotonicTime now = core_.get_environment().get_loop().get_monotonic_time();

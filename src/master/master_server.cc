@@ -205,12 +205,20 @@ class MasterServer final : public Server {
         [this](const Result<void>& forced) {
           if (forced) return;
           if (forced.error().code != ErrorCode::kNotFound) {
-            // As for a sole master, which has elected itself already.
+            // The other masters have a leader, or a sole master has elected itself already.
+            if (forced.error().code == ErrorCode::kConflict && has_other_leader()) {
+              options_.recovery_incarnation.reset();
+            }
             return spdlog::warn("did not force the masters' membership: {}", forced.error());
           }
           // The replica is still being opened.
           environment_.get_loop().start_timer(kMaxJoinStepDelay, [this] { force_sole_voter(); });
         });
+  }
+
+  bool has_other_leader() {
+    const auto status = core_->get_host().get_replica_status(kCatalogTabletId);
+    return status && status->leader_id && status->leader_id != core_->get_server_id();
   }
 
   void create_cluster() {
@@ -245,14 +253,27 @@ class MasterServer final : public Server {
     const auto schedule_retry = [this] {
       environment_.get_loop().start_timer(kJoinStepDelay, [this] { record_recovery(); });
     };
+    if (is_recovery_abandoned()) return finish_recovery();
     if (!replica_.is_leader()) return schedule_retry();
     pb::CatalogEntry entry;
     entry.set_record_recovery(true);
     replica_.propose_entry(entry, [=, this](const Result<void>& applied) {
-      if (!applied) return schedule_retry();
-      if (!check_start_step(save_recovery_pending(false))) return;
-      services_->gate.set_recovery_pending(false);
+      applied ? finish_recovery() : schedule_retry();
     });
+  }
+
+  /// True if the log ends without a forced membership, and this process will force none. No master
+  /// joins while a recovery is pending, so another voter cannot have followed a forced membership.
+  bool is_recovery_abandoned() {
+    const auto status = core_->get_host().get_replica_status(kCatalogTabletId);
+    return !options_.recovery_incarnation && status && !status->has_pending_configuration &&
+           std::ranges::any_of(status->configuration.members, [this](const Member& member) {
+             return member.is_voter && member.server_id != core_->get_server_id();
+           });
+  }
+
+  void finish_recovery() {
+    if (check_start_step(save_recovery_pending(false))) services_->gate.set_recovery_pending(false);
   }
 
   void send_join_request() {
@@ -290,7 +311,7 @@ class MasterServer final : public Server {
   }
 
   Environment& environment_;
-  const MasterOptions options_;
+  MasterOptions options_;
   MasterClient master_client_;
   Console console_;
   CatalogReplica replica_;
