@@ -47,10 +47,12 @@ class LeaderGate {
             if (!request) return responder.send_error(request.error());
             (service.*handler)(*request, [=, this](const Result<Response>& response) {
               if (!response) return responder.send_error(response.error());
-              Task send_response = [responder, encoded = response->SerializeAsString()] {
-                responder.send_response(encoded);
+              auto send_response = [responder, encoded = response->SerializeAsString()](
+                                       const Result<void>& recorded) {
+                recorded ? responder.send_response(encoded)
+                         : responder.send_error(recorded.error());
               };
-              if (!needs_recorded_positions(method.id)) return send_response();
+              if (!needs_recorded_positions(method.id)) return send_response({});
               position_recorder_.record_positions(std::move(send_response));
             });
           });
@@ -61,7 +63,8 @@ class LeaderGate {
   void confirm_leadership(CompletionCallback on_done);
   /// Records that a tablet server has seen no later catalog version than this master.
   void mark_catalog_verified() { is_catalog_verified_ = true; }
-  /// While set, requests above kUnverified are refused.
+  /// While set, requests above kUnverified are refused. So are those at kBootstrapping, because a
+  /// master that has joined could lead without recording the recovery.
   void set_recovery_pending(bool is_pending) { is_recovery_pending_ = is_pending; }
 
  private:

@@ -10,35 +10,55 @@ constexpr size_t kMaxRecipientCount = 3;
 /// A change of the route closes the connection of the first attempt.
 constexpr size_t kMaxAttemptCount = 2;
 
+std::unexpected<Error> make_unrecorded_error(std::string_view reason) {
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "the change is committed, and is acknowledged once a tablet server has stored "
+                    "the masters' WAL positions: {}",
+                    reason);
+}
+
 }  // namespace
 
-void PositionRecorder::record_positions(Task on_done) {
-  if (!replica_.is_leader()) return on_done();
+std::vector<Address> PositionRecorder::list_recipients() {
   const ClusterView& view = coordinator_.get_view();
-  std::vector<std::pair<MonotonicTime, const Address*>> recipients;
+  std::vector<Address> witnesses;
+  std::vector<std::pair<MonotonicTime, Address>> live_witnesses;
   for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
-    if (is_master_witness(server) && view.is_server_live(server_id)) {
-      recipients.emplace_back(*view.get_server(server_id).heartbeat_time, &server.address());
+    if (!is_master_witness(server)) continue;
+    witnesses.push_back(server.address());
+    if (view.is_server_live(server_id)) {
+      live_witnesses.emplace_back(*view.get_server(server_id).heartbeat_time, server.address());
     }
   }
-  if (recipients.empty()) return on_done();
-  std::ranges::stable_sort(recipients, std::greater(), [](const auto& pair) { return pair.first; });
-  recipients.resize(std::min(recipients.size(), kMaxRecipientCount));
+  if (live_witnesses.empty()) return witnesses;
+  std::ranges::stable_sort(live_witnesses, std::greater(),
+                           [](const auto& pair) { return pair.first; });
+  return live_witnesses | std::views::values | std::views::take(kMaxRecipientCount) |
+         std::ranges::to<std::vector>();
+}
 
+void PositionRecorder::record_positions(CompletionCallback on_done) {
+  if (!replica_.is_leader()) {
+    return on_done(make_unrecorded_error("this master has stopped leading"));
+  }
+  const std::vector<Address> recipients = list_recipients();
+  if (recipients.empty()) return on_done({});
   pb::RecordMasterPositionsRequest request;
   request.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
   request.set_catalog_version(replica_.get_catalog().get_version());
   *request.mutable_master_positions() =
       list_master_positions(core_, replica_.get_replica().get_status().configuration.members);
   struct Recording {
-    Task on_done;
+    CompletionCallback on_done;
     size_t pending_count = 0;
   };
   const auto recording = std::make_shared<Recording>(std::move(on_done), recipients.size());
-  for (const auto& [heartbeat_time, address] : recipients) {
-    send_positions(*address, request, kMaxAttemptCount, [recording](const Result<void>& stored) {
+  for (const Address& address : recipients) {
+    send_positions(address, request, kMaxAttemptCount, [recording](const Result<void>& stored) {
       const bool is_last = --recording->pending_count == 0;
-      if ((stored || is_last) && recording->on_done) std::exchange(recording->on_done, nullptr)();
+      if (!recording->on_done || !(stored || is_last)) return;
+      std::exchange(recording->on_done,
+                    nullptr)(stored ? stored : make_unrecorded_error(stored.error().message));
     });
   }
 }

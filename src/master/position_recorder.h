@@ -19,11 +19,13 @@ class PositionRecorder {
     rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
   }
 
-  /// Runs `on_done`, possibly inside this call, once a tablet server has stored the positions, or
-  /// none has answered: the catalog stays available without tablet servers.
-  void record_positions(Task on_done);
+  /// Succeeds, possibly inside this call, once a tablet server has stored the positions, or if the
+  /// catalog has no witness. Errors: kOutcomeUnknown, after which the client repeats its request.
+  void record_positions(CompletionCallback on_done);
 
  private:
+  /// Returns the live witnesses with the latest heartbeats, or all witnesses if none is live.
+  std::vector<Address> list_recipients();
   void send_positions(const Address& address, const pb::RecordMasterPositionsRequest& request,
                       size_t attempt_count, CompletionCallback on_done);
 

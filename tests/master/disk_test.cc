@@ -253,7 +253,9 @@ TEST_P(RecentImageTest, of_a_master_waits_for_the_master_that_has_the_change) {
   ASSERT_TRUE(change_table(make_create_table("older", 1)));
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
   const auto image = get_master(2).get_machine().save_disk();
-  ASSERT_TRUE(change_table(make_create_table("newer", 1)));
+  // Without a tablet server, the change commits and is not acknowledged.
+  ASSERT_FALSE(change_table(make_create_table("newer", 1), 2s));
+  ASSERT_TRUE(get_table("newer"));
   get_master(1).get_machine().kill_process();
   if (GetParam()) get_master(2).get_machine().cut_power();
   restart_with_disk(get_master(2), image);
