@@ -153,7 +153,7 @@ bool has_immovable_replicas(MasterConnection& masters, const Address& address) {
 
 Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
   const Address& address = arguments.address;
-  const ProbeResult probe = masters.probe_tablet_server(address);
+  ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(address));
   const bool is_declared_lost = probe == ProbeResult::kRefused ||
                                 (probe == ProbeResult::kSilent && arguments.accepts_data_loss);
   RETURN_IF_ERROR(
@@ -172,8 +172,9 @@ Result<void> decommission_server(MasterConnection& masters, const AdminArguments
   }
   const std::string message = fmt::format(
       "{} is down, and its replicas of tablets without a majority cannot move. {}", address,
-      is_declared_lost
-          ? "It now counts as lost: start it, or see `nyala recover`"
+      is_declared_lost ? "It now counts as lost: start it, or see `nyala recover`"
+      : probe == ProbeResult::kAnswered
+          ? "It runs, although the masters do not hear it: repair its network"
           : "It may still run: if it can never return, repeat with --accept-data-loss");
   if (!is_declared_lost || !arguments.accepts_data_loss) {
     return make_error(ErrorCode::kUnavailable, "{}", message);
@@ -257,8 +258,9 @@ Result<void> remove_master(MasterConnection& masters, const AdminArguments& argu
 Result<void> check_lost_servers_are_down(MasterConnection& masters) {
   ASSIGN_OR_RETURN(const auto plan, masters.run_call(kRecoverTabletsMethod));
   for (const auto& server : plan.lost_servers()) {
-    if (!server.has_successor() &&
-        masters.probe_tablet_server(server.address()) == ProbeResult::kAnswered) {
+    if (server.has_successor()) continue;
+    ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(server.address()));
+    if (probe == ProbeResult::kAnswered) {
       return make_error(ErrorCode::kInvalidArgument,
                         "nothing was changed: {} runs, although the masters do not hear it. Repair "
                         "its network, or stop it for good",

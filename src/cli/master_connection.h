@@ -4,18 +4,11 @@
 #include <memory>
 
 #include "cli/connection_options.h"
+#include "io/relay_probe.h"
 #include "protocol/master_client.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
-
-enum class ProbeResult : uint8_t {
-  kAnswered,
-  /// Its machine runs, and no process listens at the address.
-  kRefused,
-  /// It may be paused or cut off.
-  kSilent,
-};
 
 class MasterConnection {
  public:
@@ -36,8 +29,9 @@ class MasterConnection {
     return client_->run_call(method, request, timeout);
   }
 
-  /// Asks the server itself, and not the masters.
-  ProbeResult probe_tablet_server(const Address& address) {
+  /// Asks the server itself. A refused connection may come from a firewall, so it is repeated
+  /// through every other server.
+  Result<ProbeResult> probe_tablet_server(const Address& address) {
     constexpr Duration kTimeout = std::chrono::seconds(3);
     ProbeResult result = ProbeResult::kSilent;
     RpcClient rpc_client(*environment_);
@@ -50,7 +44,14 @@ class MasterConnection {
                            if (response) result = ProbeResult::kAnswered;
                          });
     environment_->get_loop().run_until([&] { return result != ProbeResult::kSilent; }, kTimeout);
-    return result;
+    if (result != ProbeResult::kRefused) return result;
+    pb::GetClusterStatusRequest request;
+    request.set_accepts_missing_reports(true);
+    ASSIGN_OR_RETURN(const auto status, run_call(kGetClusterStatusMethod, request));
+    std::vector<Address> relays;
+    for (const auto& master : status.masters()) relays.push_back(master.member().address());
+    for (const pb::ServerStatus& server : status.servers()) relays.push_back(server.address());
+    return probe_through_relays(*environment_, address, relays, kTimeout);
   }
 
   Environment& get_environment() { return *environment_; }
