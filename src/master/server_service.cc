@@ -138,9 +138,13 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   if (const auto record = records.find(server_id); record != records.end()) {
     // The claim may be a copy's, whose original would acknowledge writes until its next heartbeat.
     const ClusterView& view = coordinator_.get_view();
-    if (record->second.address() != request.address() &&
-        view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout) {
-      if (!view.is_server_live(server_id)) {
+    const bool has_moved = record->second.address() != request.address();
+    const bool may_original_run =
+        has_moved
+            ? view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout
+            : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new());
+    if (may_original_run) {
+      if (has_moved && !view.is_server_live(server_id)) {
         return reply(make_error(ErrorCode::kUnavailable,
                                 "this server_id may still run at address={}",
                                 record->second.address()));

@@ -112,7 +112,8 @@ class ClusterMemberImpl final : public ClusterMember {
     claim_ = core_->make_claim();
     registration_ = Registration::kNotSent;
     std::vector<Address> addresses = core_->list_witness_addresses();
-    if (!live_address.empty() && !std::ranges::contains(addresses, live_address)) {
+    if (!live_address.empty() && live_address != core_->get_options().get_advertised_address() &&
+        !std::ranges::contains(addresses, live_address)) {
       addresses.push_back(live_address);
     }
     poll_.emplace(environment_, claim_, std::move(addresses), [this] { evaluate_claim(); });
@@ -127,6 +128,7 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_http_address(options.http_address);
     request.set_rack(options.rack);
     request.set_may_be_copy(may_be_copy_);
+    request.set_is_disk_unproven(poll_ && !core_->get_verifier().is_disk_current());
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
     request.set_catalog_version(core_->get_witness().get_catalog_version());
     *request.mutable_master_positions() = core_->get_witness().get_master_positions();
@@ -152,6 +154,7 @@ class ClusterMemberImpl final : public ClusterMember {
       return handle_outdated_disk("a Raft peer has reported a later position to the masters");
     }
     registration_ = Registration::kAccepted;
+    if (poll_) heartbeater_->get_fence_file().save_first_fence(response->gateway_fence());
     heartbeater_->get_fence_file().raise_fence(response->gateway_fence());
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
@@ -162,6 +165,10 @@ class ClusterMemberImpl final : public ClusterMember {
 
   /// Repeats until the server at `live_address` refuses the claim, or the masters stop hearing it.
   void repeat_claim(const Address& live_address) {
+    if (!std::exchange(has_repeated_claim_, true)) {
+      spdlog::info("waiting for the end of another process with this server_id at address={}",
+                   live_address);
+    }
     environment_.get_loop().start_timer(kRegistrationRetryDelay,
                                         [this, live_address, server_id = get_server_id()] {
                                           if (server_id != get_server_id()) return;
@@ -198,8 +205,9 @@ class ClusterMemberImpl final : public ClusterMember {
       return;
     }
     // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
-    const size_t required_count =
-        core_->get_verifier().is_disk_contradicted() ? core_->list_peer_addresses().size() : 0;
+    // So does a possible copy: a silent peer may have a copy too, and a majority with the original.
+    const bool needs_all_peers = may_be_copy_ || core_->get_verifier().is_disk_contradicted();
+    const size_t required_count = needs_all_peers ? core_->list_peer_addresses().size() : 0;
     if (poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) start_service();
   }
 
@@ -274,6 +282,7 @@ class ClusterMemberImpl final : public ClusterMember {
   /// See pb::RegisterServerRequest and pb::RegisterServerResponse.
   bool may_be_copy_ = false;
   bool awaits_operator_ = false;
+  bool has_repeated_claim_ = false;
   std::optional<Heartbeater> heartbeater_;
   std::optional<CommandExecutor> command_executor_;
 };

@@ -27,12 +27,20 @@ FenceFile::FenceFile(Environment& environment, RpcServer& rpc_server, std::strin
   rpc_server_.raise_fence(durable_fence_);
 }
 
+Result<void> FenceFile::write_fence(uint64_t fence) const {
+  return write_reserved_metadata_file(environment_.get_file_system(), path_, kFenceFormatVersion,
+                                      std::to_string(fence));
+}
+
+void FenceFile::save_first_fence(uint64_t fence) {
+  if (durable_fence_ == 0 && !is_saving_ && write_fence(fence)) durable_fence_ = fence;
+}
+
 void FenceFile::raise_fence(uint64_t fence) {
   rpc_server_.raise_fence(fence);
   if (fence <= durable_fence_ || std::exchange(is_saving_, true)) return;
   environment_.get_executor().submit_task(TaskPriority::kLongScan, [this, fence] {
-    Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
-                                                      kFenceFormatVersion, std::to_string(fence));
+    Result<void> saved = write_fence(fence);
     environment_.get_loop().post_task([this, fence, saved = std::move(saved)] {
       is_saving_ = false;
       if (!saved) return spdlog::warn("cannot save the gateway fence: {}", saved.error());

@@ -13,6 +13,9 @@ class FenceFile {
   /// Raises the fence of `rpc_server` to the one stored at `path`, blocking.
   FenceFile(Environment& environment, RpcServer& rpc_server, std::string path);
 
+  /// Saves `fence` unless one is durable, blocking, so that a server which has served can restart
+  /// without the masters. After a failure, raise_fence tries again.
+  void save_first_fence(uint64_t fence);
   /// Raises the server's fence at once, and saves it in the background.
   void raise_fence(uint64_t fence);
   /// 0 without an intact file. The server may then have forgotten a fence that the masters count
@@ -20,6 +23,8 @@ class FenceFile {
   uint64_t get_durable_fence() const { return durable_fence_; }
 
  private:
+  Result<void> write_fence(uint64_t fence) const;
+
   Environment& environment_;
   RpcServer& rpc_server_;
   const std::string path_;

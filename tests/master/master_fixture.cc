@@ -10,6 +10,8 @@ namespace nyala {
 MasterTest::MasterTest() {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
+  // Repeats a test with another schedule.
+  if (const int32_t seed = GTEST_FLAG_GET(random_seed)) options_.simulation.seed = seed;
 }
 
 void MasterTest::start_cluster(size_t master_count, size_t tserver_count) {
