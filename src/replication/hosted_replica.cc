@@ -241,6 +241,13 @@ void HostedReplica::resume_delivery() {
   if (get_applier()) get_applier()->resume_delivery();
 }
 
+bool HostedReplica::fetch_committed_entries(LogIndex first_index, LogStore::FetchCallback on_done) {
+  const LogIndex last_index = std::min(group_.get_commit_index(), group_.get_durable_index());
+  if (!is_running() || first_index > last_index) return false;
+  store_.fetch_entries(first_index, last_index, std::move(on_done));
+  return true;
+}
+
 bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
   if (append.term != get_term()) return true;
   size_t size_bytes = 0;

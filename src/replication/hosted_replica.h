@@ -31,6 +31,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void report_applied(LogIndex index) override;
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
   void resume_delivery() override;
+  bool fetch_committed_entries(LogIndex first_index, LogStore::FetchCallback on_done) override;
   void report_failure(const Error& reason) override;
   void change_configuration(const ConfigurationChange& change, CompletionCallback on_done) override;
   Result<void> transfer_leadership(ServerId target) override;

@@ -115,6 +115,12 @@ class Replica {
   /// kNormal proposals and uses none of ReplicaHostOptions::max_unapplied_bytes.
   virtual void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) = 0;
   virtual void resume_delivery() = 0;
+  /// Reads up to a few megabytes of committed entries from `first_index` on, which must not be
+  /// applied yet. Returns false if none is durable here. Otherwise `on_done` runs later, even if
+  /// the replica has stopped.
+  virtual bool fetch_committed_entries(
+      LogIndex first_index,
+      std::move_only_function<void(Result<std::vector<LogEntry>>)> on_done) = 0;
   /// Reports that the state machine cannot continue. The replica stops after the current task.
   /// After a resource error its files are opened again. After any other it is rebuilt by copy, or
   /// opened again if no copy is offered. Its files are kept until a copy is complete.

@@ -230,6 +230,8 @@ void Tablet::update_long_work() {
   const bool is_long = work && (work->has_staged_chunks || is_work_repeated_);
   if (std::exchange(has_long_work_, is_long) == is_long) return;
   if (!is_long) {
+    fetch_token_.reset();
+    later_entries_.clear();
     replica_->resume_delivery();
   } else if (summary_.has_executable_work) {
     queued_entries_.clear();
@@ -301,9 +303,12 @@ void Tablet::submit_queued_entries() {
   is_writer_busy_ = true;
   const size_t reserved_bytes = store_->estimate_block_bytes() + cost;
   owner_.reserve_apply_memory(reserved_bytes);
+  if (later_entries_.empty()) fetch_later_entries();
   submit_work(
       TaskPriority::kWrite,
-      [this, entries = std::move(entries)] mutable {
+      [this, entries = std::move(entries),
+       later_entries = std::exchange(later_entries_, {})] mutable {
+        state_.skip_aborted_dry_run(std::exchange(later_entries, {}));
         return apply_batch(state_, std::move(entries));
       },
       [this, reserved_bytes](Result<AppliedBatch> batch) {
@@ -321,6 +326,21 @@ void Tablet::submit_queued_entries() {
         owner_.release_apply_memory(reserved_bytes);
         run_next_writer_task();
       });
+}
+
+void Tablet::fetch_later_entries() {
+  if (!has_long_work_ || !summary_.abort_search_index || fetch_token_) return;
+  fetch_token_ = std::make_shared<bool>();
+  auto on_done = [this,
+                  token = std::weak_ptr(fetch_token_)](Result<std::vector<LogEntry>> entries) {
+    if (token.expired()) return;
+    fetch_token_.reset();
+    // The delivery of these entries reports a lasting error.
+    if (entries) later_entries_ = *std::move(entries);
+  };
+  if (!replica_->fetch_committed_entries(summary_.abort_search_index, std::move(on_done))) {
+    fetch_token_.reset();
+  }
 }
 
 void Tablet::publish_state() {

@@ -142,6 +142,8 @@ class Tablet final : public StateMachine {
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
   void submit_queued_entries();
+  /// Starts to read later_entries_, if a long dry run needs them.
+  void fetch_later_entries();
   void submit_flush();
   void publish_state();
   void finish_proposal(const LogEntry& entry, CommandResult& result);
@@ -175,6 +177,10 @@ class Tablet final : public StateMachine {
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
   std::deque<LogEntry> queued_entries_;
+  /// Committed entries behind the prepare of a long dry run, for its next slice.
+  std::vector<LogEntry> later_entries_;
+  /// Set while they are read. The callback holds a weak reference.
+  std::shared_ptr<bool> fetch_token_;
   /// In the order of their proposal.
   std::deque<Proposal> proposals_;
   /// Committed and held, so a change of leadership does not end them.

@@ -54,6 +54,8 @@ struct StateSummary {
   bool has_open_transactions = false;
   bool has_executable_work = false;
   std::optional<RunningWork> running_work;
+  /// See TransactionTable::get_abort_search_index.
+  LogIndex abort_search_index;
 };
 
 /// A flush of the rows and of everything else at the same applied index.
@@ -101,6 +103,10 @@ class TabletState {
   /// apply_entry.
   Result<void> execute_held_work(ApplyMode mode, size_t& remaining_bytes,
                                  std::vector<DeferredResult>& results);
+  /// See TransactionTable. Call it before the prepare is applied again.
+  void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
+    transactions_.skip_aborted_dry_run(later_entries);
+  }
   /// While false, the work on staged chunks stops before it takes memory.
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
   /// Lets a dropped tablet resolve its transactions without memory or disk space. No further row is

@@ -198,12 +198,7 @@ bool TransactionTable::stage_chunk(const Step& step) {
 }
 
 std::optional<Work> TransactionTable::make_work(const Step& step) {
-  Work work{
-      .id = step.header.id,
-      .age = step.header.timestamp,
-      .locks_all_keys = step.header.locks_all_keys && step.header.step == TransactionStep::kPrepare,
-      .applied_catalog_time = step.header.applied_catalog_time,
-      .min_write_versions = step.header.min_write_versions};
+  Work work = make_transaction_work(step.header);
   if (auto staged = staged_bodies_.extract(step.get_coordinator_id());
       staged && staged.mapped().first_sequence == step.header.first_sequence) {
     work.body = std::move(staged.mapped());
@@ -238,7 +233,7 @@ Result<bool> TransactionTable::verify_work(const ExecutionContext& context, cons
                                            Timestamp timestamp, TransactionReply& reply) {
   if (context.discards_writes && work.needs_verification) {
     // Nothing but its rows and its reply depends on the result of a transaction with one tablet.
-    dry_run_.reset();
+    end_dry_run();
     return true;
   }
   if (context.discards_writes && work.body.has_checked_rows) {
@@ -247,8 +242,13 @@ Result<bool> TransactionTable::verify_work(const ExecutionContext& context, cons
   }
   if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
   ASSIGN_OR_RETURN(const bool is_done, dry_run_->verify_operations(context, work.body, reply));
-  if (is_done || context.mode == ApplyMode::kMustNotBlock) dry_run_.reset();
+  if (is_done || context.mode == ApplyMode::kMustNotBlock) end_dry_run();
   return is_done;
+}
+
+void TransactionTable::end_dry_run() {
+  dry_run_.reset();
+  abort_search_.reset();
 }
 
 std::optional<RunningWork> TransactionTable::find_running_work() const {
@@ -264,6 +264,13 @@ std::optional<RunningWork> TransactionTable::find_running_work() const {
                      .has_staged_chunks = staged_bodies_.contains(id.coordinator_id)};
 }
 
+void TransactionTable::skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
+  if (abort_search_ == nullptr || !abort_search_->find_abort(later_entries)) return;
+  // The prepare has no effect on an attempt that is not open.
+  records_.at(dry_run_->get_transaction_id().coordinator_id).reply = {.state = kAborted};
+  end_dry_run();
+}
+
 Result<bool> TransactionTable::prepare_work(const Step& step) {
   if (step.context.mode == ApplyMode::kMustNotBlock && step.tablet_step.staged_chunk_count != 0) {
     return false;
@@ -276,6 +283,10 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
   } else if (verify_catalog_time(step.context, *work, reply)) {
     ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, *work, step.timestamp, reply));
     if (!is_done) {
+      if (dry_run_ != nullptr && abort_search_ == nullptr) {
+        abort_search_ =
+            std::make_unique<AbortSearch>(queue_, *work, step.index, step.record.expiry_time);
+      }
       retain_staged_chunks(*std::move(work));
       return false;
     }

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "tablet/abort_search.h"
 #include "tablet/dry_run.h"
 #include "tablet/tablet_command.h"
 #include "tablet/work_queue.h"
@@ -75,6 +76,13 @@ class TransactionTable {
 
   /// Returns the dry run or the executable work that must finish before the next entry.
   std::optional<RunningWork> find_running_work() const;
+  /// Returns the index of the first entry that skip_aborted_dry_run needs, or zero.
+  LogIndex get_abort_search_index() const {
+    return abort_search_ != nullptr ? abort_search_->get_next_index() : LogIndex{};
+  }
+  /// Makes the unfinished prepare vote no if `later_entries`, which must be committed, show that
+  /// its vote has no effect. Only the replies to its steps then differ between replicas.
+  void skip_aborted_dry_run(std::span<const LogEntry> later_entries);
 
   WorkQueue& get_queue() { return queue_; }
   const WorkQueue& get_queue() const { return queue_; }
@@ -105,6 +113,7 @@ class TransactionTable {
   /// Starts or continues dry_run_. See DryRun::verify_operations.
   Result<bool> verify_work(const ExecutionContext& context, const Work& work, Timestamp timestamp,
                            TransactionReply& reply);
+  void end_dry_run();
   void enqueue_local_work(const Step& step);
   Result<void> commit_work(const Step& step);
   void abort_attempt(const Step& step);
@@ -118,6 +127,8 @@ class TransactionTable {
   WorkQueue queue_;
   /// Set between its slices. It belongs to the next entry, or to the executable work.
   std::unique_ptr<DryRun> dry_run_;
+  /// Set while dry_run_ is that of a prepare.
+  std::unique_ptr<AbortSearch> abort_search_;
   Timestamp max_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;
   size_t unforgotten_count_ = 0;

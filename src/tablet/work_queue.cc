@@ -24,10 +24,6 @@ KeyFootprint make_footprint(const Work& work) {
   return footprint;
 }
 
-bool checks_key_of(const Work& checker, const Work& other) {
-  return checker.has_checked_keys() && checker.get_footprint().checks_key_of(other.get_footprint());
-}
-
 bool are_conflicting(const Work& left, const Work& right) {
   return checks_key_of(left, right) || checks_key_of(right, left);
 }
@@ -38,6 +34,22 @@ bool has_precedence(const Work& waiter, const Work& work) {
 }
 
 }  // namespace
+
+Work make_transaction_work(const TransactionHeader& header) {
+  return {.id = header.id,
+          .age = header.timestamp,
+          .locks_all_keys = header.locks_all_keys && header.step == TransactionStep::kPrepare,
+          .applied_catalog_time = header.applied_catalog_time,
+          .min_write_versions = header.min_write_versions};
+}
+
+bool checks_key_of(const Work& checker, const Work& other) {
+  return checker.has_checked_keys() && checker.get_footprint().checks_key_of(other.get_footprint());
+}
+
+bool reserves_key_of(const Work& reservation, const Work& other) {
+  return has_precedence(reservation, other) && checks_key_of(reservation, other);
+}
 
 const KeyFootprint& Work::get_footprint() const {
   if (footprint == nullptr) footprint = std::make_shared<KeyFootprint>(make_footprint(*this));
@@ -84,7 +96,7 @@ bool WorkQueue::is_locked_out(const Work& work) const {
   return std::ranges::any_of(prepared_ | std::views::values,
                              [&](const Work& voter) { return checks_key_of(voter, work); }) ||
          std::ranges::any_of(reservations_ | std::views::values, [&](const Work& reservation) {
-           return has_precedence(reservation, work) && checks_key_of(reservation, work);
+           return reserves_key_of(reservation, work);
          });
 }
 

@@ -38,6 +38,12 @@ struct Work {
   size_t get_memory_bytes() const;
 };
 
+/// Returns the work of a prepare or an execution, with an empty body.
+Work make_transaction_work(const TransactionHeader& header);
+bool checks_key_of(const Work& checker, const Work& other);
+/// True if `other` is younger than `reservation`, and needs one of its checked keys.
+bool reserves_key_of(const Work& reservation, const Work& other);
+
 /// A function of the log alone. Work executes in the order of its final timestamp, which for a
 /// prepared transaction is unknown but at least that of its prepare entry.
 ///
@@ -84,6 +90,7 @@ class WorkQueue {
 
   const std::map<Timestamp, Work>& get_prepared_work() const { return prepared_; }
   const std::map<ClientId, Work>& get_reservations() const { return reservations_; }
+  const std::list<Work>& get_parked_work() const { return parked_; }
   /// Calls `visit` with each Work.
   void visit_work(const std::function<void(const Work&)>& visit) const;
 

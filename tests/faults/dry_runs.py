@@ -1,0 +1,36 @@
+"""Interrupts a commit whose dry run would take many minutes."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import nyala
+from cluster_control import wait_until
+
+
+def is_in_dry_run(cluster):
+    """Also leaves a write that the transaction's keys delay."""
+    try:
+        table = nyala.connect(cluster.directory, timeout_seconds=1).open_table("notes")
+        table.upsert({"id": [0], "tag": [0]})
+    except nyala.Error as error:
+        return "checking or executing a large transaction" in str(error)
+    return False
+
+
+def interrupt_dry_run(cluster, session, tablet_count, interrupt):
+    """Creates the table `notes`, whose tags are 0, and returns the error of their increment."""
+    session.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, body text, tag int) "
+        f"WITH (tablets = {tablet_count})"
+    )
+    session.execute("INSERT INTO notes SELECT generate_series(1, 600000), 'a', 0")
+    statement = (
+        "INSERT INTO notes SELECT generate_series(1, 600000) ON CONFLICT (id) DO UPDATE "
+        f"SET tag = notes.tag + 1 WHERE notes.body || '{'x' * 10_000}' NOT LIKE '%{'x_' * 500}y%'"
+    )
+    with ThreadPoolExecutor(1) as pool:
+        commit = pool.submit(session.execute, statement)
+        try:
+            wait_until(lambda: is_in_dry_run(cluster))
+        finally:
+            interrupt()
+        return commit.exception()
