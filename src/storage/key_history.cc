@@ -60,6 +60,12 @@ Result<void> check_absent_keys(const Snapshot& snapshot, std::span<const std::st
           "a row with one of the keys was inserted: absent_since={} insertion_time={}",
           absent_since, insertion_time);
     }
+    // The lock of an absent row leaves no row.
+    const StoreLock lock(snapshot.state->mutex);
+    if (snapshot.state->deleted_rows.was_inserted_after(hashed_key.hash, absent_since)) {
+      return make_error(ErrorCode::kConflict, "one of the keys was locked: absent_since={}",
+                        absent_since);
+    }
   }
   return {};
 }

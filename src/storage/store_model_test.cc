@@ -277,7 +277,11 @@ class ModelRun {
     const Result<size_t> result = open.snapshot->open_cursor(selection)->advance_block();
     ASSERT_TRUE(result || result.error().code == ErrorCode::kConflict);
     const bool has_insertion = model_.has_insertion(key, absent_since, open.timestamp);
-    if (has_insertion || absent_since >= get_horizon()) {
+    if (!result && result.error().message.contains("was locked")) {
+      // The store has not forgotten the key, but its rowsets alone must show an insertion.
+      ASSERT_FALSE(has_insertion);
+      ASSERT_GT(model_.get_last_use_time(key), absent_since);
+    } else if (has_insertion || absent_since >= get_horizon()) {
       ASSERT_EQ(has_insertion, !result);
     }
   }

@@ -43,7 +43,7 @@ class TableModel {
                              ? change_row(batch.spec, std::span(values).subspan(key_count), *row)
                              : insert_row(batch.spec, values, *row));
       if (stored == nullptr && batch.spec.checks_locks &&
-          std::max(insertion_times_[key], absent_lock_times_[key]) > batch.spec.unchanged_since) {
+          get_last_use_time(key) > batch.spec.unchanged_since) {
         outcomes.back() = RowOutcome::kConflict;
       }
       if (stored != nullptr && batch.spec.checks_locks &&
@@ -81,6 +81,11 @@ class TableModel {
   /// True if a row with `key` was inserted in (begin, end].
   bool has_insertion(const std::string& key, Timestamp begin, Timestamp end) const {
     return insertions_.upper_bound({key, begin}) != insertions_.upper_bound({key, end});
+  }
+
+  /// Returns when `key` was last inserted, or locked without a row.
+  Timestamp get_last_use_time(const std::string& key) {
+    return std::max(insertion_times_[key], absent_lock_times_[key]);
   }
 
   static const Value& get_cell(const ModelRow& row, const ColumnSchema& column) {

@@ -153,7 +153,7 @@ void RemoteScan::report_read(Timestamp timestamp) {
   timestamp_ = timestamp;
   if (!timestamp || has_requested_timestamp()) return;
   record_table_read(RelationGetRelid(relation_), table_, timestamp);
-  get_transaction().report_read(node_.ss.ps.state->es_snapshot->curcid, timestamp,
+  get_transaction().report_read({RelationGetRelid(relation_), node_.ss.ps.state, timestamp},
                                 pending_scan_ && pending_scan_->reads_only_written_rows());
 }
 

@@ -33,23 +33,6 @@ constexpr int kMinReservationFactor = 2;
 /// Reused by all commits of the backend, which lets a retry use the keys that it reserved.
 Transaction* cluster_transaction = nullptr;
 
-/// Returns the operations and checks of `buffer` in the order in which the tablets execute them.
-SpillVector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
-  SpillVector<const WriteChunk*> chunks;
-  for (const std::span<const WriteChunk> list : {buffer.get_checks(), buffer.get_chunks()}) {
-    for (const WriteChunk& chunk : list) {
-      // The tablets that the commit removes still verify what the transaction was told of them.
-      if (!chunk.discarded_by || chunk.options.has_stored_table) chunks.push_back(&chunk);
-    }
-  }
-  // Version checks come first, because the transaction's own writes change the versions.
-  std::ranges::stable_sort(chunks, {}, [](const WriteChunk* chunk) {
-    return std::tuple(!chunk->is_version_check, chunk->role != ChunkRole::kLockCheck,
-                      chunk->first_operation);
-  });
-  return chunks;
-}
-
 /// Adds the table to `tables` if that lacks it, unless the transaction removes its tablets.
 const TableHandle& get_target_table(const WriteBuffer& buffer, const WriteChunk& chunk,
                                     std::map<Oid, TableHandle>& tables) {

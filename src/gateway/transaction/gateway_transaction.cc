@@ -8,6 +8,7 @@
 #include "gateway/relation_table.h"
 #include "gateway/transaction/commit.h"
 #include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/conflict_prediction.h"
 #include "gateway/transaction/per_row_commit.h"
 #include "gateway/transaction/row_checks.h"
 #include "gateway/transaction/table_reads.h"
@@ -44,9 +45,19 @@ void GatewayTransaction::report_table_use(Relation relation, CommandId command_i
   for (RunningWrite* write : running_writes_) write->report_table_use(relation, command_id);
 }
 
-void GatewayTransaction::report_read(CommandId command_id, Timestamp timestamp, bool is_checked) {
-  for (RunningWrite* write : running_writes_) write->report_read(command_id, timestamp);
-  if (!is_checked) row_locks_.protect_read(writes_.count_operations_before(command_id), timestamp);
+void GatewayTransaction::report_read(const StoredRead& read, bool is_checked) {
+  for (RunningWrite* write : running_writes_) write->report_read(read);
+  const OperationIndex operation_count =
+      writes_.count_operations_before(read.statement->es_snapshot->curcid);
+  ++value_read_count_;
+  rolled_back_.record_read(operation_count, read.timestamp, /*reveals_values=*/true);
+  if (!is_checked) row_locks_.protect_read(operation_count, read.timestamp);
+}
+
+void GatewayTransaction::report_write_read(Timestamp timestamp, bool reveals_values) {
+  if (reveals_values) ++value_read_count_;
+  // PostgreSQL locks a row before it reads it for a write.
+  rolled_back_.record_read(writes_.get_operation_count() + 1, timestamp, reveals_values);
 }
 
 void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
@@ -54,6 +65,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
   attempt_start_time_ = std::chrono::steady_clock::now();
   sole_write_ = sole_write;
   has_conflict_ = must_retry_ = false;
+  rolled_back_.clear_writes();
   conflicts_.clear_writes();
 }
 
@@ -104,9 +116,20 @@ bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count
       !writes_.get_checks().empty() || std::ranges::any_of(writes_.get_chunks(), is_conditional);
   WriteBuffer checks;
   row_locks_.append_checks_since_first_read(operation_count, checks_versions, checks);
+  rolled_back_.append_checks(checks);
   if (checks.is_empty() || evaluate_checks(checks, get_attempt_duration())) return false;
   has_reserved_keys_ = is_retriable_;
   return true;
+}
+
+bool GatewayTransaction::predict_conflict() {
+  if (must_retry_ || !are_row_locks_checked()) return must_retry_;
+  row_locks_.protect_unchecked_reads();
+  WriteBuffer checks;
+  copy_version_checks(writes_, checks);
+  rolled_back_.append_checks(checks);
+  return (!checks.is_empty() && !evaluate_checks(checks, std::nullopt)) ||
+         has_changed_outcome(writes_);
 }
 
 std::optional<uint64_t> GatewayTransaction::send_changes() {
@@ -120,6 +143,10 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     return std::nullopt;
   }
   row_locks_.protect_unchecked_reads();
+  rolled_back_.append_checks(writes_);
+  rolled_back_.append_locks();
+  rolled_back_.clear_writes();
+  if (!has_changes()) return 0;
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
     return commit_per_row(writes_);
@@ -164,6 +191,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   const std::optional<uint64_t> applied_count = try_send_changes();
   writes_.clear_writes();
   row_locks_.clear_locks();
+  rolled_back_.clear_writes();
   if (!applied_count) {
     clear_table_reads();
     return std::nullopt;
@@ -192,6 +220,12 @@ void GatewayTransaction::commit_transaction() {
 
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {
   ddl_.discard_subtransaction(subtransaction_id);
+  try {
+    rolled_back_.add_subtransaction(subtransaction_id);
+  } catch (...) {
+    // A rollback cannot fail, so the commit does.
+    must_retry_ = true;
+  }
   writes_.discard_subtransaction(subtransaction_id);
   row_locks_.discard_subtransaction(subtransaction_id);
 }
@@ -200,6 +234,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
   row_locks_.clear_locks();
+  rolled_back_.clear_writes();
   snapshots_ = {};
   is_retriable_ = must_retry_ = false;
   conflicts_.clear_writes();

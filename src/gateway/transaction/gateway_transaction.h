@@ -10,6 +10,7 @@
 
 #include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
+#include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/row_locks.h"
 #include "gateway/transaction/write_buffer.h"
 
@@ -25,13 +26,20 @@ struct TransactionSnapshots {
   std::vector<std::shared_ptr<SharedSnapshot>> exported;
 };
 
+/// A scan of stored rows.
+struct StoredRead {
+  Oid relation_id = InvalidOid;
+  const EState* statement = nullptr;
+  Timestamp timestamp;
+};
+
 /// A write statement that is executing, and so may hold rows that are not yet in the buffer.
 class RunningWrite {
  public:
   /// The command `command_id` is about to read or write `relation`. Requires C++ mode.
   virtual void report_table_use(Relation relation, CommandId command_id) = 0;
-  /// The command `command_id` scans stored rows at `timestamp`. Raises no error.
-  virtual void report_read(CommandId command_id, Timestamp timestamp) = 0;
+  /// Raises no error.
+  virtual void report_read(const StoredRead& read) = 0;
 
  protected:
   ~RunningWrite() = default;
@@ -47,15 +55,21 @@ class GatewayTransaction {
   RowLocks& get_row_locks() { return row_locks_; }
   const PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
-  bool has_changes() const { return !writes_.is_empty() || ddl_.has_changes() || must_retry_; }
+  bool has_changes() const {
+    return !writes_.is_empty() || ddl_.has_changes() || must_retry_ || !rolled_back_.is_empty();
+  }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
   void remove_running_write(RunningWrite& write) { std::erase(running_writes_, &write); }
   /// Forwards to every running write.
   void report_table_use(Relation relation, CommandId command_id);
 
-  /// The same for a scan's timestamp. `is_checked` means that the commit checks all of its rows.
-  void report_read(CommandId command_id, Timestamp timestamp, bool is_checked);
+  /// The same for a scan. `is_checked` means that the commit checks all of its rows.
+  void report_read(const StoredRead& read, bool is_checked);
+  /// Records that a statement has read rows in order to write them. See RowRequest::reveals_values.
+  void report_write_read(Timestamp timestamp, bool reveals_values);
+  /// Counts the backend's reads that have revealed more than whether written rows exist.
+  uint64_t get_value_read_count() const { return value_read_count_; }
 
   /// Declares that the transaction is one statement, which runs again after a conflict.
   /// `sole_write` is its plan, if nothing but that plan's own node can write.
@@ -77,6 +91,8 @@ class GatewayTransaction {
   /// `operation_count` operations. The transaction's reads may then disagree with each other. An
   /// attempt reserves those keys. Requires C++ mode.
   bool detect_concurrent_writes(OperationIndex operation_count);
+  /// True if concurrent writes would make the commit fail now. Requires C++ mode.
+  bool predict_conflict();
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
   /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
@@ -102,6 +118,8 @@ class GatewayTransaction {
   PendingDdl& ddl_;
   WriteBuffer writes_;
   RowLocks row_locks_{writes_};
+  RolledBackWrites rolled_back_{writes_};
+  uint64_t value_read_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   bool is_retriable_ = false;

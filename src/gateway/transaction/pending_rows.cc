@@ -128,7 +128,11 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
   for (const Assignment& assignment : batch.spec.assignments) {
     const size_t index = get_column_index(schema, assignment.column);
     const ValueView value = column++->get_value(batch_row);
-    if (!passes_guard(assignment.guard, value, row[index])) return RowOutcome::kSkipped;
+    if (assignment.guard == VersionGuard::kUnchanged) {
+      if (!is_identical_value(value, view_value(row[index]))) return RowOutcome::kConflict;
+    } else if (!passes_guard(assignment.guard, value, row[index])) {
+      return RowOutcome::kSkipped;
+    }
     if (assignment.update_action == UpdateAction::kSet) {
       changes.emplace_back(index, copy_value(value));
     } else if (assignment.update_action == UpdateAction::kIncrement) {
@@ -330,6 +334,20 @@ RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t
   if (kind != OperationKind::kDelete || outcome != RowOutcome::kUpdated) return outcome;
   row.reset();
   return RowOutcome::kDeleted;
+}
+
+std::vector<ColumnId> list_input_columns(const WriteSpec& spec) {
+  std::vector<ColumnId> columns;
+  for (const Assignment& assignment : spec.assignments) {
+    if (assignment.guard != VersionGuard::kNone ||
+        assignment.update_action == UpdateAction::kIncrement) {
+      columns.push_back(assignment.column);
+    }
+  }
+  if (!spec.program.empty()) {
+    columns.append_range(get_or_throw(decode_row_program(spec.program))->stored_columns);
+  }
+  return columns;
 }
 
 PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* read_timestamp) {

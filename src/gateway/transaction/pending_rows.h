@@ -18,6 +18,9 @@ namespace nyala {
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
                            std::optional<Row>& row, std::optional<Error>* cause = nullptr);
 
+/// Returns the stored columns on which the outcome of an operation can depend.
+std::vector<ColumnId> list_input_columns(const WriteSpec& spec);
+
 struct RowRequest {
   /// Encoded, in any order and with any duplicates.
   std::vector<std::string> keys;

@@ -18,14 +18,6 @@ size_t estimate_size_bytes(const std::optional<Row>& row) {
   return size_bytes;
 }
 
-bool is_identical_value(const Value& left, const Value& right) {
-  const auto* left_real = std::get_if<double>(&left);
-  const auto* right_real = std::get_if<double>(&right);
-  if (left_real == nullptr || right_real == nullptr) return left == right;
-  if (std::isnan(*left_real)) return std::isnan(*right_real);
-  return *left_real == *right_real && std::signbit(*left_real) == std::signbit(*right_real);
-}
-
 }  // namespace
 
 const RowImage* RowImages::find_image(OperationIndex operation) const {
@@ -46,9 +38,17 @@ void RowImages::discard_images(OperationIndex first_operation) {
   if (images_.empty()) size_bytes_ = 0;
 }
 
+bool is_identical_value(const ValueView& left, const ValueView& right) {
+  const auto* left_real = std::get_if<double>(&left);
+  const auto* right_real = std::get_if<double>(&right);
+  if (left_real == nullptr || right_real == nullptr) return left == right;
+  if (std::isnan(*left_real)) return std::isnan(*right_real);
+  return *left_real == *right_real && std::signbit(*left_real) == std::signbit(*right_real);
+}
+
 bool is_same_row(const std::optional<Row>& left, const std::optional<Row>& right) {
   if (!left || !right) return !left && !right;
-  return std::ranges::equal(*left, *right, is_identical_value);
+  return std::ranges::equal(*left, *right, is_identical_value, view_value, view_value);
 }
 
 }  // namespace nyala

@@ -52,7 +52,8 @@ class RowImages {
   size_t size_bytes_ = 0;
 };
 
-/// Compares as VersionGuard::kUnchanged does.
+/// These compare as VersionGuard::kUnchanged does.
+bool is_identical_value(const ValueView& left, const ValueView& right);
 bool is_same_row(const std::optional<Row>& left, const std::optional<Row>& right);
 
 }  // namespace nyala

@@ -65,10 +65,10 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
 
 bool are_row_locks_checked() { return !IsolationUsesXactSnapshot() && is_atomic_commit_enabled(); }
 
-absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
-                                                    std::vector<std::string> keys,
-                                                    Timestamp timestamp) {
-  if (keys.empty()) return {};
+std::optional<absl::flat_hash_set<std::string>> try_find_existing_keys(
+    const TableHandle& table, std::vector<std::string> keys, Timestamp timestamp) {
+  absl::flat_hash_set<std::string> existing_keys;
+  if (keys.empty()) return existing_keys;
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   ScanPlan plan{.keys = std::move(keys)};
@@ -76,12 +76,8 @@ absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
     plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
   }
   Result<ScanResult> result =
-      get_backend_client().collect_rows(table, plan, {.snapshot = Snapshot{timestamp}});
-  // Any of the rows may have existed. One that is absent at the commit is then a conflict.
-  if (!result && result.error().code == ErrorCode::kSnapshotTooOld) {
-    return {plan.keys->begin(), plan.keys->end()};
-  }
-  absl::flat_hash_set<std::string> existing_keys;
+      get_backend_client().collect_rows(table, std::move(plan), {.snapshot = Snapshot{timestamp}});
+  if (!result && result.error().code == ErrorCode::kSnapshotTooOld) return std::nullopt;
   const ScanResult rows = get_or_throw(std::move(result));
   for (const ColumnBatch& batch : rows.batches) {
     for (size_t row = 0; row < batch.row_count; ++row) {
@@ -91,6 +87,15 @@ absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
     }
   }
   return existing_keys;
+}
+
+absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
+                                                    const std::vector<std::string>& keys,
+                                                    Timestamp timestamp) {
+  if (auto existing_keys = try_find_existing_keys(table, keys, timestamp))
+    return *std::move(existing_keys);
+  // Any of the rows may have existed. One that is absent at the commit is then a conflict.
+  return {keys.begin(), keys.end()};
 }
 
 OperationIndex RowLocks::add_read(SpillVector<Read>& reads, Read read) {

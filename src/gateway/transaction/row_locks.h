@@ -17,9 +17,12 @@ namespace nyala {
 /// nyala.atomic_commit. Raises no error.
 bool are_row_locks_checked();
 
-/// Returns those of `keys` that have a row at `timestamp`, or all if that history is discarded.
+/// Returns those of `keys` that have a row at `timestamp`, or nothing if that history is discarded.
+std::optional<absl::flat_hash_set<std::string>> try_find_existing_keys(
+    const TableHandle& table, std::vector<std::string> keys, Timestamp timestamp);
+/// The same, but without the history it returns all of `keys`.
 absl::flat_hash_set<std::string> find_existing_keys(const TableHandle& table,
-                                                    std::vector<std::string> keys,
+                                                    const std::vector<std::string>& keys,
                                                     Timestamp timestamp);
 
 /// Methods require C++ mode, except that discard_subtransaction and clear_locks raise no error.

@@ -39,9 +39,12 @@ WriteBatch decode_batch(std::string_view encoded) {
   return {spec_reader.get_spec(), get_or_throw(read_column_batch(reader))};
 }
 
-void check_transaction_size(uint64_t row_count, uint64_t size_bytes) {
-  if (!is_atomic_commit_enabled()) return;
-  if (row_count <= get_max_transaction_rows() && size_bytes <= kMaxTransactionBytes) return;
+uint32_t measure_batch(const WriteBatch& batch) {
+  return static_cast<uint32_t>(get_size_bytes(batch.rows) +
+                               batch.rows.columns.size() * sizeof(Column));
+}
+
+[[noreturn]] void throw_size_limit_error() {
   throw SqlError{
       .sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
       .message = fmt::format("transaction exceeds nyala.max_transaction_rows ({}) or {} GiB",
@@ -53,7 +56,14 @@ void check_transaction_size(uint64_t row_count, uint64_t size_bytes) {
 
 }  // namespace
 
+bool WriteBuffer::has_capacity(const WriteBatch& batch) const {
+  return !is_atomic_commit_enabled() ||
+         (row_count_ + batch.rows.row_count <= get_max_transaction_rows() &&
+          size_bytes_ + measure_batch(batch) <= kMaxTransactionBytes);
+}
+
 WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
+  if (!has_capacity(batch)) throw_size_limit_error();
   WriteChunk chunk{.relation_id = relation_id,
                    .kind = batch.spec.kind,
                    .is_version_check = static_cast<bool>(batch.spec.unchanged_since),
@@ -62,10 +72,8 @@ WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
                                                             batch.spec.get_value_count()),
                    .first_operation = get_operation_count(),
                    .row_count = static_cast<uint32_t>(batch.rows.row_count),
-                   .size_bytes = static_cast<uint32_t>(get_size_bytes(batch.rows) +
-                                                       batch.rows.columns.size() * sizeof(Column)),
+                   .size_bytes = measure_batch(batch),
                    .subtransaction_id = GetCurrentSubTransactionId()};
-  check_transaction_size(row_count_ + chunk.row_count, size_bytes_ + chunk.size_bytes);
   if (memory_bytes_ + chunk.size_bytes <= kMaxMemoryBytes) {
     memory_bytes_ += chunk.size_bytes;
     chunk.batch_location = next_batch_key_++;
@@ -334,6 +342,22 @@ void WriteBuffer::clear_writes() {
   chunks_.shrink_to_fit();
   checks_.shrink_to_fit();
   malloc_trim(0);
+}
+
+SpillVector<const WriteChunk*> order_chunks(const WriteBuffer& buffer) {
+  SpillVector<const WriteChunk*> chunks;
+  for (const std::span<const WriteChunk> list : {buffer.get_checks(), buffer.get_chunks()}) {
+    for (const WriteChunk& chunk : list) {
+      // The tablets that the commit removes still verify what the transaction was told of them.
+      if (!chunk.discarded_by || chunk.options.has_stored_table) chunks.push_back(&chunk);
+    }
+  }
+  // Version checks come first, because the transaction's own writes change the versions.
+  std::ranges::stable_sort(chunks, {}, [](const WriteChunk* chunk) {
+    return std::tuple(!chunk->is_version_check, chunk->role != ChunkRole::kLockCheck,
+                      chunk->first_operation);
+  });
+  return chunks;
 }
 
 }  // namespace nyala

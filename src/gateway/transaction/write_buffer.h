@@ -86,6 +86,8 @@ class WriteBuffer {
   /// valid until the next change.
   WriteChunk& append_check(Oid relation_id, ChunkRole role, WriteBatch batch,
                            OutcomeSet allowed_outcomes, OperationIndex operation_count);
+  /// True if they would accept `batch`.
+  bool has_capacity(const WriteBatch& batch) const;
   /// Returns false if a read check was already registered under `description`.
   bool register_read_check(Oid relation_id, std::string_view description);
 
@@ -176,5 +178,8 @@ class WriteBuffer {
   RowImages row_images_;
   KeyIndex read_checks_;
 };
+
+/// Returns the operations and checks of `buffer` in the order in which the tablets execute them.
+SpillVector<const WriteChunk*> order_chunks(const WriteBuffer& buffer);
 
 }  // namespace nyala

@@ -2,8 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
-#include <array>
 #include <chrono>
 #include <utility>
 
@@ -13,6 +11,7 @@
 #include "gateway/transaction/write_errors.h"
 #include "gateway/visible_ddl.h"
 #include "gateway/write/client_protocol.h"
+#include "gateway/write/conflict_errors.h"
 #include "gateway/write/function_calls.h"
 #include "gateway/write/replanning.h"
 #include "gateway/write/session_locks.h"
@@ -41,9 +40,6 @@ constexpr int kBackoffMicrosecondsPerRetry = 250;
 constexpr int kMaxBackoffMicroseconds = 8000;
 /// An error that this many attempts have raised is not the result of a conflict.
 constexpr int kMaxFailedAttemptCount = 4;
-/// The classes of SQLSTATE that the values of rows cannot cause.
-constexpr std::array<std::string_view, 12> kDataIndependentClasses = {
-    "08", "0A", "25", "2D", "3F", "40", "42", "53", "55", "57", "58", "XX"};
 /// Identifies the mark of mark_side_effects among the dependencies of a plan.
 constexpr int kSideEffectsCacheId = -1;
 
@@ -186,8 +182,7 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
     GatewayTransaction& transaction = get_transaction();
     if (!transaction.is_retriable() || !transaction.has_changes() ||
         (!transaction.must_retry() && ++failed_attempt_count == kMaxFailedAttemptCount) ||
-        std::ranges::contains(kDataIndependentClasses,
-                              std::string_view(unpack_sql_state(geterrcode()), 2))) {
+        !can_stem_from_rows(geterrcode())) {
       PG_RE_THROW();
     }
     MemoryContextSwitchTo(caller_memory);
@@ -384,6 +379,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
 void install_autocommit_hooks() {
   install_reply_callbacks();
   install_session_lock_hook();
+  install_conflict_error_hooks();
   next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "gateway/datum_conversion.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -79,8 +80,9 @@ void EvaluatedWriter::initialize_expressions() {
   }
   attributes = bms_join(attributes, find_attributes(plan_.assignments));
   // A value that stems from an unchecked read must not overwrite a later write.
+  const bool checks_replaced_values = plan_.has_unchecked_reads && are_row_locks_checked();
   for (const List* entries :
-       {plan_.assumed_values, checks_later_writes_ ? plan_.assignments : NIL}) {
+       {plan_.assumed_values, checks_replaced_values ? plan_.assignments : NIL}) {
     foreach_node(TargetEntry, entry, entries) attributes = bms_add_member(attributes, entry->resno);
   }
   const Bitmapset* condition_attributes = find_attributes(plan_.conditions);
@@ -257,6 +259,9 @@ void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow
     return;
   }
   if (checks.has_columns()) checks.check_values(key, pending.row);
+  if (writes_.has_self_read() && plan_.command == WriteCommand::kDelete) {
+    return checks.check_version(key, writes_.get_source_timestamp());
+  }
   if (!writes_.has_nested_read()) {
     if (checks_later_writes_ && plan_.command == WriteCommand::kDelete) {
       checks.check_version(key, checks_->read_timestamp);
@@ -270,13 +275,35 @@ void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow
                     uses_source_snapshot ? writes_.get_source_timestamp() : kMaxTimestamp));
 }
 
+bool EvaluatedWriter::replaces_unseen_value(const std::string& key, const PendingRow& pending) {
+  if (!writes_.has_self_read() || plan_.assignments == NIL || !pending.row ||
+      pending.last_operation >= checks_->operation_count) {
+    return false;
+  }
+  if (!checks_->snapshot_rows) {
+    RowRequest request = make_row_request(list_queued_keys());
+    request.operation_limit = checks_->operation_count;
+    request.snapshot = Snapshot{writes_.get_source_timestamp()};
+    checks_->snapshot_rows = read_pending_rows(writes_.get_relation(), std::move(request));
+  }
+  const std::optional<Row>& seen_row = (*checks_->snapshot_rows)[key].row;
+  if (!seen_row) return true;
+  foreach_node(TargetEntry, entry, plan_.assignments) {
+    const size_t index = schema_.find_column(get_column_id(entry->resno)) - schema_.columns.data();
+    if (!is_identical_value(view_value((*seen_row)[index]), view_value((*pending.row)[index])))
+      return true;
+  }
+  return false;
+}
+
 void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
   if (!is_insertion(plan_.command)) refuse_nested_write(queued.key, writes_.get_first_operation());
   const bool is_written = refresh_row(queued.key, pending);
   const OperationIndex next_operation = get_transaction().get_writes().get_operation_count();
   const RowAction action = pg_call([&] { return evaluate_row(queued, pending, is_written); });
   if (action == RowAction::kIgnore) return;
-  if (action == RowAction::kConflict) {
+  if (action == RowAction::kConflict ||
+      (action == RowAction::kWrite && replaces_unseen_value(queued.key, pending))) {
     if (!get_transaction().is_retriable()) throw make_conflict_error();
     return get_transaction().require_retry(writes_.get_relation(), queued.key);
   }
@@ -303,6 +330,10 @@ void EvaluatedWriter::buffer_evaluated_rows() {
   for (BatchBuilder& builder : builders_) writes_.buffer_evaluated_rows(builder);
 }
 
+std::vector<std::string> EvaluatedWriter::list_queued_keys() const {
+  return {std::from_range, queue_ | std::views::transform(&QueuedRow::key)};
+}
+
 RowRequest EvaluatedWriter::make_row_request(std::vector<std::string> keys) const {
   return {.keys = std::move(keys),
           .columns = read_columns_,
@@ -317,11 +348,9 @@ void EvaluatedWriter::flush_rows() {
                   get_transaction_snapshot());
   if (plan_.command == WriteCommand::kUpsert) checks_->skipped.enable_row_locks();
   checks_->operation_count = get_transaction().get_writes().get_operation_count();
-  std::vector<std::string> keys;
-  keys.reserve(queue_.size());
-  for (const QueuedRow& queued : queue_) keys.push_back(queued.key);
-  auto pending_rows = read_pending_rows(writes_.get_relation(), make_row_request(std::move(keys)),
-                                        &checks_->read_timestamp);
+  auto pending_rows = read_pending_rows(
+      writes_.get_relation(), make_row_request(list_queued_keys()), &checks_->read_timestamp);
+  get_transaction().report_write_read(checks_->read_timestamp, /*reveals_values=*/true);
   for (const QueuedRow& queued : queue_) {
     const RowMemoryScope memory(context_);
     write_row(queued, pending_rows[queued.key]);

@@ -53,6 +53,8 @@ class EvaluatedWriter {
     Timestamp read_timestamp;
     /// The number of buffered operations at the read.
     OperationIndex operation_count = 0;
+    /// The same rows in the statement's snapshot, once replaces_unseen_value has read them.
+    std::optional<absl::flat_hash_map<std::string, PendingRow>> snapshot_rows;
   };
 
   /// These require PostgreSQL mode.
@@ -68,11 +70,14 @@ class EvaluatedWriter {
   bool refresh_row(const std::string& key, PendingRow& pending);
   /// Throws if a function wrote the row first, from `first_operation` on.
   void refuse_nested_write(const std::string& key, OperationIndex first_operation) const;
+  /// True if the statement has read its table, and a value that it replaces has changed since.
+  bool replaces_unseen_value(const std::string& key, const PendingRow& pending);
   void write_row(const QueuedRow& queued, PendingRow& pending);
   void skip_row(const std::string& key, const PendingRow& pending);
   void check_written_row(const std::string& key, const PendingRow& pending);
   void append_operation(const std::string& key, const PendingRow& pending);
   BatchBuilder& get_builder(OperationKind kind);
+  std::vector<std::string> list_queued_keys() const;
   RowRequest make_row_request(std::vector<std::string> keys) const;
 
   const WritePlan& plan_;

@@ -146,17 +146,21 @@ bool has_returning_expression(Node* node, void* = nullptr) {
          expression_tree_walker(node, has_returning_expression, nullptr);
 }
 
-/// True if `node` has a range table entry of a Nyala table other than `target_entry`.
-bool has_other_nyala_table(Node* node, void* target_entry) {
-  if (node == nullptr || node == target_entry) return false;
+/// Appends the relation of each range table entry of a Nyala table to the list `relation_ids`.
+bool collect_nyala_tables(Node* node, void* relation_ids) {
+  if (node == nullptr) return false;
   if (IsA(node, RangeTblEntry)) {
     const RangeTblEntry* entry = castNode(RangeTblEntry, node);
     // The entry of EXCLUDED has another relkind.
-    return entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
-           is_nyala_relation(entry->relid);
+    if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
+        is_nyala_relation(entry->relid)) {
+      List*& list = *static_cast<List**>(relation_ids);
+      list = lappend_oid(list, entry->relid);
+    }
+    return false;
   }
-  if (!IsA(node, Query)) return expression_tree_walker(node, has_other_nyala_table, target_entry);
-  return query_tree_walker(castNode(Query, node), has_other_nyala_table, target_entry,
+  if (!IsA(node, Query)) return expression_tree_walker(node, collect_nyala_tables, relation_ids);
+  return query_tree_walker(castNode(Query, node), collect_nyala_tables, relation_ids,
                            QTW_EXAMINE_RTES_BEFORE);
 }
 
@@ -202,9 +206,12 @@ class StatementSplitter {
 
   WritePlan split_statement() {
     plan_.relation_id = RelationGetRelid(relation_);
-    plan_.has_unchecked_reads = calls_query_function(query_) ||
-                                has_other_nyala_table(reinterpret_cast<Node*>(query_),
-                                                      rt_fetch(target_index_, query_->rtable));
+    List* read_tables = NIL;
+    collect_nyala_tables(reinterpret_cast<Node*>(query_), static_cast<void*>(&read_tables));
+    // This removes one element, for the target's own entry.
+    read_tables = list_delete_oid(read_tables, plan_.relation_id);
+    plan_.has_unchecked_reads = calls_query_function(query_) || read_tables != NIL;
+    plan_.has_self_reference = list_member_oid(read_tables, plan_.relation_id);
     if (query_->commandType == CMD_INSERT) {
       split_insert();
     } else {

@@ -135,11 +135,12 @@ bool StatementWrites::is_written_by_function(std::string_view key,
   return is_nested;
 }
 
-void StatementWrites::report_read(CommandId command_id, Timestamp timestamp) {
+void StatementWrites::report_read(CommandId command_id, Timestamp timestamp, bool is_self_read) {
   if (command_id > origin_.command_id) {
     has_nested_read_ = true;
   } else {
     source_timestamp_ = std::min(source_timestamp_, timestamp);
+    has_self_read_ |= is_self_read && are_row_locks_checked();
   }
 }
 
@@ -213,6 +214,7 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
   // The keys that a statement inserts are distinct, unless a function deletes one in between.
   const bool has_distinct_keys = is_insert && !has_nested_operations();
   RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
+                     .columns = list_input_columns(batch.spec),
                      .operation_limit = has_distinct_keys
                                             ? first_operation_
                                             : get_transaction().get_writes().get_operation_count(),
@@ -220,19 +222,10 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
                      .accepts_stale_rows = true,
                      .check_subtransaction_id = origin_.subtransaction_id,
                      .reveals_values = has_condition(batch.spec)};
-  for (const Assignment& assignment : batch.spec.assignments) {
-    if (assignment.guard != VersionGuard::kNone ||
-        assignment.update_action == UpdateAction::kIncrement) {
-      request.columns.push_back(assignment.column);
-    }
-  }
-  if (!batch.spec.program.empty()) {
-    request.columns.append_range(
-        get_or_throw(decode_row_program(batch.spec.program))->stored_columns);
-  }
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   Timestamp read_timestamp;
   auto pending_rows = read_pending_rows(relation_, std::move(request), &read_timestamp);
+  get_transaction().report_write_read(read_timestamp, has_condition(batch.spec));
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
   if (has_distinct_keys && pending_rows.empty()) return is_row_applied;
 

@@ -47,8 +47,12 @@ class StatementWrites {
   /// True if, from `first_operation` on, such a function wrote the row before the statement did.
   bool is_written_by_function(std::string_view key, OperationIndex first_operation) const;
 
-  /// See RunningWrite::report_read.
-  void report_read(CommandId command_id, Timestamp timestamp);
+  /// Records a scan. `is_self_read` means that it reads the written table, other than to find the
+  /// rows to write.
+  void report_read(CommandId command_id, Timestamp timestamp, bool is_self_read);
+  /// True if such a scan has used the statement's own snapshot. A write that stems from it must not
+  /// replace a later value.
+  bool has_self_read() const { return has_self_read_; }
   /// True if a function has read a table under a snapshot of its own.
   bool has_nested_read() const { return has_nested_read_; }
   /// The timestamp of the statement's own snapshot, or kMaxTimestamp if it has read none.
@@ -105,6 +109,7 @@ class StatementWrites {
   std::vector<OperationIndex> own_chunks_;
   uint64_t own_operation_count_ = 0;
   bool has_nested_read_ = false;
+  bool has_self_read_ = false;
   Timestamp source_timestamp_ = kMaxTimestamp;
   Timestamp scan_timestamp_;
   /// Of a plain insert.

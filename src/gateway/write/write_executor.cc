@@ -34,8 +34,11 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
-    may_overwrite_later_write_ =
-        plan.has_unchecked_reads && writes_.allows_later_writes() && replaces_values(plan);
+    may_overwrite_later_write_ = plan.has_unchecked_reads && replaces_values(plan);
+  }
+  // The snapshot must cover the written rows too, which may be on other tablets than the read ones.
+  if (plan.has_self_reference && accepts_existing_rows && writes_.get_table() != nullptr) {
+    register_scan(executor, writes_.get_table(), /*is_parameterized=*/true);
   }
   get_transaction().add_running_write(*this);
 }
@@ -87,8 +90,10 @@ void WriteExecutor::flush_rows_in_function() {
   SetUserIdAndSecContext(function_user_id, security_context);
 }
 
-void WriteExecutor::report_read(CommandId command_id, Timestamp timestamp) {
-  writes_.report_read(command_id, timestamp);
+void WriteExecutor::report_read(const StoredRead& read) {
+  const bool is_self_read = read.relation_id == plan_.relation_id &&
+                            (plan_.has_self_reference || read.statement != executor_);
+  writes_.report_read(read.statement->es_snapshot->curcid, read.timestamp, is_self_read);
 }
 
 void WriteExecutor::set_returning_output(PlanState* node, Tuplestorestate* output) {
@@ -107,8 +112,10 @@ bool WriteExecutor::register_key() {
 
 bool WriteExecutor::evaluate_blind_row() {
   const auto needs_check = [this] {
+    const bool has_read =
+        writes_.has_nested_read() || writes_.get_source_timestamp() != kMaxTimestamp;
     return may_overwrite_later_write_ &&
-           (writes_.has_nested_read() || writes_.get_source_timestamp() != kMaxTimestamp);
+           (writes_.has_self_read() || (has_read && writes_.allows_later_writes()));
   };
   // The evaluation itself may be the first to read a table.
   return !needs_check() && pg_call([&] { return blind_writer_->evaluate_row(source_); }) &&

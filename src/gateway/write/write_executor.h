@@ -23,7 +23,7 @@ class WriteExecutor final : public RunningWrite {
   WriteExecutor& operator=(const WriteExecutor&) = delete;
 
   void report_table_use(Relation relation, CommandId command_id) override;
-  void report_read(CommandId command_id, Timestamp timestamp) override;
+  void report_read(const StoredRead& read) override;
 
   /// See ReturningRows::initialize_projection.
   void set_returning_output(PlanState* node, Tuplestorestate* output);

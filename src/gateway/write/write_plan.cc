@@ -59,7 +59,8 @@ List* encode_write_plan(const WritePlan& plan) {
   List* encoded = NIL;
   for (List* element :
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
-                          plan.can_queue_rows, plan.has_unchecked_reads, plan.scans_target),
+                          plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
+                          plan.scans_target),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs}) {
     encoded = lappend(encoded, element);
@@ -84,7 +85,8 @@ WritePlan decode_write_plan(const List* encoded) {
           .has_volatile_source = get_integer(3) != 0,
           .can_queue_rows = get_integer(4) != 0,
           .has_unchecked_reads = get_integer(5) != 0,
-          .scans_target = get_integer(6) != 0};
+          .has_self_reference = get_integer(6) != 0,
+          .scans_target = get_integer(7) != 0};
 }
 
 void append_blind_value(WritePlan& plan, const BlindValue& value) {

@@ -67,6 +67,8 @@ struct WritePlan {
   bool can_queue_rows = true;
   /// A join, a subquery or a function may read a Nyala table, and the commit checks no such read.
   bool has_unchecked_reads = false;
+  /// A join or a subquery reads the written table.
+  bool has_self_reference = false;
   /// The source query finds the rows of an UPDATE or DELETE in its snapshot.
   bool scans_target = false;
 };

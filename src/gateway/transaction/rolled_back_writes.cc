@@ -1,0 +1,187 @@
+#include "gateway/transaction/rolled_back_writes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "gateway/error_bridge.h"
+#include "gateway/relation_table.h"
+#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+
+extern "C" {
+#include <storage/lmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxGroupBytes = 1 << 20;
+
+/// The rollback has released the relation's lock. Returns null if DDL has dropped the relation, or
+/// is changing it.
+TableHandle reopen_table(Oid relation_id) {
+  const bool is_usable = pg_call([&] {
+    return ConditionalLockRelationOid(relation_id, AccessShareLock) &&
+           is_nyala_relation(relation_id);
+  });
+  const PendingDefinition definition = get_transaction().get_ddl().get_definition(relation_id);
+  return is_usable && !definition.is_changed ? open_stored_table(relation_id) : nullptr;
+}
+
+}  // namespace
+
+void RolledBackWrites::TimeSpan::add_span(TimeSpan other) {
+  first = std::min(first, other.first);
+  last = std::max(last, other.last);
+}
+
+void RolledBackWrites::record_read(OperationIndex operation_count, Timestamp timestamp,
+                                   bool reveals_values) {
+  const SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
+  if (subtransaction_id <= TopSubTransactionId || operation_count == 0 ||
+      timestamp == kMaxTimestamp || !are_row_locks_checked()) {
+    return;
+  }
+  if (reads_.empty() || reads_.back().subtransaction_id != subtransaction_id ||
+      reads_.back().operation_count != operation_count) {
+    reads_.push_back({subtransaction_id, operation_count});
+  }
+  reads_.back().all_times.add_span({timestamp, timestamp});
+  if (reveals_values) reads_.back().value_times.add_span({timestamp, timestamp});
+}
+
+RolledBackWrites::Requirement RolledBackWrites::merge_reads(SubTransactionId subtransaction_id,
+                                                            OperationIndex operation_count) {
+  Reads merged{subtransaction_id, operation_count};
+  Reads locked;
+  for (; !reads_.empty() && reads_.back().subtransaction_id >= subtransaction_id;
+       reads_.pop_back()) {
+    for (Reads* reads : {&merged, &locked}) {
+      if (reads == &locked && reads_.back().operation_count <= operation_count) continue;
+      reads->all_times.add_span(reads_.back().all_times);
+      reads->value_times.add_span(reads_.back().value_times);
+    }
+  }
+  // They also follow the writes of the enclosing subtransactions.
+  if (merged.all_times.last) reads_.push_back(merged);
+  // One read cannot disagree with itself.
+  if (!locked.value_times.last || locked.all_times.first == locked.all_times.last) return {};
+  const bool has_several_value_reads = locked.value_times.first < locked.value_times.last;
+  return {locked.all_times.first, has_several_value_reads ? locked.value_times.first : Timestamp()};
+}
+
+void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
+  const std::span<const WriteChunk> chunks = buffer_.get_chunks();
+  const auto is_kept = [&](const WriteChunk& chunk) {
+    return chunk.subtransaction_id < subtransaction_id;
+  };
+  const std::span undone(std::find_if(chunks.rbegin(), chunks.rend(), is_kept).base(),
+                         chunks.end());
+  if (undone.empty() || !is_atomic_commit_enabled()) return;
+  const Requirement requirement = merge_reads(subtransaction_id, undone.front().first_operation);
+  for (const WriteChunk& chunk : undone) {
+    if (!chunk.options.has_stored_table) continue;
+    const size_t key_offset = encoded_keys_.size();
+    if (chunk.spill_size_bytes == 0) {
+      std::string encoded;
+      for (const std::string& key :
+           encode_keys(buffer_.load_batch(chunk)->rows, chunk.key_column_count)) {
+        ByteWriter(encoded).write_string(key);
+      }
+      encoded_keys_.append_range(encoded);
+    }
+    writes_.push_back({chunk, key_offset, requirement});
+  }
+}
+
+std::vector<std::string> RolledBackWrites::list_keys(const Write& write) {
+  if (write.chunk.spill_size_bytes != 0) {
+    return encode_keys(buffer_.load_batch(write.chunk)->rows, write.chunk.key_column_count);
+  }
+  ByteReader reader(std::string_view(encoded_keys_).substr(write.key_offset));
+  std::vector<std::string> keys(write.chunk.row_count);
+  for (std::string& key : keys) key = reader.read_string();
+  return keys;
+}
+
+void RolledBackWrites::visit_keys(bool needs_requirement,
+                                  absl::FunctionRef<void(const KeyGroup&)> visit_group) {
+  if (!is_atomic_commit_enabled()) return;
+  const auto flush_group = [&](KeyGroup& group) {
+    if (group.keys.empty()) return;
+    std::ranges::sort(group.keys);
+    group.keys.erase(std::ranges::unique(group.keys).begin(), group.keys.end());
+    visit_group(group);
+    group.keys.clear();
+    group.size_bytes = 0;
+  };
+  std::map<Oid, KeyGroup> groups;
+  for (const Write& write : writes_) {
+    if (needs_requirement && !write.requirement.existence_time) continue;
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+    const auto [entry, is_new] =
+        groups.try_emplace(write.chunk.relation_id, write.chunk.relation_id);
+    KeyGroup& group = entry->second;
+    if (is_new) group.table = reopen_table(group.relation_id);
+    if (group.table == nullptr) continue;
+    if (group.size_bytes >= kMaxGroupBytes ||
+        (needs_requirement && group.requirement != write.requirement)) {
+      flush_group(group);
+    }
+    group.requirement = write.requirement;
+    for (std::string& key : list_keys(write)) {
+      group.size_bytes += sizeof(std::string) + key.size();
+      group.keys.push_back(std::move(key));
+    }
+  }
+  for (auto& [relation_id, group] : groups) flush_group(group);
+}
+
+void RolledBackWrites::append_checks(WriteBuffer& checks) {
+  visit_keys(/*needs_requirement=*/true, [&](const KeyGroup& group) {
+    const auto append_check = [&](std::span<const std::string> keys, Timestamp unchanged_since,
+                                  OutcomeSet outcomes) {
+      if (keys.empty()) return;
+      WriteSpec spec{.kind = OperationKind::kUpdate,
+                     .unchanged_since = unchanged_since,
+                     .checks_locks = true,
+                     .checks_forgotten_keys = !outcomes.has_outcome(RowOutcome::kSkipped)};
+      checks.set_stored_table(group.relation_id, group.table);
+      checks.append_check(group.relation_id, ChunkRole::kLockCheck,
+                          {std::move(spec), decode_keys(group.table->schema, keys)}, outcomes, 0);
+    };
+    const auto [existence_time, unchanged_since] = group.requirement;
+    const auto stored_keys = try_find_existing_keys(group.table, group.keys, existence_time);
+    if (!stored_keys) {
+      return append_check(group.keys, existence_time,
+                          {RowOutcome::kSkipped, RowOutcome::kNotFound});
+    }
+    std::vector<std::string> existing_keys;
+    std::vector<std::string> absent_keys;
+    for (const std::string& key : group.keys) {
+      (stored_keys->contains(key) ? existing_keys : absent_keys).push_back(key);
+    }
+    append_check(existing_keys, unchanged_since, {RowOutcome::kSkipped});
+    append_check(absent_keys, existence_time, {RowOutcome::kNotFound});
+  });
+}
+
+void RolledBackWrites::append_locks() {
+  visit_keys(/*needs_requirement=*/false, [&](const KeyGroup& group) {
+    WriteBatch locks{{.kind = OperationKind::kUpdate, .locks_skipped_row = true},
+                     decode_keys(group.table->schema, group.keys)};
+    // A rollback must let a transaction commit after a statement has exceeded the limits.
+    if (!buffer_.has_capacity(locks)) return;
+    buffer_.append_check(group.relation_id, ChunkRole::kLockCheck, std::move(locks),
+                         {RowOutcome::kSkipped, RowOutcome::kNotFound}, 0);
+  });
+}
+
+void RolledBackWrites::clear_writes() {
+  reads_ = SpillVector<Reads>();
+  writes_ = SpillVector<Write>();
+  encoded_keys_ = SpillVector<char>();
+}
+
+}  // namespace nyala
